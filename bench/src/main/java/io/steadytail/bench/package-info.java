@@ -1,0 +1,5 @@
+/** Load, scenarios and rivals. Not shipped. */
+@NullMarked
+package io.steadytail.bench;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.steadytail</groupId>
+    <artifactId>steadytail</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>steadytail-cli</artifactId>
+  <description>The steadytail command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

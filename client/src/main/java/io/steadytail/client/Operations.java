@@ -1,0 +1,51 @@
+package io.steadytail.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Quorum operations, as one loop offers them. Calls are made, and outcomes heard, on that loop.
+ * Deadlines are on its monotonic clock. Arrays are shared, so nobody changes them.
+ */
+public interface Operations {
+  /** Succeeds with null if the key is absent. */
+  void read(byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome);
+
+  /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
+  void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome);
+
+  /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
+  void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome);
+
+  /** Lists about {@code count} keys. A whole scan starts and ends at cursor zero. */
+  void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome);
+
+  /** Hears how an operation ended. Exactly one method is called, maybe within the call. */
+  interface Outcome<T extends @Nullable Object> {
+    void succeeded(T result);
+
+    void failed(Failure failure, String reason);
+  }
+
+  /** Why an operation failed. */
+  enum Failure {
+    /** Not applied, and worth retrying. */
+    REFUSED,
+    /** A write that may or may not take effect. */
+    UNCERTAIN,
+    /** Not applied: the caller lacks the right. */
+    FORBIDDEN
+  }
+
+  /**
+   * A key that exists.
+   *
+   * @param value null unless it was asked for
+   * @param expiresAtMillis Unix time, or zero for never
+   * @param ttlMillis what is left of its life by the replicas' clocks, or -1 if it never expires
+   */
+  record Found(byte @Nullable [] value, int valueBytes, long expiresAtMillis, long ttlMillis) {}
+
+  /** One step of a scan. */
+  record ScanPage(List<byte[]> keys, long nextCursor) {}
+}

@@ -1,0 +1,5 @@
+/** The live placement map and its Raft group. */
+@NullMarked
+package io.steadytail.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,31 @@
+package io.steadytail.core;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread, with its clocks and randomness. State that belongs to a loop is touched only there.
+ *
+ * <p>Nothing that runs on a loop blocks. Only {@link #execute} may be called from elsewhere.
+ */
+public interface Loop {
+  /** Monotonic time. Only differences mean anything. */
+  long nowNanos();
+
+  /** Unix time, which may be wrong or jump. Only expiry and displays read it. */
+  long wallMillis();
+
+  RandomGenerator random();
+
+  /**
+   * Runs a task later, in order. On the loop itself, that is after the input that is already at
+   * hand, so one deferred task can serve a whole batch.
+   */
+  void execute(Runnable task);
+
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

@@ -1,0 +1,29 @@
+package io.steadytail.core.pace;
+
+/** One shard's view of the node's scheduler. It is called, and calls back, on the shard's loop. */
+public interface Pacer {
+  /**
+   * Runs a small slice of background work when its turn comes, never within this call. Slices of
+   * one kind run in order. Callers bound how many they have waiting.
+   */
+  void submit(Work work, Cost cost, Runnable slice);
+
+  /**
+   * Says how pressing a kind of work is, which sets its floor.
+   *
+   * @param urgency from 0 (none is owed) to 1 (out of room, or a copy is at risk)
+   */
+  void reportDebt(Work work, double urgency);
+
+  /** Whether to serve a read now. If not, the replica says "busy" at once. */
+  boolean admitRead(boolean hedge, boolean fromDisk);
+
+  /** Whether to let a write pass its first step. */
+  boolean admitWrite();
+
+  /** How long a request would queue here now. Replies carry it, for replica choice. */
+  int queueMicros();
+
+  /** Passes on a high percentile of what one coordinator lately waited for this shard. */
+  void reportClientLatency(int micros);
+}

@@ -1,0 +1,126 @@
+package io.steadytail.engine;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's durable items, by partition. It belongs to the shard's loop and never blocks.
+ *
+ * <p>Changes become durable in the order of the calls: a crash keeps a prefix of them. Lookups show
+ * an item only once it is durable (R2), but stop showing a removed one at once.
+ */
+public interface Store {
+  @Nullable Entry get(int partition, byte[] key);
+
+  /** The newest version accepted, durable or not yet, or {@link Version#ABSENT}. */
+  Version newestAccepted(int partition, byte[] key);
+
+  /** The value of the entry that {@link #get} shows now, if it is in memory. */
+  byte @Nullable [] cachedValue(int partition, byte[] key);
+
+  /**
+   * Reads the value of the entry that {@link #get} shows now, even if it is replaced meanwhile.
+   * Only foreground reads fill the cache.
+   *
+   * @param done gets null if the value is damaged, or the read could not start by the deadline
+   */
+  void readValue(
+      int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done);
+
+  /** Stores an item unless one as new is accepted. An equal version replaces a damaged value. */
+  Put put(int partition, Item item, Work work);
+
+  /** What {@link #put} would say of a newer item, short of {@link Put#ACCEPTED} if anything. */
+  Put room(boolean newKey, boolean tombstone);
+
+  /** Runs a task once every change made so far is durable. That may be within this call. */
+  void whenDurable(Runnable task);
+
+  /** The end of durable history. */
+  Position head();
+
+  /** Whether this store's history passed through a position. */
+  boolean hasReached(Position position);
+
+  /** Up to {@code limit} entries whose current sequence number is past one, oldest first. */
+  Changes changesAfter(int partition, long sequence, int limit);
+
+  /** About {@code limit} entries, in the order of {@link KeyOrder}, from one place onward. */
+  Page scan(int partition, long fromPlace, int limit);
+
+  /** Up to {@code limit} entries that have expired. Cheap when there are none. */
+  List<Entry> expired(int partition, long nowMillis, int limit);
+
+  /** Counts that are cheap to ask for. */
+  PartitionSize size(int partition);
+
+  /**
+   * Removes up to {@code limit} tombstones whose sequence number is at most the given one, and says
+   * how many. A crash may bring one back, but never anything that it covered (R7).
+   */
+  int purgeTombstones(int partition, long upToSequence, int limit);
+
+  /** Removes one entry, whose value is lost. */
+  void forget(int partition, byte[] key);
+
+  /** Removes all of a partition's items, accepted ones included, but not its state. */
+  void drop(int partition);
+
+  /** Saves a few hundred bytes about a partition, or removes them. It is never refused. */
+  void putState(int partition, byte @Nullable [] state);
+
+  /** The states that were found at opening, in partition order. */
+  Map<Integer, byte[]> recoveredStates();
+
+  /**
+   * Whether opening found damage and can't tell which keys it hit (R9). States may then be old, and
+   * history starts anew. It stays true, across restarts, until {@link #acknowledgeLostKeys}.
+   */
+  boolean hasLostKeys();
+
+  void acknowledgeLostKeys();
+
+  /** Names who hears of each value that a read, cleaning or the scrub finds damaged. */
+  void onDamage(DamageListener listener);
+
+  /** How a store took an item. */
+  enum Put {
+    /** It, or a newer one, is held or on its way to the disk. */
+    ACCEPTED,
+    /** Too much is waiting for the disk. */
+    BUSY,
+    DISK_FULL,
+    /** The index has no memory for another key. */
+    INDEX_FULL
+  }
+
+  /**
+   * A page of changes.
+   *
+   * @param next where the next page starts: the head, if this one is {@code last}
+   */
+  record Changes(List<Entry> entries, Position next, boolean last) {}
+
+  /**
+   * Every entry from the place asked for up to, but not including, {@code nextPlace}.
+   *
+   * @param nextPlace {@link KeyOrder#END} on the last page
+   */
+  record Page(List<Entry> entries, long nextPlace) {}
+
+  /**
+   * @param highestTombstoneCounter at least the counter of every tombstone held
+   */
+  record PartitionSize(
+      long values, long tombstones, long liveBytes, long highestTombstoneCounter) {}
+
+  /** Hears of a damaged value, maybe more than once. Its entry stays. */
+  interface DamageListener {
+    void valueDamaged(int partition, byte[] key);
+  }
+}

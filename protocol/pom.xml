@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.steadytail</groupId>
+    <artifactId>steadytail</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>steadytail-protocol</artifactId>
+  <description>The placement map, the client messages and the network seam.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-buffer</artifactId>
+    </dependency>
+  </dependencies>
+</project>

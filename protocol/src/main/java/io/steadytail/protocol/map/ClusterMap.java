@@ -1,0 +1,28 @@
+package io.steadytail.protocol.map;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of the cluster.
+ *
+ * @param version rises with every change
+ * @param members by id, removed ones included
+ * @param placements by partition; their number is a power of two, fixed at creation
+ */
+public record ClusterMap(
+    UUID clusterId, long version, SortedMap<Integer, Member> members, List<Placement> placements) {
+  /** Enough to spread 1,000 nodes within a fifth of the mean. */
+  public static final int DEFAULT_PARTITIONS = 2048;
+
+  public int partitionOf(byte[] key) {
+    return Slots.of(key) * placements.size() / Slots.COUNT;
+  }
+
+  /** Null if the node joined after this view was made. */
+  public @Nullable Member member(int id) {
+    return members.get(id);
+  }
+}

@@ -1,0 +1,36 @@
+package io.steadytail.protocol.map;
+
+import io.steadytail.protocol.net.Endpoint;
+
+/**
+ * A node, as the map knows it.
+ *
+ * @param id above zero, and never given to another node; a node that loses its disk keeps it
+ * @param shards how many loops share its partitions, fixed when it joins
+ */
+public record Member(
+    int id, String name, String zone, String host, int port, int shards, Status status) {
+  /** Stands for no node. */
+  public static final int NONE = 0;
+
+  /** Whether a node should hold data. */
+  public enum Status {
+    ACTIVE,
+    /** It still votes while its partitions move away. */
+    LEAVING,
+    /** Gone for good. Replicas neither wait for it nor listen to it. */
+    REMOVED
+  }
+
+  public int shardOf(int partition) {
+    return partition % shards;
+  }
+
+  public Endpoint endpointOf(int partition) {
+    return new Endpoint(host, port, shardOf(partition));
+  }
+
+  public Endpoint control() {
+    return new Endpoint(host, port, Endpoint.CONTROL);
+  }
+}

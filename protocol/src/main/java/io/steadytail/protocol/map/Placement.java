@@ -1,0 +1,73 @@
+package io.steadytail.protocol.map;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Who holds one partition. Every change adds exactly one to the epoch.
+ *
+ * <p>A move (R6) goes from {@code STABLE} through {@code COPYING} and {@code SWAPPED} to {@code
+ * STABLE} again, with the newcomer in the leaver's place, or without it if the move is aborted.
+ *
+ * @param members three node ids; during a move, the old set
+ */
+public record Placement(int epoch, List<Integer> members, Phase phase, int leaver, int newcomer) {
+  /** How far a move has come. */
+  public enum Phase {
+    STABLE,
+    /** The newcomer copies in bulk, and has no role. */
+    COPYING,
+    /** Only the two members that stay vote, while the newcomer fences and pulls the rest. */
+    SWAPPED
+  }
+
+  public static Placement stable(int epoch, List<Integer> members) {
+    return new Placement(epoch, members, Phase.STABLE, Member.NONE, Member.NONE);
+  }
+
+  public Placement copying(int leaving, int coming) {
+    return new Placement(epoch + 1, members, Phase.COPYING, leaving, coming);
+  }
+
+  public Placement swapped() {
+    return new Placement(epoch + 1, members, Phase.SWAPPED, leaver, newcomer);
+  }
+
+  public Placement promoted() {
+    return stable(epoch + 1, members.stream().map(id -> id == leaver ? newcomer : id).toList());
+  }
+
+  public Placement aborted() {
+    return stable(epoch + 1, members);
+  }
+
+  public List<Integer> voters() {
+    return phase == Phase.SWAPPED ? members.stream().filter(id -> id != leaver).toList() : members;
+  }
+
+  /** The members, and the newcomer if there is one. */
+  public List<Integer> holders() {
+    return phase == Phase.STABLE
+        ? members
+        : Stream.concat(members.stream(), Stream.of(newcomer)).toList();
+  }
+
+  public void write(ByteBuf out) {
+    out.writeInt(epoch);
+    members.forEach(out::writeInt);
+    out.writeByte(phase.ordinal());
+    if (phase != Phase.STABLE) {
+      out.writeInt(leaver).writeInt(newcomer);
+    }
+  }
+
+  public static Placement read(ByteBuf in) {
+    int epoch = in.readInt();
+    List<Integer> members = List.of(in.readInt(), in.readInt(), in.readInt());
+    Phase phase = Phase.values()[in.readUnsignedByte()];
+    return phase == Phase.STABLE
+        ? stable(epoch, members)
+        : new Placement(epoch, members, phase, in.readInt(), in.readInt());
+  }
+}

@@ -1,0 +1,5 @@
+/** Which nodes hold which keys. */
+@NullMarked
+package io.steadytail.protocol.map;
+
+import org.jspecify.annotations.NullMarked;

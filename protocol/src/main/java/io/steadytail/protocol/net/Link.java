@@ -1,0 +1,18 @@
+package io.steadytail.protocol.net;
+
+/**
+ * A two-way channel that belongs to one loop. Messages sent in one turn of the loop leave together.
+ *
+ * <p>Users assume nothing: a message may be lost, late, repeated or out of order.
+ */
+public interface Link {
+  /** Returns false, having dropped the message, if the link is down or its buffer is full. */
+  boolean send(Message message);
+
+  /** Whether it is connected now. An outgoing link reconnects by itself until it is closed. */
+  boolean isUp();
+
+  Rights rights();
+
+  void close();
+}

@@ -1,0 +1,10 @@
+package io.steadytail.protocol.net;
+
+/** One loop's way to reach others. */
+public interface Network {
+  /** Starts connecting, and returns a link that is not up yet. */
+  Link connect(Endpoint to, Receiver receiver);
+
+  /** Names who hears from the links that others open to this loop's lane. */
+  void listen(Receiver receiver);
+}

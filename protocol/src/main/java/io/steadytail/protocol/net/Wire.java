@@ -1,0 +1,81 @@
+package io.steadytail.protocol.net;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
+import io.steadytail.core.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The fields that codecs share. Readers check each length before they allocate. */
+public final class Wire {
+  private Wire() {}
+
+  public static void writeKey(ByteBuf out, byte[] key) {
+    out.writeShort(key.length).writeBytes(key);
+  }
+
+  public static byte[] readKey(ByteBuf in) {
+    return readBytes(in, in.readUnsignedShort(), Limits.MAX_KEY_BYTES);
+  }
+
+  public static void writeValue(ByteBuf out, byte @Nullable [] value) {
+    if (value == null) {
+      out.writeInt(-1);
+    } else {
+      out.writeInt(value.length).writeBytes(value);
+    }
+  }
+
+  public static byte @Nullable [] readValue(ByteBuf in) {
+    int length = in.readInt();
+    return length == -1 ? null : readBytes(in, length, Limits.MAX_VALUE_BYTES);
+  }
+
+  public static void writeVersion(ByteBuf out, Version version) {
+    out.writeLong(version.counter()).writeLong(version.writer()).writeInt(version.step());
+  }
+
+  public static Version readVersion(ByteBuf in) {
+    return new Version(in.readLong(), in.readLong(), in.readInt());
+  }
+
+  public static void writeItem(ByteBuf out, Item item) {
+    writeKey(out, item.key());
+    writeVersion(out, item.version());
+    writeValue(out.writeLong(item.expiresAtMillis()), item.value());
+  }
+
+  public static Item readItem(ByteBuf in) {
+    return new Item(readKey(in), readVersion(in), in.readLong(), readValue(in));
+  }
+
+  public static <T> void writeList(ByteBuf out, List<T> list, BiConsumer<ByteBuf, T> element) {
+    out.writeInt(list.size());
+    list.forEach(each -> element.accept(out, each));
+  }
+
+  public static <T> List<T> readList(ByteBuf in, Function<ByteBuf, T> element) {
+    List<T> list = new ArrayList<>();
+    for (int left = checkLength(in, in.readInt(), Integer.MAX_VALUE); left > 0; left--) {
+      list.add(element.apply(in));
+    }
+    return list;
+  }
+
+  private static byte[] readBytes(ByteBuf in, int length, int limit) {
+    byte[] bytes = new byte[checkLength(in, length, limit)];
+    in.readBytes(bytes);
+    return bytes;
+  }
+
+  private static int checkLength(ByteBuf in, int length, int limit) {
+    if (length < 0 || length > limit || length > in.readableBytes()) {
+      throw new IllegalArgumentException("impossible length " + length);
+    }
+    return length;
+  }
+}

@@ -1,0 +1,69 @@
+package io.steadytail.protocol.quorum;
+
+import io.steadytail.core.Version;
+import io.steadytail.protocol.net.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** From a replica to a coordinator. */
+public sealed interface Reply extends Message {
+  long id();
+
+  /**
+   * What a replica durably holds for a key.
+   *
+   * @param valueBytes -1 if the key is absent or deleted
+   * @param value present if it was asked for and there is one
+   * @param floor the least counter that a write must exceed (R8); zero unless a write asked
+   * @param nowMillis the time that the partition's members agree on, for relative expiry; zero
+   *     unless a write asked or the value expires
+   */
+  record Held(
+      long id,
+      Stamp stamp,
+      Version version,
+      long expiresAtMillis,
+      int valueBytes,
+      byte @Nullable [] value,
+      long floor,
+      long nowMillis,
+      int queueMicros)
+      implements Reply {}
+
+  /** The replica durably holds the written version, or a newer one. */
+  record Stored(long id, Stamp stamp) implements Reply {}
+
+  /** Every key, tombstones included, from the place asked for up to {@code nextPlace}. */
+  record Keys(long id, Stamp stamp, List<Listed> keys, long nextPlace) implements Reply {
+    public static final long END = 1L << 48;
+  }
+
+  /**
+   * One key of a scan.
+   *
+   * @param live false for a tombstone, and for a value that has expired
+   */
+  record Listed(byte[] key, long place, Version version, boolean live) {}
+
+  /** No vote. A declined {@link Request.Write} may have been stored all the same. */
+  record Declined(long id, Reason reason) implements Reply {}
+
+  /** Why a replica gave no vote. */
+  enum Reason {
+    /** It is not a voter of this partition: the coordinator's map may be old. */
+    NOT_VOTER,
+    /** It can't vouch for any key of this partition yet (R4). */
+    CATCHING_UP,
+    /** It can't vouch for this key, or can't read its value. */
+    ABSTAINS,
+    BUSY,
+    DISK_FULL,
+    INDEX_FULL,
+    /** The write is based on replies from too long ago (R7). Retrying it can't help. */
+    OLD_ERA,
+    /** The version is implausibly far above the key's. */
+    BAD_VERSION,
+    /** The link's rights don't allow it. */
+    FORBIDDEN
+  }
+}

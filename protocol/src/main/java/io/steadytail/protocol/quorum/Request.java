@@ -1,0 +1,46 @@
+package io.steadytail.protocol.quorum;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.net.Message;
+
+/** From a coordinator to the shard that holds a key. The reply repeats the id. */
+public sealed interface Request extends Message {
+  /** What a read is for. */
+  enum Want {
+    VERSION,
+    VALUE,
+    /** The version, as a write's first step. This is where the write is admitted. */
+    TO_WRITE,
+    /** The same for a delete, which a full node still admits. */
+    TO_DELETE
+  }
+
+  /**
+   * Answered by {@link Reply.Held}.
+   *
+   * @param background for a backup or restore, which the scheduler paces
+   * @param budgetMicros how long the coordinator will still wait
+   */
+  record Read(long id, byte[] key, Want want, boolean hedge, boolean background, int budgetMicros)
+      implements Request {}
+
+  /**
+   * A write-back that needs no right to write: "hold this version or a newer one, fetching it from
+   * that node if it isn't on its way". Answered by {@link Reply.Held}, without the value.
+   */
+  record Settle(long id, byte[] key, Version version, int holder) implements Request {}
+
+  /**
+   * Answered by {@link Reply.Stored}.
+   *
+   * @param era the lowest among the replies that the version was based on (R7)
+   */
+  record Write(long id, Item item, int era) implements Request {}
+
+  /** Answered by {@link Reply.Keys}. Places run from 0 to {@link Reply.Keys#END}. */
+  record Scan(long id, int partition, long fromPlace, int limit) implements Request {}
+
+  /** A high percentile of what the coordinator lately waited for this shard. Not answered. */
+  record Latency(int micros) implements Request {}
+}

@@ -1,0 +1,5 @@
+/** What coordinators and replicas say to each other. */
+@NullMarked
+package io.steadytail.protocol.quorum;
+
+import org.jspecify.annotations.NullMarked;

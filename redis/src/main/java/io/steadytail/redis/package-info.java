@@ -1,0 +1,5 @@
+/** The Redis protocol. */
+@NullMarked
+package io.steadytail.redis;
+
+import org.jspecify.annotations.NullMarked;

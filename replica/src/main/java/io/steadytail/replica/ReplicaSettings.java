@@ -1,0 +1,37 @@
+package io.steadytail.replica;
+
+import java.time.Duration;
+
+/**
+ * The pace of the replica protocol. Safety depends on none of these.
+ *
+ * @param pingInterval how often shards that share partitions show that they are alive
+ * @param retryInterval how long a request to a peer waits before it is sent again
+ * @param repairInterval how often a whole partition asks each peer what changed
+ * @param sealAfter how long a peer is silent before the other two go on without it
+ * @param eraInterval the least length of an era; a write that takes longer may be refused
+ * @param rescanInterval how often all versions are compared, for what cursors can't see
+ * @param pageEntries the most keys in one listing
+ * @param missingKeysBudget how many lacking keys a shard tracks so as to vote before it is whole
+ */
+public record ReplicaSettings(
+    Duration pingInterval,
+    Duration retryInterval,
+    Duration repairInterval,
+    Duration sealAfter,
+    Duration eraInterval,
+    Duration rescanInterval,
+    int pageEntries,
+    int missingKeysBudget) {
+  public static ReplicaSettings defaults() {
+    return new ReplicaSettings(
+        Duration.ofMillis(200),
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(3),
+        Duration.ofSeconds(3),
+        Duration.ofMinutes(1),
+        Duration.ofHours(12),
+        256,
+        1_500_000);
+  }
+}

@@ -1,0 +1,30 @@
+package io.steadytail.replica;
+
+import io.steadytail.protocol.map.ClusterMap;
+import java.util.Set;
+
+/** What the rest of a node asks of one shard's replicas, on that shard's loop. */
+public interface ShardReplicas {
+  /**
+   * Creates this shard's partitions as good, empty disks. Only the step that creates a cluster
+   * calls it, before any {@link #onMap}. Partitions that exist already are left alone.
+   */
+  void found(ClusterMap firstMap, Runnable durable);
+
+  /** Follows the map. Nothing is served before the first call. */
+  void onMap(ClusterMap map);
+
+  /** Lets the partitions that wait now go on without whatever only these nodes held (R4). */
+  void acceptLoss(Set<Integer> nodes);
+
+  ShardStatus status();
+
+  /** Hears how this node fares as a newcomer (R6). Each is repeated until the placement changes. */
+  interface MoveListener {
+    /** The bulk copy of this {@code COPYING} epoch is done, so the map may swap. */
+    void copied(int partition, int epoch);
+
+    /** It holds every value of this {@code SWAPPED} epoch, so the map may promote it. */
+    void ready(int partition, int epoch);
+  }
+}

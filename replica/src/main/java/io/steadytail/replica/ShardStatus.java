@@ -1,0 +1,45 @@
+package io.steadytail.replica;
+
+import java.util.List;
+
+/**
+ * How one shard's partitions are doing.
+ *
+ * @param whole how many vote and have every value, under the newest placement known
+ * @param sealed how many of those could alone bring back the other running member
+ * @param behind all the others
+ */
+public record ShardStatus(
+    int whole,
+    int sealed,
+    List<Behind> behind,
+    long values,
+    long tombstones,
+    long liveBytes,
+    ReplicaCounters counters) {
+  /**
+   * A partition that is not whole here.
+   *
+   * @param nodes whom it waits for, or whose disks are bad or gone
+   * @param missingKeys values known to be lacking; zero if they were not counted
+   */
+  public record Behind(
+      int partition,
+      Stage stage,
+      List<Integer> nodes,
+      boolean voting,
+      long missingKeys,
+      long forMillis) {}
+
+  /** What a partition is doing or waiting for. */
+  public enum Stage {
+    /** It needs peers that don't answer. Starting or removing them ends the wait. */
+    WAITING_FOR_PEERS,
+    /** Two disks are bad or gone. Only accepting the loss ends the wait. */
+    WAITING_FOR_OPERATOR,
+    LISTING_VERSIONS,
+    FETCHING_VALUES,
+    /** It is a move's newcomer or leaver. */
+    MOVING
+  }
+}

@@ -1,0 +1,5 @@
+/** Wires the parts into a node or a gateway. */
+@NullMarked
+package io.steadytail.server;
+
+import org.jspecify.annotations.NullMarked;
