@@ -1,0 +1,114 @@
+package io.steadytail.testkit;
+
+import io.steadytail.core.Loop;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A loop of a {@link SimWorld}. It can be paused and killed, and its wall clock can be wrong. */
+public final class SimLoop implements Loop {
+  private final SimWorld world;
+  private final RandomGenerator random;
+  private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
+  private long clockErrorMillis;
+  private boolean paused;
+  private boolean alive = true;
+  private @Nullable Consumer<Throwable> onFailure;
+
+  SimLoop(SimWorld world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  public SimWorld world() {
+    return world;
+  }
+
+  @Override
+  public long nowNanos() {
+    return world.nowNanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.wallMillis() + clockErrorMillis;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    world.add(0, this, task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return world.add(delayNanos, this, task);
+  }
+
+  /** Makes the wall clock jump to this far from the right time. */
+  public void setClockErrorMillis(long errorMillis) {
+    clockErrorMillis = errorMillis;
+  }
+
+  /** Holds back its tasks, timers and messages, as a stopped process would. Time goes on. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    world.schedule(0, this::runBacklog);
+  }
+
+  /** Nothing runs on it again. Its peers find out when they next send, or by a reset. */
+  public void kill() {
+    alive = false;
+    backlog.clear();
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Names who hears what a task throws. Otherwise it ends the world's run. */
+  public void onFailure(Consumer<Throwable> handler) {
+    onFailure = handler;
+  }
+
+  void offer(SimWorld.Event event) {
+    if (!alive) {
+      return;
+    }
+    if (paused || !backlog.isEmpty()) {
+      backlog.add(event);
+    } else {
+      run(event);
+    }
+  }
+
+  private void runBacklog() {
+    while (!paused && !backlog.isEmpty()) {
+      run(backlog.remove());
+    }
+  }
+
+  private void run(SimWorld.Event event) {
+    try {
+      event.run();
+    } catch (RuntimeException | AssertionError failure) {
+      if (onFailure == null) {
+        throw failure;
+      }
+      onFailure.accept(failure);
+    }
+  }
+}
