@@ -1,0 +1,78 @@
+package io.steadytail.client;
+
+/**
+ * How a coordinator keeps its tail flat. The defaults suit production; the alternatives exist so
+ * that a benchmark can show what each control is worth.
+ *
+ * @param keyAffinity whether a key's value is read from the same replica while that one is well, so
+ *     that the three caches hold different keys
+ * @param maxPending operations in progress, past which new ones are refused
+ * @param maxPendingBytes the same for the values being written
+ */
+public record CoordinatorSettings(
+    Choice choice,
+    boolean keyAffinity,
+    Hedging hedging,
+    Disagreement disagreement,
+    int maxPending,
+    long maxPendingBytes) {
+
+  /** How replicas are ranked. */
+  public enum Choice {
+    /** Recent peak latency times requests in flight. */
+    PEAK_EWMA,
+    /** Mean service time times the cube of the estimated queue. */
+    C3,
+    /** The map's order, whatever the replicas do. */
+    FIXED
+  }
+
+  /** Whether a late read is also sent to the third replica. */
+  public enum Hedging {
+    BUDGETED,
+    OFF,
+    UNBUDGETED
+  }
+
+  /** What a read does first when two replicas disagree. */
+  public enum Disagreement {
+    MEDIAN,
+    WRITE_BACK
+  }
+
+  public CoordinatorSettings {
+    if (maxPending < 1 || maxPendingBytes < 1) {
+      throw new IllegalArgumentException("the limits on pending work must be positive");
+    }
+  }
+
+  public static CoordinatorSettings defaults() {
+    return new CoordinatorSettings(
+        Choice.PEAK_EWMA, true, Hedging.BUDGETED, Disagreement.MEDIAN, 32_768, 64L << 20);
+  }
+
+  public CoordinatorSettings withChoice(Choice choice) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+  }
+
+  public CoordinatorSettings withKeyAffinity(boolean keyAffinity) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+  }
+
+  public CoordinatorSettings withHedging(Hedging hedging) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+  }
+
+  public CoordinatorSettings withDisagreement(Disagreement disagreement) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+  }
+
+  public CoordinatorSettings withMaxPending(int maxPending, long maxPendingBytes) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+  }
+}

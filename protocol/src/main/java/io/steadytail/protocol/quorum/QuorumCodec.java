@@ -1,0 +1,176 @@
+package io.steadytail.protocol.quorum;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Wire;
+import io.steadytail.protocol.quorum.Reply.Declined;
+import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Reply.Keys;
+import io.steadytail.protocol.quorum.Reply.Listed;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Reply.Stored;
+import io.steadytail.protocol.quorum.Request.Latency;
+import io.steadytail.protocol.quorum.Request.Read;
+import io.steadytail.protocol.quorum.Request.Scan;
+import io.steadytail.protocol.quorum.Request.Settle;
+import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Request.Write;
+
+/** The bytes of {@link Request} and {@link Reply}: big-endian fields in their declared order. */
+public final class QuorumCodec implements Codec {
+  private static final int READ = 1;
+  private static final int SETTLE = 2;
+  private static final int WRITE = 3;
+  private static final int SCAN = 4;
+  private static final int LATENCY = 5;
+  private static final int HELD = 16;
+  private static final int STORED = 17;
+  private static final int KEYS = 18;
+  private static final int DECLINED = 19;
+
+  // A read's want, hedge and background share one byte.
+  private static final int WANT_MASK = 0x3f;
+  private static final int HEDGE = 0x40;
+  private static final int BACKGROUND = 0x80;
+
+  private static final Want[] WANTS = Want.values();
+  private static final Reason[] REASONS = Reason.values();
+
+  @Override
+  public boolean encodes(Message message) {
+    return message instanceof Request || message instanceof Reply;
+  }
+
+  @Override
+  public boolean decodes(int type) {
+    return (type >= READ && type <= LATENCY) || (type >= HELD && type <= DECLINED);
+  }
+
+  @Override
+  public void encode(Message message, ByteBuf out) {
+    switch (message) {
+      case Read read -> {
+        Wire.writeKey(out.writeByte(READ).writeLong(read.id()), read.key());
+        int flags = (read.hedge() ? HEDGE : 0) | (read.background() ? BACKGROUND : 0);
+        out.writeByte(read.want().ordinal() | flags).writeInt(read.budgetMicros());
+      }
+      case Held held -> {
+        writeStamp(out.writeByte(HELD).writeLong(held.id()), held.stamp());
+        Wire.writeVersion(out, held.version());
+        out.writeLong(held.expiresAtMillis()).writeInt(held.valueBytes());
+        Wire.writeValue(out, held.value());
+        out.writeLong(held.floor()).writeLong(held.nowMillis()).writeInt(held.queueMicros());
+      }
+      case Write write -> {
+        Wire.writeItem(out.writeByte(WRITE).writeLong(write.id()), write.item());
+        out.writeInt(write.era());
+      }
+      case Stored stored ->
+          writeStamp(out.writeByte(STORED).writeLong(stored.id()), stored.stamp());
+      case Settle settle -> {
+        Wire.writeKey(out.writeByte(SETTLE).writeLong(settle.id()), settle.key());
+        Wire.writeVersion(out, settle.version());
+        out.writeInt(settle.holder());
+      }
+      case Scan scan -> {
+        out.writeByte(SCAN).writeLong(scan.id()).writeInt(scan.partition());
+        out.writeLong(scan.fromPlace()).writeInt(scan.limit());
+      }
+      case Keys keys -> {
+        writeStamp(out.writeByte(KEYS).writeLong(keys.id()), keys.stamp());
+        Wire.writeList(out, keys.keys(), QuorumCodec::writeListed);
+        out.writeLong(keys.nextPlace());
+      }
+      case Declined declined ->
+          out.writeByte(DECLINED).writeLong(declined.id()).writeByte(declined.reason().ordinal());
+      case Latency latency -> out.writeByte(LATENCY).writeInt(latency.micros());
+      default -> throw new IllegalArgumentException("not a quorum message: " + message.getClass());
+    }
+  }
+
+  @Override
+  public Message decode(int type, ByteBuf in) {
+    return switch (type) {
+      case READ -> readRead(in);
+      case SETTLE ->
+          new Settle(in.readLong(), Wire.readKey(in), Wire.readVersion(in), in.readInt());
+      case WRITE -> new Write(in.readLong(), Wire.readItem(in), in.readInt());
+      case SCAN -> readScan(in);
+      case LATENCY -> new Latency(notNegative(in.readInt(), "latency"));
+      case HELD -> readHeld(in);
+      case STORED -> new Stored(in.readLong(), readStamp(in));
+      case KEYS ->
+          new Keys(
+              in.readLong(),
+              readStamp(in),
+              Wire.readList(in, QuorumCodec::readListed),
+              readPlace(in));
+      case DECLINED -> new Declined(in.readLong(), REASONS[in.readUnsignedByte()]);
+      default -> throw new IllegalArgumentException("unknown message type " + type);
+    };
+  }
+
+  private static Read readRead(ByteBuf in) {
+    long id = in.readLong();
+    byte[] key = Wire.readKey(in);
+    int flags = in.readUnsignedByte();
+    Want want = WANTS[flags & WANT_MASK];
+    int budgetMicros = notNegative(in.readInt(), "budget");
+    return new Read(id, key, want, (flags & HEDGE) != 0, (flags & BACKGROUND) != 0, budgetMicros);
+  }
+
+  private static Scan readScan(ByteBuf in) {
+    return new Scan(
+        in.readLong(),
+        notNegative(in.readInt(), "partition"),
+        readPlace(in),
+        notNegative(in.readInt(), "limit"));
+  }
+
+  private static Held readHeld(ByteBuf in) {
+    return new Held(
+        in.readLong(),
+        readStamp(in),
+        Wire.readVersion(in),
+        in.readLong(),
+        in.readInt(),
+        Wire.readValue(in),
+        in.readLong(),
+        in.readLong(),
+        in.readInt());
+  }
+
+  private static void writeStamp(ByteBuf out, Stamp stamp) {
+    out.writeInt(stamp.epoch()).writeLong(stamp.fence()).writeInt(stamp.era());
+  }
+
+  private static Stamp readStamp(ByteBuf in) {
+    return new Stamp(in.readInt(), in.readLong(), in.readInt());
+  }
+
+  private static void writeListed(ByteBuf out, Listed listed) {
+    Wire.writeKey(out, listed.key());
+    Wire.writeVersion(out.writeLong(listed.place()), listed.version());
+    out.writeBoolean(listed.live());
+  }
+
+  private static Listed readListed(ByteBuf in) {
+    return new Listed(Wire.readKey(in), readPlace(in), Wire.readVersion(in), in.readBoolean());
+  }
+
+  private static long readPlace(ByteBuf in) {
+    long place = in.readLong();
+    if (place < 0 || place > Keys.END) {
+      throw new IllegalArgumentException("impossible place " + place);
+    }
+    return place;
+  }
+
+  private static int notNegative(int number, String name) {
+    if (number < 0) {
+      throw new IllegalArgumentException("negative " + name + " " + number);
+    }
+    return number;
+  }
+}
