@@ -1,0 +1,85 @@
+package io.steadytail.sim.history;
+
+import io.steadytail.sim.history.Operation.Kind;
+import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.SimWorld;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The record of one run: every operation and scan, and notes on the faults between them. */
+public final class History {
+  private record Line(long nanos, String key, Object text) {}
+
+  private final SimWorld world;
+  private final Map<String, List<Operation>> byKey = new TreeMap<>();
+  private final List<Scan> scans = new ArrayList<>();
+  private final List<Line> lines = new ArrayList<>();
+
+  public History(SimWorld world) {
+    this.world = world;
+  }
+
+  public Operation begin(String client, Kind kind, String key, @Nullable String value) {
+    Operation operation = new Operation(client, kind, key, value, world.nowNanos());
+    byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(operation);
+    lines.add(new Line(world.nowNanos(), key, operation));
+    return operation;
+  }
+
+  public void end(Operation operation, Result result) {
+    if (operation.hasEnded()) {
+      throw new Violation(operation.key, "answered twice: " + operation);
+    }
+    operation.result = result;
+    operation.endNanos = world.nowNanos();
+  }
+
+  public void endRead(Operation read, @Nullable String value) {
+    end(read, Result.OK);
+    read.value = value;
+  }
+
+  /** Records a whole scan that ends now. */
+  public void scanned(String client, long startNanos, Set<String> keys) {
+    Scan scan = new Scan(client, startNanos, world.nowNanos(), keys);
+    scans.add(scan);
+    note(scan);
+  }
+
+  public void note(Object text) {
+    lines.add(new Line(world.nowNanos(), "", text));
+  }
+
+  public Collection<String> keys() {
+    return byKey.keySet();
+  }
+
+  public long count(Result result) {
+    return byKey.values().stream().flatMap(List::stream).filter(o -> o.result == result).count();
+  }
+
+  /** Throws a {@link Violation} unless the record keeps every promise. */
+  public void check() {
+    byKey.forEach(Linearizability::check);
+    scans.forEach(scan -> scan.check(byKey));
+  }
+
+  /** The notes and one key's operations in order, or those of all keys if the key is empty. */
+  public String print(String key) {
+    return lines.stream()
+        .filter(line -> key.isEmpty() || line.key.isEmpty() || line.key.equals(key))
+        .map(line -> String.format("%12s  %s%n", time(line.nanos), line.text))
+        .collect(Collectors.joining());
+  }
+
+  static String time(long nanos) {
+    return String.format(Locale.ROOT, "%.3f ms", nanos / 1e6);
+  }
+}

@@ -1,0 +1,88 @@
+package io.steadytail.sim.history;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** One request for one key, as its client saw it. Times are the world's. */
+public final class Operation {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** What was asked. */
+  public enum Kind {
+    GET,
+    PUT,
+    DELETE
+  }
+
+  /** What the client was told. */
+  public enum Result {
+    PENDING,
+    OK,
+    REFUSED,
+    UNCERTAIN
+  }
+
+  final String client;
+  final Kind kind;
+  final String key;
+  final long startNanos;
+  long endNanos = NEVER;
+  Result result = Result.PENDING;
+
+  /** What was put or got. No value is put twice, and null means absent. */
+  @Nullable String value;
+
+  /** For a put: no sooner than this may its value vanish by itself. */
+  long mayExpireAtNanos = NEVER;
+
+  private String remark = "";
+
+  Operation(String client, Kind kind, String key, @Nullable String value, long startNanos) {
+    this.client = client;
+    this.kind = kind;
+    this.key = key;
+    this.value = value;
+    this.startNanos = startNanos;
+  }
+
+  public Result result() {
+    return result;
+  }
+
+  public boolean hasEnded() {
+    return result != Result.PENDING;
+  }
+
+  public @Nullable String value() {
+    return value;
+  }
+
+  public void mayExpireAt(long nanos) {
+    mayExpireAtNanos = nanos;
+  }
+
+  /** Adds a few words to the printed history. */
+  public void remark(String words) {
+    remark += " (" + words + ")";
+  }
+
+  /** Whether it is a write that took effect, or may have. */
+  boolean mayHaveWritten() {
+    return kind != Kind.GET && result != Result.REFUSED;
+  }
+
+  /** The latest time at which it can take effect. */
+  long lastEffectNanos() {
+    return result == Result.OK ? endNanos : NEVER;
+  }
+
+  @Override
+  public String toString() {
+    String asked = client + " " + kind + " " + key + (kind == Kind.PUT ? " = " + value : "");
+    String answer =
+        kind == Kind.GET && result == Result.OK
+            ? (value == null ? "absent" : value)
+            : result.name().toLowerCase(Locale.ROOT);
+    return asked + " -> " + answer + (hasEnded() ? " at " + History.time(endNanos) : "") + remark;
+  }
+}

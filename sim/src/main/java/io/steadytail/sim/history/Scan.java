@@ -1,0 +1,54 @@
+package io.steadytail.sim.history;
+
+import io.steadytail.sim.history.Operation.Kind;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A whole scan. It is no snapshot, and it may show a write that is still in flight. It promises to
+ * list a key that exists from its start to its end, and not to list one that is absent throughout.
+ */
+record Scan(String client, long startNanos, long endNanos, Set<String> keys) {
+  void check(Map<String, List<Operation>> byKey) {
+    for (String key : keys) {
+      if (!mayExist(byKey.getOrDefault(key, List.of()))) {
+        throw new Violation(key, key + " was absent throughout, yet " + this);
+      }
+    }
+    byKey.forEach(
+        (key, operations) -> {
+          if (!keys.contains(key) && !mayBeAbsent(operations)) {
+            throw new Violation(key, key + " existed throughout, yet " + this);
+          }
+        });
+  }
+
+  private boolean mayExist(List<Operation> operations) {
+    return operations.stream().anyMatch(o -> o.kind == Kind.PUT && mayShow(o, operations));
+  }
+
+  private boolean mayBeAbsent(List<Operation> operations) {
+    return !replacedBeforeStart(-1, operations)
+        || operations.stream()
+            .filter(o -> o.kind == Kind.DELETE || o.mayExpireAtNanos <= endNanos)
+            .anyMatch(o -> mayShow(o, operations));
+  }
+
+  private boolean mayShow(Operation write, List<Operation> operations) {
+    return write.mayHaveWritten()
+        && write.startNanos <= endNanos
+        && !replacedBeforeStart(write.lastEffectNanos(), operations);
+  }
+
+  private boolean replacedBeforeStart(long afterNanos, List<Operation> operations) {
+    return operations.stream()
+        .filter(Operation::mayHaveWritten)
+        .anyMatch(o -> o.startNanos > afterNanos && o.lastEffectNanos() < startNanos);
+  }
+
+  @Override
+  public String toString() {
+    return client + "'s SCAN from " + History.time(startNanos) + " listed " + keys;
+  }
+}
