@@ -1,0 +1,205 @@
+package io.steadytail.testkit;
+
+import io.steadytail.core.Loop;
+import io.steadytail.core.disk.Disk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder in memory that can fail in every way that a real one does. It outlives the processes
+ * that {@link #mount} it, and one seed always gives the same behaviour.
+ */
+public final class SimDisk {
+  final SplittableRandom random;
+  final TreeMap<String, SimFile> files = new TreeMap<>();
+  long capacityBytes = 1L << 40;
+  double readErrorRate;
+  double writeErrorRate;
+  double syncErrorRate;
+
+  private final TreeMap<String, SimFile> syncedFiles = new TreeMap<>();
+  private final List<Consumer<Map<String, SimFile>>> unsyncedNames = new ArrayList<>();
+  private long minLatencyNanos = 20_000;
+  private long maxLatencyNanos = 400_000;
+  private @Nullable SimMount mount;
+
+  public SimDisk(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  /** The view of one process. An earlier one is cut off, as by {@link #killProcess}. */
+  public Disk mount(Loop loop) {
+    killProcess();
+    mount = new SimMount(this, loop);
+    return mount;
+  }
+
+  /** No callback runs any more. Writes in flight may have begun, and the page cache is kept. */
+  public void killProcess() {
+    if (mount != null) {
+      mount.cutOff();
+      mount = null;
+    }
+  }
+
+  /** Kills the process, and keeps an arbitrary subset of the unsynced sectors and names. */
+  public void powerLoss() {
+    killProcess();
+    for (var change : unsyncedNames) {
+      if (random.nextBoolean()) {
+        change.accept(syncedFiles);
+      }
+    }
+    unsyncedNames.clear();
+    files.clear();
+    files.putAll(syncedFiles);
+    files.values().forEach(file -> file.losePower(random));
+  }
+
+  /** Every file's bytes as reads see them now. */
+  public record Snapshot(Map<String, byte[]> files) {}
+
+  public Snapshot snapshot() {
+    var copy = new TreeMap<String, byte[]>();
+    files.forEach((name, file) -> copy.put(name, file.bytes()));
+    return new Snapshot(copy);
+  }
+
+  /** Kills the process and restores a snapshot, which may be another disk's. */
+  public void rollBack(Snapshot snapshot) {
+    wipe();
+    snapshot.files().forEach((name, bytes) -> files.put(name, SimFile.holding(bytes)));
+    syncedFiles.putAll(files);
+  }
+
+  /** Kills the process and empties the folder. */
+  public void wipe() {
+    killProcess();
+    files.clear();
+    syncedFiles.clear();
+    unsyncedNames.clear();
+  }
+
+  /** Flips a bit in a random file, removes one, or cuts one short. Says what it did. */
+  public String damageSomething() {
+    return switch (random.nextInt(4)) {
+      case 0 -> truncateSomeFile();
+      case 1 -> removeSomeFile();
+      default -> flipSomeBit();
+    };
+  }
+
+  public String flipSomeBit() {
+    return onSomeFile("flipped a bit in ", name -> flipBit(name, random.nextLong(size(name) * 8)));
+  }
+
+  public String truncateSomeFile() {
+    return onSomeFile("truncated ", name -> truncate(name, random.nextLong(size(name))));
+  }
+
+  public String removeSomeFile() {
+    return onSomeFile("removed ", this::remove);
+  }
+
+  public void flipBit(String name, long bit) {
+    file(name).flipBit(bit);
+  }
+
+  public void truncate(String name, long bytes) {
+    file(name).truncate((int) bytes);
+  }
+
+  public void remove(String name) {
+    files.remove(name);
+    syncedFiles.remove(name);
+    unsyncedNames.add(names -> names.remove(name));
+  }
+
+  /** Each read fails with this probability. */
+  public void failReads(double rate) {
+    readErrorRate = rate;
+  }
+
+  /** Each write fails with this probability, perhaps after its data has gone in. */
+  public void failWrites(double rate) {
+    writeErrorRate = rate;
+  }
+
+  /** Each sync fails with this probability, losing sectors that reads go on returning. */
+  public void failSyncs(double rate) {
+    syncErrorRate = rate;
+  }
+
+  /** A write that would grow the files past this size fails. */
+  public void capacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public void latency(long minNanos, long maxNanos) {
+    minLatencyNanos = minNanos;
+    maxLatencyNanos = maxNanos;
+  }
+
+  /** Ends the errors and the capacity limit. Damage stays. */
+  public void heal() {
+    readErrorRate = 0;
+    writeErrorRate = 0;
+    syncErrorRate = 0;
+    capacityBytes = 1L << 40;
+  }
+
+  public List<String> fileNames() {
+    return List.copyOf(files.keySet());
+  }
+
+  public long size(String name) {
+    return file(name).size();
+  }
+
+  public long usedBytes() {
+    long bytes = 0;
+    for (SimFile file : files.values()) {
+      bytes += file.size();
+    }
+    return bytes;
+  }
+
+  long drawLatencyNanos() {
+    return random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
+  }
+
+  boolean happens(double rate) {
+    return rate > 0 && random.nextDouble() < rate;
+  }
+
+  void changeNames(Consumer<Map<String, SimFile>> change) {
+    change.accept(files);
+    unsyncedNames.add(change);
+  }
+
+  void syncNames() {
+    syncedFiles.clear();
+    syncedFiles.putAll(files);
+    unsyncedNames.clear();
+  }
+
+  private SimFile file(String name) {
+    return Objects.requireNonNull(files.get(name), name);
+  }
+
+  private String onSomeFile(String verb, Consumer<String> harm) {
+    List<String> names = files.keySet().stream().filter(name -> size(name) > 0).toList();
+    if (names.isEmpty()) {
+      return "found no file";
+    }
+    String name = names.get(random.nextInt(names.size()));
+    harm.accept(name);
+    return verb + name;
+  }
+}
