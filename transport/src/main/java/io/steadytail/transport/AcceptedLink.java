@@ -1,0 +1,98 @@
+package io.steadytail.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.net.Rights;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A link that a peer opened. It lasts as long as its socket.
+ *
+ * <p>It stops reading requests while replies are piling up. The dialling end never stops reading,
+ * so the two can't wait for each other.
+ */
+final class AcceptedLink extends Connection implements Link {
+  private static final int PAUSE_BYTES = 1 << 20;
+  private static final long REASSURE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Receiver receiver;
+  private final Rights rights;
+  private long reassuredNanos;
+
+  AcceptedLink(NettyNetwork network, Channel channel, Receiver receiver, Rights rights) {
+    super(network, channel);
+    this.receiver = receiver;
+    this.rights = rights;
+    reassuredNanos = loop.nowNanos();
+  }
+
+  void welcome(Hello hello) {
+    if (acceptCluster(hello.cluster())) {
+      Frames.writeSignal(output(), Frames.WELCOME, tellCluster());
+      channel.pipeline().addLast(this);
+      loop.guarded(() -> receiver.onUp(this));
+    }
+  }
+
+  @Override
+  public boolean send(Message message) {
+    return write(message);
+  }
+
+  @Override
+  public boolean isUp() {
+    return isOpen();
+  }
+
+  @Override
+  public Rights rights() {
+    return rights;
+  }
+
+  /** What was sent before this still leaves, if the socket has room for it. */
+  @Override
+  public void close() {
+    flush();
+    super.close();
+  }
+
+  @Override
+  void onMessage(Message message) {
+    receiver.onMessage(this, message);
+  }
+
+  @Override
+  void onSignal(int signal, ByteBuf fields) {
+    if (signal != Frames.PING) {
+      throw new IllegalArgumentException("unexpected signal " + signal);
+    }
+    Frames.writeSignal(output(), Frames.PONG);
+  }
+
+  /** On a slow network a ping can queue behind large frames, so progress is answered too. */
+  @Override
+  void onInput(boolean midFrame) {
+    if (midFrame && loop.nowNanos() - reassuredNanos > REASSURE_NANOS) {
+      reassuredNanos = loop.nowNanos();
+      Frames.writeSignal(output(), Frames.PONG);
+    }
+  }
+
+  @Override
+  void onObjection(String reason) {
+    Frames.writeRefusal(output(), reason);
+  }
+
+  @Override
+  void onClosed() {
+    receiver.onDown(this);
+  }
+
+  @Override
+  boolean shouldPause(long unsentBytes) {
+    return unsentBytes >= PAUSE_BYTES;
+  }
+}

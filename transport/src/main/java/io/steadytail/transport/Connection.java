@@ -1,0 +1,265 @@
+package io.steadytail.transport;
+
+import static io.netty.handler.codec.ByteToMessageDecoder.MERGE_CUMULATOR;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.steadytail.protocol.net.Message;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of one socket. An idle one holds no buffer, and all that a busy one holds beyond the
+ * current turn counts against its loop's {@link BufferBudget}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+abstract class Connection extends ChannelInboundHandlerAdapter {
+  private static final int MAX_UNSENT_BYTES = 16 << 20;
+
+  /** More than this in one system call saves nothing, and keeps the peer waiting. */
+  private static final int FLUSH_EARLY_BYTES = 60 << 10;
+
+  private static final int MIN_BUFFER_BYTES = 2048;
+
+  final NettyLoop loop;
+  final Channel channel;
+  private final Codecs codecs;
+  private final ClusterId cluster;
+  private final BufferBudget.Account account;
+  private final Runnable flushAtEndOfTurn = this::endTurn;
+
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+  private @Nullable ByteBuf output;
+  private int nextOutputBytes = MIN_BUFFER_BYTES;
+  private long unsentBytes;
+  private boolean flushDue;
+  private boolean paused;
+  private boolean closed;
+
+  private @Nullable UUID peerCluster;
+  private boolean toldCluster;
+  private boolean sameCluster;
+
+  Connection(NettyNetwork network, Channel channel) {
+    this.loop = network.loop();
+    this.codecs = network.codecs();
+    this.cluster = network.cluster();
+    this.channel = channel;
+    account = loop.buffers().open(this::close);
+  }
+
+  abstract void onMessage(Message message);
+
+  abstract void onSignal(int signal, ByteBuf fields);
+
+  /** Some bytes arrived, and the last of them may be only part of a frame. */
+  abstract void onInput(boolean midFrame);
+
+  /** The peer can't be talked to. The connection closes after this. */
+  abstract void onObjection(String reason);
+
+  abstract void onClosed();
+
+  /** Whether to take no more input until the peer has read what it was sent. */
+  abstract boolean shouldPause(long unsentBytes);
+
+  final boolean isOpen() {
+    return !closed;
+  }
+
+  final boolean write(Message message) {
+    if (closed || unsentBytes >= MAX_UNSENT_BYTES) {
+      return false;
+    }
+    if (!toldCluster && cluster.get() != null) {
+      Frames.writeSignal(output(), Frames.CLUSTER, tellCluster());
+    }
+    ByteBuf out = output();
+    codecs.writeFrame(message, out);
+    if (out.readableBytes() >= FLUSH_EARLY_BYTES) {
+      flush();
+    }
+    return true;
+  }
+
+  /** The buffer that leaves at the end of this turn. */
+  final ByteBuf output() {
+    if (output == null) {
+      output = channel.alloc().directBuffer(nextOutputBytes);
+      if (!flushDue) {
+        flushDue = true;
+        loop.atEndOfTurn(flushAtEndOfTurn);
+      }
+    }
+    return output;
+  }
+
+  /** The cluster's id, for a caller that is about to send it. */
+  final @Nullable UUID tellCluster() {
+    UUID id = cluster.get();
+    toldCluster = id != null;
+    return id;
+  }
+
+  /** Returns false, having closed the connection, if the peer belongs to another cluster. */
+  final boolean acceptCluster(@Nullable UUID peer) {
+    peerCluster = peer;
+    boolean bothKnown = peer != null && cluster.get() != null;
+    String objection = cluster.objectionTo(peer);
+    sameCluster = bothKnown && objection == null;
+    if (objection != null) {
+      object(objection);
+    }
+    return objection == null;
+  }
+
+  final void object(String reason) {
+    onObjection(reason);
+    flush();
+    close();
+  }
+
+  /** {@link #onClosed} follows later, never within this call. */
+  public void close() {
+    closed = true;
+    channel.close();
+  }
+
+  private void endTurn() {
+    flushDue = false;
+    flush();
+  }
+
+  final void flush() {
+    ByteBuf out = output;
+    if (out == null) {
+      return;
+    }
+    output = null;
+    int bytes = out.capacity();
+    // Growing a buffer copies it, so the size follows the largest of the recent batches.
+    nextOutputBytes =
+        Math.clamp(
+            Math.max(2L * out.readableBytes(), nextOutputBytes - nextOutputBytes / 16),
+            MIN_BUFFER_BYTES,
+            64 << 10);
+    ChannelFuture written = channel.writeAndFlush(out);
+    if (!written.isDone()) {
+      unsentBytes += bytes;
+      written.addListener(_ -> sent(bytes));
+      settleAccount();
+    }
+  }
+
+  private void sent(int bytes) {
+    unsentBytes -= bytes;
+    account.progressed();
+    settleAccount();
+    if (paused && !shouldPause(unsentBytes)) {
+      paused = false;
+      loop.execute(this::resume);
+    }
+  }
+
+  private void resume() {
+    readFrames();
+    channel.config().setAutoRead(!paused);
+  }
+
+  private void settleAccount() {
+    account.hold(closed ? 0 : unsentBytes + input.capacity());
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object bytes) {
+    input = MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) bytes);
+    readFrames();
+    onInput(input.isReadable());
+  }
+
+  private void readFrames() {
+    ByteBuf in = input;
+    int end = in.writerIndex();
+    while (!closed && in.readableBytes() >= Integer.BYTES) {
+      if (shouldPause(unsentBytes)) {
+        paused = true;
+        channel.config().setAutoRead(false);
+        break;
+      }
+      int length = in.getInt(in.readerIndex());
+      int frameEnd = in.readerIndex() + Integer.BYTES + length;
+      if (length < 1 || length > Frames.MAX_BYTES) {
+        object("a frame has the impossible length " + length);
+      } else if (frameEnd <= end) {
+        readFrame(in.skipBytes(Integer.BYTES).writerIndex(frameEnd));
+        in.setIndex(frameEnd, end);
+      } else {
+        break;
+      }
+    }
+    keepUnread();
+  }
+
+  private void keepUnread() {
+    ByteBuf in = input;
+    if (closed || !in.isReadable()) {
+      input = Unpooled.EMPTY_BUFFER;
+      in.release();
+    } else if (in.readerIndex() > 0) {
+      input = channel.alloc().directBuffer(in.readableBytes()).writeBytes(in);
+      in.release();
+      account.progressed();
+    }
+    settleAccount();
+  }
+
+  private void readFrame(ByteBuf frame) {
+    Message message;
+    try {
+      int type = frame.readUnsignedByte();
+      if (type == Frames.SIGNAL) {
+        readSignal(frame.readUnsignedByte(), frame);
+        return;
+      }
+      message = codecs.decode(type, frame);
+    } catch (RuntimeException malformed) {
+      object("a frame is malformed: " + malformed.getMessage());
+      return;
+    }
+    // This end may have learned its own cluster only after the handshake.
+    if (sameCluster || acceptCluster(peerCluster)) {
+      try {
+        onMessage(message);
+      } catch (Throwable cause) {
+        loop.fail(cause);
+      }
+    }
+  }
+
+  private void readSignal(int signal, ByteBuf fields) {
+    if (signal == Frames.CLUSTER) {
+      acceptCluster(Frames.readCluster(fields));
+    } else {
+      onSignal(signal, fields);
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+    keepUnread();
+    loop.guarded(this::onClosed);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      loop.fail(cause);
+    }
+    close();
+  }
+}

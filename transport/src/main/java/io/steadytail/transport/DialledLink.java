@@ -1,0 +1,228 @@
+package io.steadytail.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.net.Rights;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link that this loop opened. It dials again until it is closed, and gives up on a socket whose
+ * peer has gone silent.
+ *
+ * <p>Silence is counted in ticks of this loop rather than in time, so that a pause of this process
+ * is not blamed on its peers.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure closes the channel, which redials.
+final class DialledLink implements Link {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int PING_AFTER_SENDING_TICKS = 3;
+  private static final int PING_WHEN_IDLE_TICKS = 30;
+  private static final int PONG_TICKS = 15;
+  private static final int CONNECT_TICKS = 10;
+  private static final int HANDSHAKE_TICKS = 100;
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final NettyNetwork network;
+  private final NettyLoop loop;
+  private final Endpoint to;
+  private final Receiver receiver;
+
+  private @Nullable Attempt attempt;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private boolean ended;
+
+  DialledLink(NettyNetwork network, Endpoint to, Receiver receiver) {
+    this.network = network;
+    this.loop = network.loop();
+    this.to = to;
+    this.receiver = receiver;
+  }
+
+  @Override
+  public boolean send(Message message) {
+    Attempt current = attempt;
+    if (current == null || !current.welcomed) {
+      return false;
+    }
+    current.unanswered = true;
+    return current.write(message);
+  }
+
+  @Override
+  public boolean isUp() {
+    return attempt != null && attempt.welcomed && attempt.isOpen();
+  }
+
+  /** Only nodes accept links, and with TLS the handshake has checked that this is one. */
+  @Override
+  public Rights rights() {
+    return Rights.NODE;
+  }
+
+  @Override
+  public void close() {
+    ended = true;
+    network.forget(this);
+    if (attempt != null) {
+      attempt.flush();
+      attempt.close();
+    }
+  }
+
+  void tick() {
+    if (attempt != null) {
+      attempt.tick();
+    }
+  }
+
+  /** Looking up a name can block, so it happens away from the loop. */
+  void dial() {
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(to.host(), to.port()), Thread::startVirtualThread)
+        .thenAccept(address -> loop.execute(() -> connect(address)));
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (ended || loop.eventLoop().isShuttingDown()) {
+      return;
+    }
+    Channel channel = Sockets.newClient();
+    Sockets.tune(channel);
+    Tls tls = network.access().tls();
+    if (tls != null) {
+      channel.pipeline().addLast(tls.dial(channel.alloc(), to.host(), to.port()));
+    }
+    attempt = new Attempt(channel);
+    channel.pipeline().addLast(attempt);
+    channel.closeFuture().addListener(_ -> loop.execute(this::lost));
+    loop.eventLoop().register(channel);
+    channel
+        .connect(address)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                channel.close();
+              }
+            });
+  }
+
+  private void lost() {
+    attempt = null;
+    if (!ended) {
+      loop.schedule(loop.random().nextLong(backoffNanos / 2, backoffNanos), this::dial);
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      receiver.onDown(this);
+    }
+  }
+
+  /** One socket of the link. */
+  private final class Attempt extends Connection {
+    private boolean welcomed;
+    private boolean unanswered;
+    private int silentTicks;
+    private int unansweredTicks;
+    private int ticksSincePing = -1;
+
+    Attempt(Channel channel) {
+      super(network, channel);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      new Hello(tellCluster(), to.lane(), network.access().credentials()).write(output());
+    }
+
+    void tick() {
+      silentTicks++;
+      if (!welcomed) {
+        if (silentTicks > (channel.isActive() ? HANDSHAKE_TICKS : CONNECT_TICKS)) {
+          close();
+        }
+      } else if (ticksSincePing >= 0) {
+        if (++ticksSincePing > PONG_TICKS) {
+          close();
+        }
+      } else if (silentTicks > PING_WHEN_IDLE_TICKS
+          || (unanswered && ++unansweredTicks > PING_AFTER_SENDING_TICKS)) {
+        ticksSincePing = 0;
+        Frames.writeSignal(output(), Frames.PING);
+      }
+    }
+
+    @Override
+    void onInput(boolean midFrame) {
+      silentTicks = 0;
+      unansweredTicks = 0;
+      ticksSincePing = -1;
+    }
+
+    @Override
+    void onMessage(Message message) {
+      unanswered = false;
+      if (welcomed) {
+        receiver.onMessage(DialledLink.this, message);
+      } else {
+        object("it skipped the handshake");
+      }
+    }
+
+    @Override
+    void onSignal(int signal, ByteBuf fields) {
+      switch (signal) {
+        case Frames.PONG -> unanswered = false;
+        case Frames.REFUSED -> object(Frames.readRefusal(fields));
+        case Frames.WELCOME -> onWelcome(fields);
+        default -> throw new IllegalArgumentException("unexpected signal " + signal);
+      }
+    }
+
+    private void onWelcome(ByteBuf fields) {
+      if (network.access().tls() != null && !Tls.peerIsNode(channel)) {
+        object("its certificate is not a node's");
+      } else if (!welcomed && acceptCluster(Frames.readCluster(fields))) {
+        welcomed = true;
+        backoffNanos = MIN_BACKOFF_NANOS;
+        network.welcomed(to);
+        loop.guarded(() -> receiver.onUp(DialledLink.this));
+      }
+    }
+
+    @Override
+    void onObjection(String reason) {
+      backoffNanos = MAX_BACKOFF_NANOS;
+      network.refused(to, reason);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      switch (cause.getCause()) {
+        case NotSslRecordException _ -> onObjection("it does not use TLS");
+        case SSLException failure -> onObjection("TLS failed: " + failure.getMessage());
+        case null, default -> {}
+      }
+      super.exceptionCaught(context, cause);
+    }
+
+    @Override
+    void onClosed() {
+      // The channel's close future reports this, for sockets that never connected too.
+    }
+
+    @Override
+    boolean shouldPause(long unsentBytes) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.steadytail.transport;
+
+import static io.netty.handler.codec.ByteToMessageDecoder.MERGE_CUMULATOR;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.net.Rights;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a new connection through TLS and the native handshake, tells the two protocols apart by
+ * their first byte, and moves it to the loop that will serve it.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in handlerRemoved.
+final class Doorway extends ChannelInboundHandlerAdapter {
+  private static final byte TLS_HANDSHAKE = 0x16;
+  private static final long HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Listener listener;
+  private final Channel channel;
+  private ByteBuf held = Unpooled.EMPTY_BUFFER;
+  private Loop.@Nullable Timer deadline;
+  private boolean encrypted;
+  private boolean decided;
+
+  Doorway(Listener listener, Channel channel) {
+    this.listener = listener;
+    this.channel = channel;
+    // Pools open Redis connections long before they use them. With TLS, even those say hello.
+    if (listener.tls() != null) {
+      startDeadline();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    held = MERGE_CUMULATOR.cumulate(context.alloc(), held, (ByteBuf) bytes);
+    if (decided || !held.isReadable()) {
+      return;
+    }
+    byte first = held.getByte(held.readerIndex());
+    Tls tls = listener.tls();
+    if (tls != null && !encrypted && first == TLS_HANDSHAKE) {
+      startTls(context, tls);
+    } else if (first == Hello.MAGIC) {
+      readHello(tls != null && !encrypted);
+    } else if (tls != null && !encrypted) {
+      turnAway(Unpooled.copiedBuffer("-ERR this port requires TLS\r\n", US_ASCII));
+    } else if (first == TLS_HANDSHAKE) {
+      turnAway(Unpooled.copiedBuffer("-ERR this port does not use TLS\r\n", US_ASCII));
+    } else {
+      toFront();
+    }
+  }
+
+  private void startTls(ChannelHandlerContext context, Tls tls) {
+    encrypted = true;
+    var handler = tls.accept(context.alloc());
+    handler.handshakeFuture().addListener(_ -> stopDeadline());
+    channel.pipeline().addFirst(handler);
+    channel.pipeline().fireChannelRead(takeHeld());
+  }
+
+  private void toFront() {
+    Listener.Front front = listener.nextFront();
+    if (front == null) {
+      channel.close();
+    } else {
+      moveTo(front.loop(), () -> front.install().accept(channel));
+    }
+  }
+
+  private void readHello(boolean lacksTls) {
+    startDeadline();
+    Hello hello;
+    try {
+      hello = Hello.read(held);
+    } catch (IllegalArgumentException malformed) {
+      refuse(String.valueOf(malformed.getMessage()));
+      return;
+    }
+    if (hello != null && lacksTls) {
+      refuse("this port requires TLS");
+    } else if (hello != null) {
+      identify(hello);
+    }
+  }
+
+  private void identify(Hello hello) {
+    Rights proved = Tls.peerIsNode(channel) ? Rights.NODE : listener.authenticator().anonymous();
+    Credentials credentials = hello.credentials();
+    if (proved != null) {
+      toLane(hello, proved);
+    } else if (credentials == null) {
+      refuse("a user name and a password are required");
+    } else {
+      stopReading();
+      listener
+          .authenticator()
+          .authenticate(credentials)
+          .whenComplete(
+              (rights, busy) ->
+                  listener
+                      .loop()
+                      .execute(busy == null ? () -> checked(hello, rights) : channel::close));
+    }
+  }
+
+  private void checked(Hello hello, Optional<Rights> rights) {
+    if (rights.isPresent()) {
+      toLane(hello, rights.get());
+    } else {
+      refuse("the user name or the password is wrong");
+    }
+  }
+
+  private void toLane(Hello hello, Rights rights) {
+    NettyNetwork lane = listener.lane(hello.lane());
+    if (lane == null) {
+      refuse("it is not a node, or has no shard " + hello.lane());
+    } else {
+      moveTo(lane.loop(), () -> lane.accept(channel, hello, rights));
+    }
+  }
+
+  private void moveTo(NettyLoop target, Runnable install) {
+    stopReading();
+    stopDeadline();
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              // The events that deregistering has queued must run before another thread owns it.
+              listener.loop().execute(() -> register(target, install));
+            });
+  }
+
+  private void register(NettyLoop target, Runnable install) {
+    if (channel.isOpen()) {
+      target
+          .eventLoop()
+          .register(channel)
+          .addListener(
+              registered -> {
+                if (registered.isSuccess()) {
+                  target.guarded(() -> arrive(install));
+                }
+              });
+    }
+  }
+
+  private void arrive(Runnable install) {
+    ByteBuf early = takeHeld();
+    channel.config().setAutoRead(true);
+    install.run();
+    if (channel.isOpen()) {
+      channel.pipeline().context(this).fireChannelRead(early).fireChannelReadComplete();
+      channel.pipeline().remove(this);
+    } else {
+      early.release();
+    }
+  }
+
+  private void refuse(String reason) {
+    turnAway(Frames.writeRefusal(channel.alloc().buffer(), reason));
+  }
+
+  private void turnAway(ByteBuf farewell) {
+    stopReading();
+    channel.writeAndFlush(farewell).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void stopReading() {
+    decided = true;
+    channel.config().setAutoRead(false);
+  }
+
+  private void startDeadline() {
+    if (deadline == null) {
+      deadline = listener.loop().schedule(HANDSHAKE_NANOS, channel::close);
+    }
+  }
+
+  private void stopDeadline() {
+    if (deadline != null) {
+      deadline.cancel();
+      deadline = null;
+    }
+  }
+
+  private ByteBuf takeHeld() {
+    ByteBuf bytes = held;
+    held = Unpooled.EMPTY_BUFFER;
+    return bytes;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    stopDeadline();
+    takeHeld().release();
+    context.fireChannelInactive();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      listener.loop().fail(cause);
+    }
+    channel.close();
+  }
+}

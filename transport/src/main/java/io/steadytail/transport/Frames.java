@@ -1,0 +1,60 @@
+package io.steadytail.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The framing that follows a {@link Hello}: a 32-bit length, then a type byte and its fields. Type
+ * 0 is the transport's own, and its second byte says which signal it is.
+ */
+final class Frames {
+  static final int MAX_BYTES = (8 << 20) + (256 << 10);
+  static final int SIGNAL = 0;
+
+  /** The answer to an acceptable hello. It has the cluster's id. */
+  static final int WELCOME = 1;
+
+  /** The last frame of a refused connection. It has the reason. */
+  static final int REFUSED = 2;
+
+  /** The sender has learned its cluster's id since the handshake. */
+  static final int CLUSTER = 3;
+
+  static final int PING = 4;
+  static final int PONG = 5;
+
+  private static final UUID NO_CLUSTER = new UUID(0, 0);
+
+  private Frames() {}
+
+  static void writeSignal(ByteBuf out, int signal) {
+    out.writeInt(2).writeByte(SIGNAL).writeByte(signal);
+  }
+
+  static void writeSignal(ByteBuf out, int signal, @Nullable UUID cluster) {
+    writeCluster(out.writeInt(18).writeByte(SIGNAL).writeByte(signal), cluster);
+  }
+
+  static ByteBuf writeRefusal(ByteBuf out, String reason) {
+    byte[] text = reason.getBytes(UTF_8);
+    return out.writeInt(2 + text.length).writeByte(SIGNAL).writeByte(REFUSED).writeBytes(text);
+  }
+
+  /** The text ends up in logs, so it is cut short and loses its control characters. */
+  static String readRefusal(ByteBuf in) {
+    return in.readString(Math.min(in.readableBytes(), 300), UTF_8).replaceAll("\\p{Cntrl}", " ");
+  }
+
+  static void writeCluster(ByteBuf out, @Nullable UUID cluster) {
+    UUID id = cluster == null ? NO_CLUSTER : cluster;
+    out.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
+  }
+
+  static @Nullable UUID readCluster(ByteBuf in) {
+    UUID id = new UUID(in.readLong(), in.readLong());
+    return id.equals(NO_CLUSTER) ? null : id;
+  }
+}

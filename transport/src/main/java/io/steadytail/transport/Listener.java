@@ -1,0 +1,142 @@
+package io.steadytail.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one port of a node or a gateway. Handshakes, TLS included, run on a thread of its own, so a
+ * storm of new connections does not delay reads. A {@link Doorway} then moves each connection to
+ * the loop that serves it.
+ */
+public final class Listener implements AutoCloseable {
+  static final int MAX_CONNECTIONS = 20_000;
+
+  /** Serves Redis connections. {@code install} runs on the loop, and adds handlers to a channel. */
+  public record Front(NettyLoop loop, Consumer<Channel> install) {}
+
+  private final @Nullable Tls tls;
+  private final Authenticator authenticator;
+  private final Map<Integer, NettyNetwork> lanes;
+  private final List<Front> fronts;
+  private final NettyLoop loop;
+  private final AtomicInteger connections = new AtomicInteger();
+  private int lastFront;
+  private int port;
+
+  private Listener(
+      @Nullable Tls tls,
+      Authenticator authenticator,
+      Map<Integer, NettyNetwork> lanes,
+      List<Front> fronts,
+      NettyLoop loop) {
+    this.tls = tls;
+    this.authenticator = authenticator;
+    this.lanes = Map.copyOf(lanes);
+    this.fronts = List.copyOf(fronts);
+    this.loop = loop;
+  }
+
+  /**
+   * Starts listening. Native connections name one of {@code lanes}, and others share the fronts.
+   */
+  public static Listener open(
+      InetSocketAddress address,
+      @Nullable Tls tls,
+      Authenticator authenticator,
+      Map<Integer, NettyNetwork> lanes,
+      List<Front> fronts,
+      Consumer<Throwable> onFatal)
+      throws IOException {
+    var listener =
+        new Listener(tls, authenticator, lanes, fronts, new NettyLoop("listener", onFatal));
+    listener.bind(address);
+    return listener;
+  }
+
+  public int port() {
+    return port;
+  }
+
+  public int connections() {
+    return connections.get();
+  }
+
+  /** Stops accepting. Connections that have moved on last as long as their loops. */
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void bind(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop.eventLoop())
+            .channelFactory((ChannelFactory<ServerChannel>) Sockets::newServer)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    admit(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "can't listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void admit(Channel channel) {
+    int count = connections.incrementAndGet();
+    channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    if (count > MAX_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    Sockets.tune(channel);
+    channel.pipeline().addLast(new Doorway(this, channel));
+  }
+
+  @Nullable Tls tls() {
+    return tls;
+  }
+
+  Authenticator authenticator() {
+    return authenticator;
+  }
+
+  NettyLoop loop() {
+    return loop;
+  }
+
+  @Nullable NettyNetwork lane(int lane) {
+    return lanes.get(lane);
+  }
+
+  @Nullable Front nextFront() {
+    if (fronts.isEmpty()) {
+      return null;
+    }
+    lastFront = (lastFront + 1) % fronts.size();
+    return fronts.get(lastFront);
+  }
+}

@@ -1,0 +1,152 @@
+package io.steadytail.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.steadytail.core.Loop;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A loop on a thread of its own. Each turn reads the sockets, runs due timers, runs deferred tasks,
+ * and then flushes, so that all that a turn says to one peer costs one system call.
+ */
+public final class NettyLoop implements Loop, AutoCloseable {
+  /** Tasks that keep deferring more tasks get this long before the sockets have their turn. */
+  private static final long TASK_QUANTUM_NANOS = 200_000;
+
+  private static final long BUFFER_BUDGET_BYTES = 64 << 20;
+
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
+  private final Consumer<Throwable> onFatal;
+  private final Turns turns;
+
+  /** {@code onFatal} hears of whatever a task, a timer or a receiver throws. */
+  public NettyLoop(String threadName, Consumer<Throwable> onFatal) {
+    this.onFatal = onFatal;
+    turns = new Turns(threadName);
+    turns.execute(() -> {}); // Netty starts the thread at its first task.
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    turns.defer(task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    if (turns.isShuttingDown()) {
+      return () -> {};
+    }
+    Future<?> timer = turns.schedule(() -> guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  /** Runs a flush once, after this turn's input, timers and tasks. Call it on the loop. */
+  public void atEndOfTurn(Runnable flush) {
+    turns.flushes.add(flush);
+  }
+
+  public EventLoop eventLoop() {
+    return turns;
+  }
+
+  public boolean inLoop() {
+    return turns.inEventLoop();
+  }
+
+  public BufferBudget buffers() {
+    return buffers;
+  }
+
+  /** Reports a failure after which the loop's state can't be trusted. */
+  public void fail(Throwable cause) {
+    onFatal.accept(cause);
+  }
+
+  /** Closes the loop's connections and ends its thread. Other threads wait for that. */
+  @Override
+  public void close() {
+    var ended = turns.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    if (!inLoop()) {
+      ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+
+  void guarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable cause) {
+      fail(cause);
+    }
+  }
+
+  /**
+   * Keeps tasks out of Netty's own queue, which runs them for up to a second without looking at a
+   * socket, and only logs what they throw.
+   */
+  private final class Turns extends SingleThreadIoEventLoop {
+    private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
+    private final Queue<Runnable> flushes = new ArrayDeque<>();
+
+    Turns(String name) {
+      super(null, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
+    }
+
+    void defer(Runnable task) {
+      tasks.add(task);
+      wakeup(inEventLoop());
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return !tasks.isEmpty() || super.hasTasks();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      if (!tasks.isEmpty()) {
+        runTasks();
+      }
+      for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {
+        guarded(flush);
+      }
+    }
+
+    private void runTasks() {
+      long start = System.nanoTime();
+      int ran = 0;
+      // All that was waiting runs, or a busy socket could starve disk completions.
+      int waiting = tasks.size();
+      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+        guarded(task);
+        if (++ran >= waiting && System.nanoTime() - start > TASK_QUANTUM_NANOS) {
+          return;
+        }
+      }
+    }
+  }
+}

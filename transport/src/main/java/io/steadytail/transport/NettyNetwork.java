@@ -1,0 +1,117 @@
+package io.steadytail.transport;
+
+import io.netty.channel.Channel;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.net.Rights;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One loop's TCP links. Closing the loop closes them. */
+public final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final long LOG_GAP_NANOS = 10_000_000_000L;
+
+  private final NettyLoop loop;
+  private final Codecs codecs;
+  private final ClusterId cluster;
+  private final Access access;
+  private final Set<DialledLink> dialled = new LinkedHashSet<>();
+
+  private @Nullable Receiver listener;
+  private boolean ticking;
+  private long loggedNanos;
+  private @Nullable Endpoint refusedBy;
+  private volatile @Nullable String lastRefusal;
+
+  public NettyNetwork(NettyLoop loop, List<Codec> codecs, ClusterId cluster, Access access) {
+    this.loop = loop;
+    this.codecs = new Codecs(codecs);
+    this.cluster = cluster;
+    this.access = access;
+    loggedNanos = loop.nowNanos() - LOG_GAP_NANOS;
+  }
+
+  @Override
+  public Link connect(Endpoint to, Receiver receiver) {
+    var link = new DialledLink(this, to, receiver);
+    dialled.add(link);
+    link.dial();
+    if (!ticking) {
+      ticking = true;
+      loop.schedule(DialledLink.TICK_NANOS, this::tick);
+    }
+    return link;
+  }
+
+  @Override
+  public void listen(Receiver receiver) {
+    listener = receiver;
+  }
+
+  /**
+   * Why a peer last turned a link down (a wrong password, another cluster, a bad certificate),
+   * unless it has accepted one since. Any thread may ask.
+   */
+  public @Nullable String lastRefusal() {
+    return lastRefusal;
+  }
+
+  public NettyLoop loop() {
+    return loop;
+  }
+
+  Codecs codecs() {
+    return codecs;
+  }
+
+  ClusterId cluster() {
+    return cluster;
+  }
+
+  Access access() {
+    return access;
+  }
+
+  /** Takes over a connection that has moved to this loop. One that comes too early dials again. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void accept(Channel channel, Hello hello, Rights rights) {
+    if (listener == null) {
+      channel.close();
+    } else {
+      new AcceptedLink(this, channel, listener, rights).welcome(hello);
+    }
+  }
+
+  void forget(DialledLink link) {
+    dialled.remove(link);
+  }
+
+  void refused(Endpoint by, String reason) {
+    refusedBy = by;
+    lastRefusal = "can't talk to " + by.host() + ":" + by.port() + ": " + reason;
+    if (loop.nowNanos() - loggedNanos >= LOG_GAP_NANOS) {
+      loggedNanos = loop.nowNanos();
+      LOG.warn("{}", lastRefusal);
+    }
+  }
+
+  void welcomed(Endpoint by) {
+    if (by.equals(refusedBy)) {
+      refusedBy = null;
+      lastRefusal = null;
+    }
+  }
+
+  private void tick() {
+    dialled.forEach(DialledLink::tick);
+    loop.schedule(DialledLink.TICK_NANOS, this::tick);
+  }
+}

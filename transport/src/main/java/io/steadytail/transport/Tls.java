@@ -1,0 +1,81 @@
+package io.steadytail.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** TLS from PEM files. A dialler checks the host name, and that the certificate is a node's. */
+public final class Tls {
+  /** The organisational unit that marks a node, since an authority may sign for others too. */
+  public static final String NODE_UNIT = "steadytail-node";
+
+  private final SslContext dialling;
+  private final @Nullable SslContext accepting;
+
+  private Tls(SslContext dialling, @Nullable SslContext accepting) {
+    this.dialling = dialling;
+    this.accepting = accepting;
+  }
+
+  /** For a client, which has no certificate of its own. */
+  public static Tls trusting(Path authority) {
+    return new Tls(build(SslContextBuilder.forClient(), authority), null);
+  }
+
+  /** For a node or a gateway. The key is PKCS #8, without a passphrase. */
+  public static Tls serving(Path authority, Path certificate, Path key) {
+    return new Tls(
+        build(
+            SslContextBuilder.forClient().keyManager(certificate.toFile(), key.toFile()),
+            authority),
+        build(
+            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .clientAuth(ClientAuth.OPTIONAL),
+            authority));
+  }
+
+  private static SslContext build(SslContextBuilder builder, Path authority) {
+    try {
+      return builder.trustManager(authority.toFile()).protocols("TLSv1.3", "TLSv1.2").build();
+    } catch (SSLException cause) {
+      throw new IllegalArgumentException("can't set up TLS: " + cause.getMessage(), cause);
+    }
+  }
+
+  /** Key exchange takes milliseconds, so it runs away from the loop. */
+  SslHandler dial(ByteBufAllocator allocator, String host, int port) {
+    return dialling.newHandler(allocator, host, port, Thread::startVirtualThread);
+  }
+
+  SslHandler accept(ByteBufAllocator allocator) {
+    if (accepting == null) {
+      throw new IllegalStateException("listening needs a certificate and a key");
+    }
+    return accepting.newHandler(allocator);
+  }
+
+  static boolean peerIsNode(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler == null) {
+      return false;
+    }
+    try {
+      var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .anyMatch(part -> part.getType().equals("OU") && NODE_UNIT.equals(part.getValue()));
+    } catch (SSLPeerUnverifiedException | InvalidNameException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.steadytail.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Wire;
+
+/** The only message of these tests. */
+record Note(int number, byte[] body) implements Message {
+  static final Codec CODEC =
+      new Codec() {
+        @Override
+        public boolean encodes(Message message) {
+          return message instanceof Note;
+        }
+
+        @Override
+        public boolean decodes(int type) {
+          return type == 1;
+        }
+
+        @Override
+        public void encode(Message message, ByteBuf out) {
+          Note note = (Note) message;
+          Wire.writeValue(out.writeByte(1).writeInt(note.number), note.body);
+        }
+
+        @Override
+        public Message decode(int type, ByteBuf in) {
+          return new Note(in.readInt(), Wire.readValue(in));
+        }
+      };
+}
