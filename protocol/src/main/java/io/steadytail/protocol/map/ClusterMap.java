@@ -25,4 +25,19 @@ public record ClusterMap(
   public @Nullable Member member(int id) {
     return members.get(id);
   }
+
+  /** The member with a name, which is never given to another node. */
+  public @Nullable Member named(String name) {
+    return members.values().stream().filter(m -> m.name().equals(name)).findFirst().orElse(null);
+  }
+
+  /** The members that have not been removed, by id. */
+  public List<Member> present() {
+    return members.values().stream().filter(m -> m.status() != Member.Status.REMOVED).toList();
+  }
+
+  public boolean isRemoved(int id) {
+    Member member = members.get(id);
+    return member != null && member.status() == Member.Status.REMOVED;
+  }
 }

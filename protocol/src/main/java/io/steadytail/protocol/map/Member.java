@@ -33,4 +33,16 @@ public record Member(
   public Endpoint control() {
     return new Endpoint(host, port, Endpoint.CONTROL);
   }
+
+  public String address() {
+    return host + ":" + port;
+  }
+
+  public Member withId(int newId) {
+    return new Member(newId, name, zone, host, port, shards, status);
+  }
+
+  public Member withStatus(Status newStatus) {
+    return new Member(id, name, zone, host, port, shards, newStatus);
+  }
 }

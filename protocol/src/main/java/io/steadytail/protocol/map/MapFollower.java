@@ -1,0 +1,165 @@
+package io.steadytail.protocol.map;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the map from outside the cluster, through one node that pushes each change.
+ *
+ * <p>The source is a member picked at random, so many clients spread over the cluster. While it is
+ * silent, or has no news although the map seems stale, other nodes are tried beside it, one a tick,
+ * and the first whose map is as new takes over. Nothing here is sent per request.
+ */
+public final class MapFollower implements MapSource, Receiver {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+  private static final int TICKS_PER_RENEWAL = 4;
+  private static final int TICKS_OF_PATIENCE = 7;
+  private static final int MAX_CANDIDATES = 8;
+
+  private final Loop loop;
+  private final Network network;
+  private final List<Endpoint> seeds;
+  private final LocalMap map = new LocalMap();
+  private final List<Link> candidates = new ArrayList<>();
+  private @Nullable Link source;
+  private int nextSeed;
+  private long ticks;
+  private long heardAtTick;
+
+  /** The tick from which to look for another source. */
+  private long searchAtTick;
+
+  private boolean closed;
+
+  /** Starts following. It may be constructed on any thread. */
+  public MapFollower(Loop loop, Network network, List<Endpoint> seeds) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("at least one seed address is needed");
+    }
+    this.loop = loop;
+    this.network = network;
+    this.seeds =
+        seeds.stream().map(at -> new Endpoint(at.host(), at.port(), Endpoint.CONTROL)).toList();
+    loop.execute(
+        () -> {
+          nextSeed = loop.random().nextInt(seeds.size());
+          tick();
+        });
+  }
+
+  @Override
+  public @Nullable ClusterMap current() {
+    return map.current();
+  }
+
+  @Override
+  public void subscribe(Consumer<ClusterMap> subscriber) {
+    map.subscribe(subscriber);
+  }
+
+  /** Changes are pushed, so asking again is useless. But the source itself may be cut off. */
+  @Override
+  public void suspectStale() {
+    searchAtTick = Math.min(searchAtTick, ticks + TICKS_PER_RENEWAL);
+  }
+
+  public void close() {
+    closed = true;
+    adopt(null);
+  }
+
+  @Override
+  public void onUp(Link link) {
+    link.send(new Follow(version()));
+  }
+
+  @Override
+  public void onDown(Link link) {
+    if (link.equals(source)) {
+      source = null;
+    } else if (!candidates.remove(link)) {
+      return;
+    }
+    link.close();
+  }
+
+  @Override
+  public void onMessage(Link link, Message message) {
+    ClusterMap old = map.current();
+    if (!(message instanceof MapDelta delta)
+        || (old != null && !old.clusterId().equals(delta.clusterId()))) {
+      return;
+    }
+    if (delta.to() >= version() && candidates.remove(link)) {
+      adopt(link);
+      // The first source is a seed, which every other client also starts from.
+      searchAtTick = old == null ? ticks + TICKS_PER_RENEWAL : Long.MAX_VALUE;
+    }
+    if (link.equals(source)) {
+      heardAtTick = ticks;
+    }
+    if (delta.advances(old)) {
+      if (old != null) {
+        searchAtTick = Long.MAX_VALUE;
+      }
+      map.offer(delta.applyTo(old));
+    } else if (delta.to() > version()) {
+      link.send(new Follow(version()));
+    }
+  }
+
+  private void adopt(@Nullable Link link) {
+    if (source != null) {
+      source.close();
+    }
+    source = link;
+    candidates.forEach(Link::close);
+    candidates.clear();
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    ticks++;
+    Follow follow = new Follow(version());
+    if (source != null && ticks % TICKS_PER_RENEWAL == 0) {
+      source.send(follow);
+    }
+    if (source == null || ticks >= searchAtTick || ticks - heardAtTick > TICKS_OF_PATIENCE) {
+      candidates.forEach(candidate -> candidate.send(follow));
+      if (candidates.size() == MAX_CANDIDATES) {
+        candidates.removeFirst().close();
+      }
+      candidates.add(network.connect(pickCandidate(), this));
+    }
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** Seeds keep a turn once nobody answers, in case every member has moved. */
+  private Endpoint pickCandidate() {
+    ClusterMap known = map.current();
+    boolean lost = ticks - heardAtTick > 2 * TICKS_OF_PATIENCE;
+    if (known == null || (lost && ticks % 2 == 0)) {
+      nextSeed = (nextSeed + 1) % seeds.size();
+      return seeds.get(nextSeed);
+    }
+    List<Member> members = known.present();
+    return members.get(loop.random().nextInt(members.size())).control();
+  }
+
+  private long version() {
+    ClusterMap known = map.current();
+    return known == null ? MapDelta.NOTHING : known.version();
+  }
+}
