@@ -1,0 +1,133 @@
+package io.steadytail.scheduler;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.scheduler.SchedulerStats.Event;
+
+/**
+ * Decides which of one shard's requests are served.
+ *
+ * <p>Invariant: nothing is shed until the node's {@link Ladder} has reached that step. The shard
+ * only says how far it needs the node to go. Refusal answers a standing queue, never a single
+ * pause: what piles up during a pause is better served late.
+ */
+final class Admission {
+  /** From this urgency on, cleaning is not keeping up. */
+  static final double DEBT_AT_LIMIT = 0.95;
+
+  private static final long BUSY_LAG_NANOS = 3_000_000;
+  private static final long OVERLOADED_LAG_NANOS = 10_000_000;
+  private static final int OVERLOADED_WINDOWS = 5;
+  private static final long OVERDUE_WRITE_NANOS = 50_000_000;
+
+  /** A few slow reads are not a queue. */
+  private static final int READ_QUEUE = 4;
+
+  /** A window's change in the share of requests refused. */
+  private static final double STEP = 0.1;
+
+  /** Some requests always pass, so that deletes can make room and estimates stay fresh. */
+  private static final double MOST_REFUSED = 0.9;
+
+  private final Controller controller;
+  private final DiskMeter disk;
+  private final Demand demand;
+  private final Tally tally;
+  private long windowStartNanos;
+  private int ticks;
+  private int busyTicks;
+  private int overloadedTicks;
+  private int stalledTicks;
+  private int overloadedWindows;
+
+  /** Up to 1, the share of writes refused for lag. What is above 1 is the share of reads. */
+  private double lagShare;
+
+  private double debtShare;
+  private double writesOwed;
+  private double readsOwed;
+
+  Admission(Controller controller, DiskMeter disk, Demand demand, Tally tally) {
+    this.controller = controller;
+    this.disk = disk;
+    this.demand = demand;
+    this.tally = tally;
+  }
+
+  boolean admitHedge(boolean fromDisk) {
+    boolean drop =
+        controller.orders().shedding().includes(Shedding.HEDGES)
+            || (fromDisk && disk.isStalled(Direction.READ));
+    tally.count(drop ? Event.HEDGES_DROPPED : Event.HEDGES_ADMITTED);
+    return !drop;
+  }
+
+  boolean admitWrite() {
+    Orders orders = controller.orders();
+    if (!orders.shedding().includes(Shedding.WRITES)) {
+      return true;
+    }
+    writesOwed += Math.min(MOST_REFUSED, Math.max(lagShare, debtShare));
+    if (writesOwed >= 1) {
+      writesOwed--;
+    } else if (!orders.writesSaturated()
+        || disk.oldestNanos(Direction.WRITE) < OVERDUE_WRITE_NANOS) {
+      return true;
+    }
+    tally.count(Event.WRITES_REFUSED);
+    return false;
+  }
+
+  boolean admitRead(boolean fromDisk) {
+    Orders orders = controller.orders();
+    if (orders.shedding() != Shedding.READS) {
+      return true;
+    }
+    readsOwed += Math.clamp(lagShare - 1, 0, MOST_REFUSED);
+    if (readsOwed >= 1) {
+      readsOwed--;
+    } else if (!fromDisk
+        || !orders.readsSaturated()
+        || disk.inFlight(Direction.READ) < READ_QUEUE
+        || !disk.isStalled(Direction.READ)) {
+      return true;
+    }
+    tally.count(Event.READS_REFUSED);
+    return false;
+  }
+
+  void tick(long nowNanos, long lagNanos) {
+    ticks++;
+    busyTicks += lagNanos > BUSY_LAG_NANOS ? 1 : 0;
+    overloadedTicks += lagNanos > OVERLOADED_LAG_NANOS ? 1 : 0;
+    stalledTicks += disk.isStalled(Direction.READ) || disk.isStalled(Direction.WRITE) ? 1 : 0;
+    if (nowNanos - windowStartNanos >= Controller.WINDOW_NANOS || windowStartNanos == 0) {
+      windowStartNanos = nowNanos;
+      closeWindow(controller.orders());
+    }
+  }
+
+  private void closeWindow(Orders orders) {
+    overloadedWindows =
+        Math.clamp(
+            overloadedWindows + (2 * overloadedTicks > ticks ? 1 : -1), 0, OVERLOADED_WINDOWS);
+    boolean lagging = overloadedWindows == OVERLOADED_WINDOWS;
+    lagShare = Math.clamp(lagShare + (lagging ? STEP : -STEP / 2), 0, 1 + MOST_REFUSED);
+    boolean indebted =
+        demand.urgency(Work.COMPACTION) >= DEBT_AT_LIMIT && !controller.isHoldingCompaction();
+    debtShare = Math.clamp(debtShare + (indebted ? STEP / 4 : -STEP / 4), 0, MOST_REFUSED);
+
+    if (lagShare > 1 || orders.readsSaturated()) {
+      demand.needed = Shedding.READS;
+    } else if (lagShare > 0 || debtShare > 0 || orders.writesSaturated()) {
+      demand.needed = Shedding.WRITES;
+    } else if (2 * busyTicks > ticks && ticks > 1) {
+      demand.needed = Shedding.HEDGES;
+    } else {
+      demand.needed = 3 * stalledTicks > ticks ? Shedding.BACKGROUND : Shedding.NOTHING;
+    }
+    ticks = 0;
+    busyTicks = 0;
+    overloadedTicks = 0;
+    stalledTicks = 0;
+  }
+}

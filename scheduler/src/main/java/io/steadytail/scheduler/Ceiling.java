@@ -1,0 +1,45 @@
+package io.steadytail.scheduler;
+
+/**
+ * How much background work the foreground's latency allows. It grows only while it is what holds
+ * the work back, and shrinks when unused, so a new burst starts gently and finds its own pace.
+ */
+final class Ceiling {
+  /** A window's growth: 10 MB/s becomes 300 MB/s in seven seconds. */
+  private static final double GROWTH = 1.05;
+
+  private static final double BACKOFF = 0.7;
+  private static final double UNUSED_DECAY = 0.98;
+  private static final double IN_USE = 0.7;
+
+  /** Where a resource starts and rests, as a share of {@link Floors#fullFloor}. */
+  private static final double RESTING = 0.4;
+
+  private static final double LEAST = 0.04;
+  private static final double MOST_CPU_NANOS_PER_SHARD = 0.5e9;
+
+  /** In units of the full floor, which for CPU depends on the number of shards. */
+  private final Rates scale = new Rates(RESTING);
+
+  double get(Resource resource, int shards) {
+    return scale.get(resource) * Floors.fullFloor(resource, shards);
+  }
+
+  void adjust(Rates spent, boolean suffering, int shards) {
+    for (Resource resource : Resource.ALL) {
+      double unit = Floors.fullFloor(resource, shards);
+      double now = scale.get(resource);
+      double used = spent.get(resource) / unit;
+      if (suffering) {
+        // Cutting an allowance that was not being used would change nothing.
+        now = Math.max(LEAST, BACKOFF * Math.min(now, Math.max(used, RESTING)));
+      } else if (used >= IN_USE * now || now < RESTING) {
+        now = Math.max(now * GROWTH, Math.min(used, now + RESTING));
+      } else if (used < IN_USE * now / 2) {
+        now = Math.max(RESTING, now * UNUSED_DECAY);
+      }
+      double most = resource == Resource.CPU_NANOS ? shards * MOST_CPU_NANOS_PER_SHARD : 1e12;
+      scale.set(resource, Math.min(now, most / unit));
+    }
+  }
+}

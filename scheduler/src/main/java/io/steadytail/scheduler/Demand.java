@@ -1,0 +1,33 @@
+package io.steadytail.scheduler;
+
+import io.steadytail.core.pace.Work;
+
+/** What one shard wants of the node. The shard writes it, under the controller's lock. */
+final class Demand {
+  final double[] urgency = new double[Tally.WORKS.size()];
+  final int[] waitingSlices = new int[Tally.WORKS.size()];
+  Shedding needed = Shedding.NOTHING;
+
+  double urgency(Work work) {
+    return urgency[work.ordinal()];
+  }
+
+  void copyFrom(Demand other) {
+    System.arraycopy(other.urgency, 0, urgency, 0, urgency.length);
+    System.arraycopy(other.waitingSlices, 0, waitingSlices, 0, waitingSlices.length);
+    needed = other.needed;
+  }
+
+  /** The demand of all these shards together. */
+  static Demand of(Iterable<Demand> shards) {
+    Demand all = new Demand();
+    for (Demand shard : shards) {
+      for (int work = 0; work < all.urgency.length; work++) {
+        all.urgency[work] = Math.max(all.urgency[work], shard.urgency[work]);
+        all.waitingSlices[work] += shard.waitingSlices[work];
+      }
+      all.needed = all.needed.atLeast(shard.needed);
+    }
+    return all;
+  }
+}

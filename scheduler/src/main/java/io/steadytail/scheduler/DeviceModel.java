@@ -1,0 +1,135 @@
+package io.steadytail.scheduler;
+
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * Learns the disk's limits from the stalls that they cause.
+ *
+ * <p>A cap gives no warning: latency is flat until an interval's allowance is spent, and then all
+ * operations in that direction wait for the next interval. Noise stalls the disk too, and must not
+ * be taken for a cap. So a stall counts only if it is sustained while operations still complete, or
+ * if it hits one direction alone just as background work pushes that to a new height.
+ */
+final class DeviceModel {
+  /** Background work fills a limit up to here. The rest is for the foreground's bursts. */
+  private static final double FILL = 0.8;
+
+  /** Work at its floor goes up to here. */
+  private static final double URGENT_FILL = 0.9;
+
+  private static final int HISTORY_WINDOWS = 10;
+  private static final int SUSTAINED_WINDOWS = 5;
+  private static final double SATURATED_SHARE = 0.2;
+  private static final double PEAK_DECAY = 0.9995;
+
+  /** Operations this large meet a byte limit long before an operation limit. */
+  private static final double LARGE_OP_BYTES = 12 * 1024;
+
+  private final Limit[] limits = {new Limit(), new Limit(), new Limit(), new Limit()};
+  private final double[][] history = new double[limits.length][HISTORY_WINDOWS];
+  private final Rates calmPeak = new Rates(0);
+  private final int[] saturatedWindows = new int[Direction.values().length];
+  private final int[] calmWindows = new int[Direction.values().length];
+  private int windows;
+
+  /**
+   * @param spent what background work has lately used in a second
+   * @param allowed what it was allowed
+   */
+  void observe(
+      Tally window, double seconds, Rates foreground, Rates spent, Rates allowed, boolean urgent) {
+    for (Resource resource : Resource.DISK) {
+      history[resource.ordinal()][windows] = window.usedInAll(resource) / seconds;
+    }
+    windows = (windows + 1) % HISTORY_WINDOWS;
+    for (Direction direction : Direction.values()) {
+      trackSaturation(direction, window);
+      Resource[] pair = {direction.ops, direction.bytes};
+      boolean pushing = isPushing(pair[0], spent, allowed) || isPushing(pair[1], spent, allowed);
+      boolean large = recent(direction.bytes) > LARGE_OP_BYTES * recent(direction.ops);
+      for (Resource resource : pair) {
+        double rate = recent(resource);
+        if (window.stalledShare(direction) == 0) {
+          if (calmWindows[direction.ordinal()] >= SUSTAINED_WINDOWS) {
+            calmPeak.set(resource, Math.max(rate, PEAK_DECAY * calmPeak.get(resource)));
+            boolean binding = spent.get(resource) >= 0.7 * room(resource, foreground);
+            limit(resource).calm(rate, binding, urgent, seconds);
+          }
+        } else if (rate > 0 && !(large && resource == direction.ops)) {
+          boolean alone = window.stalledShare(direction.other()) == 0;
+          if (isSaturated(direction)) {
+            limit(resource).met(rate, true);
+            calmPeak.set(resource, rate);
+          } else if (alone && pushing && rate >= 0.9 * calmPeak.get(resource)) {
+            limit(resource).met(rate, false);
+          }
+        }
+      }
+    }
+  }
+
+  /** Whether more has been asked of a direction than it can do, for some time. */
+  boolean isSaturated(Direction direction) {
+    return saturatedWindows[direction.ordinal()] >= SUSTAINED_WINDOWS;
+  }
+
+  /** What background work may use in a second without nearing the limit. */
+  double room(Resource resource, Rates foreground) {
+    return Resource.DISK.contains(resource) && limit(resource).isKnown()
+        ? Math.max(0, FILL * limit(resource).assumed() - foreground.get(resource))
+        : Buckets.UNLIMITED;
+  }
+
+  /** What all floors together may come to. Urgent work takes a share even from the foreground. */
+  double roomForFloors(Resource resource, Rates foreground, double urgency) {
+    if (!Resource.DISK.contains(resource) || !limit(resource).isConfirmed()) {
+      return Buckets.UNLIMITED;
+    }
+    double limit = limit(resource).assumed();
+    double share = 0.03 + 0.27 * urgency * urgency;
+    return Math.max(URGENT_FILL * limit - foreground.get(resource), share * limit);
+  }
+
+  Map<Resource, Long> limits(boolean onlyConfirmed) {
+    Map<Resource, Long> known = new EnumMap<>(Resource.class);
+    for (Resource resource : Resource.DISK) {
+      if (onlyConfirmed ? limit(resource).isConfirmed() : limit(resource).isKnown()) {
+        known.put(resource, Math.round(limit(resource).found()));
+      }
+    }
+    return known;
+  }
+
+  void recall(Map<Resource, Long> known) {
+    known.forEach((resource, rate) -> limit(resource).recall((double) rate));
+  }
+
+  private void trackSaturation(Direction direction, Tally window) {
+    int at = direction.ordinal();
+    double stalled = window.stalledShare(direction);
+    calmWindows[at] = stalled > 0 ? 0 : Math.min(calmWindows[at] + 1, HISTORY_WINDOWS);
+    if (stalled < SATURATED_SHARE) {
+      saturatedWindows[at] = Math.max(0, saturatedWindows[at] - 2);
+    } else if (window.usedInAll(direction.ops) > 0) {
+      saturatedWindows[at] = Math.min(saturatedWindows[at] + 1, HISTORY_WINDOWS);
+    }
+  }
+
+  private static boolean isPushing(Resource resource, Rates spent, Rates allowed) {
+    return spent.get(resource) >= 0.5 * allowed.get(resource);
+  }
+
+  /** The mean over a second, since a cap lets shorter bursts exceed it. */
+  private double recent(Resource resource) {
+    double sum = 0;
+    for (double rate : history[resource.ordinal()]) {
+      sum += rate;
+    }
+    return sum / HISTORY_WINDOWS;
+  }
+
+  private Limit limit(Resource resource) {
+    return limits[resource.ordinal()];
+  }
+}

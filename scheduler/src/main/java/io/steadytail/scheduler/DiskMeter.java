@@ -1,0 +1,177 @@
+package io.steadytail.scheduler;
+
+import io.steadytail.core.Loop;
+import io.steadytail.core.disk.Completion;
+import io.steadytail.core.pace.Work;
+import java.io.IOException;
+import java.util.ArrayDeque;
+
+/** Times one shard's disk operations, and keeps background reads from crowding the disk's queue. */
+final class DiskMeter {
+  private static final int BACKGROUND_READS = 4;
+
+  private record HeldRead(long bytes, Runnable start) {}
+
+  private final Loop loop;
+  private final Controller controller;
+  private final Tally tally;
+  private final Runnable inUse;
+  private final InFlight reads = new InFlight();
+  private final InFlight writes = new InFlight();
+
+  /** Bounded by the slices that have been granted and have not finished. */
+  private final ArrayDeque<HeldRead> held = new ArrayDeque<>();
+
+  private int backgroundReads;
+  private long backgroundReadBytes;
+  private long readQueueNanos;
+
+  DiskMeter(Loop loop, Controller controller, Tally tally, Runnable inUse) {
+    this.loop = loop;
+    this.controller = controller;
+    this.tally = tally;
+    this.inUse = inUse;
+  }
+
+  int pieceBytes() {
+    return controller.orders().pieceBytes();
+  }
+
+  /** Wraps the completion of an operation that starts now. */
+  <T> Completion<T> timed(Direction direction, Work work, long bytes, Completion<T> done) {
+    inUse.run();
+    Operation<T> operation = new Operation<>(direction, work, bytes, done);
+    of(direction).started.add(operation);
+    of(direction).count++;
+    return operation;
+  }
+
+  /** Starts a background read when few enough are under way. */
+  void whenReadFits(long bytes, Runnable start) {
+    held.add(new HeldRead(bytes, start));
+    startHeldReads();
+  }
+
+  boolean isBusy() {
+    return reads.count + writes.count > 0;
+  }
+
+  int inFlight(Direction direction) {
+    return of(direction).count;
+  }
+
+  long oldestNanos(Direction direction) {
+    return of(direction).oldestNanos(loop.nowNanos());
+  }
+
+  boolean isStalled(Direction direction) {
+    return of(direction).count > 0
+        && controller.orders().isStall(direction, oldestNanos(direction));
+  }
+
+  /** Whether an operation has been under way for longer than is harmless. */
+  boolean isSlow(long nowNanos) {
+    Orders orders = controller.orders();
+    return orders.isSlow(Wait.DISK_READ, reads.oldestNanos(nowNanos))
+        || orders.isSlow(Wait.DISK_WRITE, writes.oldestNanos(nowNanos));
+  }
+
+  /** How long reads have lately been stalled, or zero. */
+  long readQueueNanos() {
+    return readQueueNanos;
+  }
+
+  void tick(long nowNanos, long lagNanos) {
+    readQueueNanos -= Math.ceilDiv(readQueueNanos, 8);
+    for (Direction direction : Direction.values()) {
+      // A late loop also collects its completions late, which is not the disk's fault.
+      long waitNanos = of(direction).oldestNanos(nowNanos) - 2 * lagNanos;
+      if (controller.orders().isStall(direction, waitNanos)) {
+        tally.stalled(direction);
+        readQueueNanos = Math.max(readQueueNanos, direction == Direction.READ ? waitNanos : 0);
+      }
+    }
+  }
+
+  private void startHeldReads() {
+    int pieceBytes = pieceBytes();
+    while (!held.isEmpty()) {
+      HeldRead next = held.element();
+      boolean fits =
+          backgroundReads < BACKGROUND_READS && backgroundReadBytes + next.bytes <= 2L * pieceBytes;
+      if (!fits && backgroundReads > 0 && pieceBytes != Integer.MAX_VALUE) {
+        return;
+      }
+      held.remove();
+      backgroundReads++;
+      backgroundReadBytes += next.bytes;
+      next.start.run();
+    }
+  }
+
+  private InFlight of(Direction direction) {
+    return direction == Direction.READ ? reads : writes;
+  }
+
+  /** Operations in the order of their starts. The first is unfinished; later ones may not be. */
+  private static final class InFlight {
+    final ArrayDeque<Operation<?>> started = new ArrayDeque<>();
+    int count;
+
+    long oldestNanos(long nowNanos) {
+      return count == 0 ? 0 : nowNanos - started.element().startNanos;
+    }
+
+    void finish(Operation<?> operation) {
+      count--;
+      // Operations finish nearly in order, so this looks at the first few.
+      started.removeFirstOccurrence(operation);
+    }
+  }
+
+  private final class Operation<T> implements Completion<T> {
+    private final Direction direction;
+    private final Work work;
+    private final long bytes;
+    private final Completion<T> done;
+    private final long startNanos = loop.nowNanos();
+
+    Operation(Direction direction, Work work, long bytes, Completion<T> done) {
+      this.direction = direction;
+      this.work = work;
+      this.bytes = bytes;
+      this.done = done;
+    }
+
+    @Override
+    public void succeeded(T result) {
+      long endNanos = finish();
+      done.succeeded(result);
+      if (work != Work.FOREGROUND) {
+        tally.use(work, Resource.CPU_NANOS, loop.nowNanos() - endNanos);
+      }
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      finish();
+      done.failed(cause);
+    }
+
+    private long finish() {
+      long nowNanos = loop.nowNanos();
+      of(direction).finish(this);
+      tally.use(work, direction.ops, 1);
+      tally.use(work, direction.bytes, bytes);
+      if (work == Work.FOREGROUND) {
+        long nanos = nowNanos - startNanos;
+        tally.waited(direction.wait, nanos, controller.orders().isSlow(direction.wait, nanos));
+      } else if (direction == Direction.READ) {
+        backgroundReads--;
+        backgroundReadBytes -= bytes;
+        startHeldReads();
+      }
+      return nowNanos;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.steadytail.scheduler;
+
+/**
+ * The node's place in the overload order.
+ *
+ * <p>Invariant: it moves one step a window at most. So by the time a request is refused, background
+ * work has been at its floor for two windows and hedges have been dropped for one, on every shard.
+ */
+final class Ladder {
+  private static final int CALM_WINDOWS_PER_STEP = 3;
+
+  private Shedding step = Shedding.NOTHING;
+  private int calmWindows;
+
+  Shedding step() {
+    return step;
+  }
+
+  void moveToward(Shedding needed) {
+    if (needed.includes(step)) {
+      calmWindows = 0;
+      step = needed == step ? step : Shedding.values()[step.ordinal() + 1];
+    } else if (++calmWindows >= CALM_WINDOWS_PER_STEP) {
+      calmWindows = 0;
+      step = Shedding.values()[step.ordinal() - 1];
+    }
+  }
+}
