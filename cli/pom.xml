@@ -9,10 +9,28 @@
   <artifactId>steadytail-cli</artifactId>
   <description>The steadytail command.</description>
 
+  <properties>
+    <skip.lib>false</skip.lib>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>1.6.8</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.steadytail</groupId>

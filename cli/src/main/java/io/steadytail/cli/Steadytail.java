@@ -1,0 +1,67 @@
+package io.steadytail.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code steadytail} command. */
+@Command(
+    name = "steadytail",
+    description = "A replicated key-value store whose reads stay fast.",
+    footer = "%nA checkout also has: bench, sim, faults, build.",
+    version = "steadytail 0.1.0")
+public final class Steadytail {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Steadytail() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  public static CommandLine commandLine() {
+    var root = new CommandLine(new Steadytail());
+    ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              command.getErr().println("steadytail: " + explain(failure));
+              return 1;
+            });
+  }
+
+  /** Anything that is not the user's or the machine's doing keeps its stack trace. */
+  private static String explain(Exception failure) throws Exception {
+    return switch (failure) {
+      case UncheckedIOException wrapped -> explain(requireNonNull(wrapped.getCause()));
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+      case CommandFailure _, IOException _, IllegalArgumentException _ ->
+          String.valueOf(failure.getMessage());
+      default -> throw failure;
+    };
+  }
+
+  /** Ends the process at once. After a broken invariant nothing more may be acknowledged. */
+  public static void halt(Throwable cause) {
+    System.err.println("steadytail: stopping after an unexpected failure");
+    cause.printStackTrace(System.err);
+    Runtime.getRuntime().halt(70);
+  }
+}

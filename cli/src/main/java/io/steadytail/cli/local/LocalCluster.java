@@ -1,0 +1,107 @@
+package io.steadytail.cli.local;
+
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.server.security.SecretFiles;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Tls;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What {@code up} remembers about a folder, in its file {@code cluster.properties}. That the file
+ * exists means that the cluster has been founded, or is being founded.
+ *
+ * @param settings lines for every node's config file
+ */
+public record LocalCluster(
+    Path dir, int nodes, int port, boolean secure, SortedMap<String, String> settings) {
+  public static final String DEFAULT_DIR = "data";
+  static final String HOST = "127.0.0.1";
+  static final String ADMIN = "admin";
+
+  private static final String FILE = "cluster.properties";
+  private static final String SETTING = "set.";
+
+  static boolean existsAt(Path dir) {
+    return Files.exists(dir.resolve(FILE));
+  }
+
+  public static LocalCluster at(Path dir) {
+    if (!existsAt(dir)) {
+      throw new CommandFailure("there is no cluster in " + dir + "; start one with 'up'");
+    }
+    try {
+      var saved = new Properties();
+      saved.load(new StringReader(Files.readString(dir.resolve(FILE))));
+      var settings = new TreeMap<String, String>();
+      for (String name : saved.stringPropertyNames()) {
+        if (name.startsWith(SETTING)) {
+          settings.put(name.substring(SETTING.length()), saved.getProperty(name));
+        }
+      }
+      return new LocalCluster(
+          dir.toRealPath(),
+          Integer.parseInt(saved.getProperty("nodes")),
+          Integer.parseInt(saved.getProperty("port")),
+          Boolean.parseBoolean(saved.getProperty("secure")),
+          settings);
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    } catch (NumberFormatException _) {
+      throw new CommandFailure(dir.resolve(FILE) + " needs whole numbers for nodes and port");
+    }
+  }
+
+  void save() throws IOException {
+    var saved = new Properties();
+    saved.setProperty("nodes", "" + nodes);
+    saved.setProperty("port", "" + port);
+    saved.setProperty("secure", "" + secure);
+    settings.forEach((name, value) -> saved.setProperty(SETTING + name, value));
+    var text = new StringWriter();
+    saved.store(text, "Written by steadytail up");
+    SecretFiles.write(dir.resolve(FILE), text.toString());
+  }
+
+  List<LocalNode> members() {
+    return IntStream.range(0, nodes).mapToObj(index -> new LocalNode(this, index)).toList();
+  }
+
+  /** The nodes that have not been removed. */
+  public List<Endpoint> seeds() {
+    return members().stream().filter(node -> !node.isRemoved()).map(LocalNode::control).toList();
+  }
+
+  /** The admin's way in. */
+  public Access access() {
+    if (!secure) {
+      return Access.PLAIN;
+    }
+    try {
+      return new Access(
+          Tls.trusting(securityDir().resolve("ca.pem")),
+          new Credentials(ADMIN, SecretFiles.readPassword(adminPasswordFile())));
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+
+  Path securityDir() {
+    return dir.resolve("security");
+  }
+
+  Path adminPasswordFile() {
+    return securityDir().resolve("admin.password");
+  }
+}

@@ -1,0 +1,99 @@
+package io.steadytail.cli.local;
+
+import static java.util.stream.Collectors.joining;
+
+import io.steadytail.protocol.net.Endpoint;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+
+/** One node of a local cluster: its files and its process. */
+record LocalNode(LocalCluster cluster, int index) {
+  private static final int ZONES = 3;
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  String name() {
+    return "node-" + index;
+  }
+
+  int port() {
+    return cluster.port() + index;
+  }
+
+  Endpoint control() {
+    return new Endpoint(LocalCluster.HOST, port(), Endpoint.CONTROL);
+  }
+
+  Path file(String suffix) {
+    return cluster.dir().resolve(name() + suffix);
+  }
+
+  /** The marker beside the folder outlives it. */
+  boolean isRemoved() {
+    return Files.exists(file(".removed")) || Files.exists(file("/control/removed"));
+  }
+
+  /** The text of its config file. Paths in that are relative to the file. */
+  String config() {
+    var lines = new LinkedHashMap<String, String>();
+    lines.put("name", name());
+    lines.put("zone", "zone-" + index % ZONES);
+    lines.put("data", name());
+    lines.put("port", "" + port());
+    lines.put(
+        "seeds",
+        cluster.seeds().stream()
+            .map(seed -> seed.host() + ":" + seed.port())
+            .collect(joining(",")));
+    if (cluster.secure()) {
+      lines.put("tls-ca", "security/ca.pem");
+      lines.put("tls-certificate", "security/" + name() + ".pem");
+      lines.put("tls-key", "security/" + name() + ".key");
+      lines.put("users", "security/users");
+    }
+    lines.putAll(cluster.settings());
+    var text = new StringBuilder("# Written by 'steadytail up'. Change it with 'up --set'.\n");
+    lines.forEach((key, value) -> text.append(key).append(" = ").append(value).append('\n'));
+    return text.toString();
+  }
+
+  Process start(boolean founder) throws IOException {
+    Files.writeString(file(".conf"), config());
+    var command = new ArrayList<String>();
+    // A session of its own keeps the terminal's Ctrl-C and hang-up away from the node.
+    if (Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
+    }
+    command.add(System.getProperty("steadytail.home") + "/bin/steadytail");
+    command.addAll(List.of("server", "--config", file(".conf").toString()));
+    if (founder) {
+      command.add("--found");
+    }
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(file(".log").toFile()))
+            .start();
+    Files.writeString(file(".pid"), process.pid() + "\n");
+    return process;
+  }
+
+  /** A pid may have been reused, so the process must also name this node's config file. */
+  Optional<ProcessHandle> process() throws IOException {
+    String pid = Files.exists(file(".pid")) ? Files.readString(file(".pid")).strip() : "";
+    return pid.matches("[0-9]{1,18}")
+        ? ProcessHandle.of(Long.parseLong(pid)).filter(this::isRunBy)
+        : Optional.empty();
+  }
+
+  boolean isRunBy(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(file(".conf").toString());
+  }
+}
