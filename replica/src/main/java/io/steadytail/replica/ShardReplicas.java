@@ -1,6 +1,8 @@
 package io.steadytail.replica;
 
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Placement;
+import java.util.Map;
 import java.util.Set;
 
 /** What the rest of a node asks of one shard's replicas, on that shard's loop. */
@@ -18,6 +20,9 @@ public interface ShardReplicas {
   void acceptLoss(Set<Integer> nodes);
 
   ShardStatus status();
+
+  /** The newest placement known for each of this shard's partitions, from the map or from peers. */
+  Map<Integer, Placement> placements();
 
   /** Hears how this node fares as a newcomer (R6). Each is repeated until the placement changes. */
   interface MoveListener {

@@ -1,0 +1,81 @@
+package io.steadytail.replica;
+
+import io.steadytail.replica.peer.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Judges whether some peers' disks, with our own, hold every acknowledged write (R4, R6). */
+final class Coverage {
+  private final Partition partition;
+  private final Set<Integer> acceptedLosses = new TreeSet<>();
+
+  Coverage(Partition partition) {
+    this.partition = partition;
+  }
+
+  void accept(Set<Integer> nodes) {
+    acceptedLosses.addAll(nodes);
+  }
+
+  /** An acceptance covers one catch-up, not later losses. */
+  void forgetAcceptances() {
+    acceptedLosses.clear();
+  }
+
+  boolean isAccepted(int node) {
+    return acceptedLosses.contains(node);
+  }
+
+  /** The members whose disks are known bad or gone, given those that answered. */
+  List<Integer> lostDisks(Map<Integer, Standing> answered) {
+    List<Integer> lost = new ArrayList<>();
+    for (int node : partition.state.placement.members()) {
+      Standing peer = answered.get(node);
+      boolean isLost;
+      if (node == partition.shard.self()) {
+        isLost = partition.state.bad;
+      } else if (peer == null) {
+        isLost = partition.shard.peers().isRemoved(node) || isAccepted(node);
+      } else {
+        isLost = peer.bad() || partition.missedPurge(peer);
+      }
+      if (isLost) {
+        lost.add(node);
+      }
+    }
+    return lost;
+  }
+
+  /** Whether these peers are enough, given that every other member is removed or given up. */
+  boolean suffice(Map<Integer, Standing> answered) {
+    List<Integer> lost = lostDisks(answered);
+    boolean tolerable = lost.size() <= 1 || acceptedLosses.containsAll(lost);
+    if (!partition.isNewcomer()) {
+      return tolerable;
+    }
+    long whole =
+        answered.values().stream()
+            .filter(peer -> peer.whole() && !partition.missedPurge(peer))
+            .count();
+    return whole >= 2 || (whole == 1 && lost.size() == 2 && tolerable);
+  }
+
+  /**
+   * Whether this peer is enough alone. Its seal must be from our own term, with nothing reserved
+   * since, or it could be one that ended and came back with an old disk.
+   */
+  boolean isSealed(int node, Standing peer) {
+    PartitionState state = partition.state;
+    return peer.sealed()
+        && !partition.isNewcomer()
+        && !partition.missedPurge(peer)
+        && peer.fence().term() == state.reserved
+        && peer.fence().term() == state.fence.term()
+        && peer.fence().out() == state.fence.out()
+        && partition.sources().contains(node)
+        && partition.sources().contains(peer.fence().out());
+  }
+}

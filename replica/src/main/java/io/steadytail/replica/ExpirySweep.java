@@ -1,0 +1,70 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Store;
+import io.steadytail.replica.ReplicaCounters.Event;
+import java.util.List;
+
+/**
+ * Turns expired values into tombstones, so that their space comes back though nobody reads them.
+ */
+final class ExpirySweep {
+  private static final int KEYS_PER_SLICE = 128;
+  private static final int TOMBSTONE_BYTES = 80;
+
+  private final Partition partition;
+  private final ShardContext shard;
+  private boolean busy;
+
+  ExpirySweep(Partition partition) {
+    this.partition = partition;
+    this.shard = partition.shard;
+  }
+
+  /** The tombstone is durable and outranks the value, so no clock can bring the key back (R7). */
+  static boolean expire(Partition partition, Entry entry, Work work) {
+    partition.shard.counters().add(Event.KEYS_EXPIRED, 1);
+    return partition
+            .shard
+            .store()
+            .put(partition.id, Item.tombstone(entry.key(), entry.version().expired()), work)
+        == Store.Put.ACCEPTED;
+  }
+
+  void tick() {
+    if (busy || !partition.whole) {
+      return;
+    }
+    int due = expired().size();
+    if (due > 0) {
+      busy = true;
+      shard
+          .pacer()
+          .submit(Work.COMPACTION, new Cost(0, 0, (long) due * TOMBSTONE_BYTES, 0), this::sweep);
+    }
+  }
+
+  private void sweep() {
+    // Looked up again: an entry from before the wait may have been deleted and purged since.
+    List<Entry> entries = partition.whole ? expired() : List.of();
+    boolean more =
+        entries.stream().allMatch(entry -> expire(partition, entry, Work.COMPACTION))
+            && entries.size() == KEYS_PER_SLICE;
+    shard
+        .store()
+        .whenDurable(
+            () -> {
+              busy = false;
+              if (more) {
+                tick();
+              }
+            });
+  }
+
+  private List<Entry> expired() {
+    return shard.store().expired(partition.id, partition.agreedMillis(), KEYS_PER_SLICE);
+  }
+}

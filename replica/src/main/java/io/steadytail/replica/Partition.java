@@ -1,0 +1,250 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.Standing;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one partition: its saved state, and its way to the other holders.
+ *
+ * <p>Invariant: neither a vote nor a standing leaves while a change of state is unsaved. So
+ * whatever others have seen of this replica survives a crash.
+ */
+final class Partition {
+  /** Listings and fetches wait their turn at the peer, so only silence fails them quickly. */
+  private static final int RETRIES_A_PACED_CALL_LASTS = 10;
+
+  final int id;
+  final PartitionState state;
+  final ShardContext shard;
+
+  /** Whether the replica has caught up since it started, values included. */
+  boolean whole;
+
+  private final Consumer<PeerMessage> onAnswer;
+  private Stamp stamp;
+  private List<Integer> sources = List.of();
+  private boolean voter;
+  private int savesInFlight;
+  private boolean closed;
+
+  /**
+   * @param onAnswer hears of each answer before its caller does
+   */
+  Partition(int id, PartitionState state, ShardContext shard, Consumer<PeerMessage> onAnswer) {
+    this.id = id;
+    this.state = state;
+    this.shard = shard;
+    this.onAnswer = onAnswer;
+    this.stamp = new Stamp(0, 0, 0);
+    derive();
+  }
+
+  Stamp stamp() {
+    return stamp;
+  }
+
+  /** The other members. Newcomers are never pulled from. */
+  List<Integer> sources() {
+    return sources;
+  }
+
+  /** Whether the placement gives this node a vote. It may still have to catch up first. */
+  boolean isVoter() {
+    return voter;
+  }
+
+  boolean isNewcomer() {
+    return state.placement.newcomer() == shard.self();
+  }
+
+  /** Those whom a new term must reach: everyone who may vote in this epoch or the next. */
+  List<Integer> othersToFence() {
+    Placement placement = state.placement;
+    List<Integer> all =
+        placement.phase() == Placement.Phase.SWAPPED ? placement.holders() : placement.members();
+    return all.stream()
+        .filter(node -> node != shard.self() && !shard.peers().isRemoved(node))
+        .toList();
+  }
+
+  @Nullable Peer peer(int node) {
+    return shard.peers().of(node, id);
+  }
+
+  boolean reaches(int node) {
+    Peer peer = peer(node);
+    return peer != null && peer.isReachable();
+  }
+
+  /** The median of the members' wall clocks, so that one wrong clock expires nothing. */
+  long agreedMillis() {
+    List<Integer> members = state.placement.members();
+    long a = clockOf(members.get(0));
+    long b = clockOf(members.get(1));
+    return Math.max(Math.min(a, b), Math.min(Math.max(a, b), clockOf(members.get(2))));
+  }
+
+  /** Whether a peer's copy may hold values whose tombstones are gone, so nobody pulls from it. */
+  boolean missedPurge(Standing peer) {
+    return peer.eras().clean() < state.eras.purged();
+  }
+
+  /** Whether items that a peer read under this standing may be stored now (R7, R8). */
+  boolean mayTakeFrom(Standing peer) {
+    return !closed
+        && !state.eras.missedPurge()
+        && !missedPurge(peer)
+        && state.eras.admits(peer.eras().admission());
+  }
+
+  /** Stores an item from a peer, unless it may not be taken or there is no room. */
+  boolean take(Item item, Standing peer, Work work) {
+    return mayTakeFrom(peer) && shard.store().put(id, item, work) == Store.Put.ACCEPTED;
+  }
+
+  /**
+   * Moves to a fence, and tells the others at once, since votes don't combine until they follow.
+   */
+  void adopt(Fence fence) {
+    if (fence.term() > state.reserved) {
+      state.reserve(fence.term());
+    }
+    state.fence = fence;
+    save();
+    spreadNews();
+  }
+
+  void spreadNews() {
+    whenSaved(
+        () -> {
+          for (int node : state.placement.holders()) {
+            Peer peer = node == shard.self() ? null : peer(node);
+            if (peer != null) {
+              peer.tell(exchange(node, 0, new Body.News()));
+            }
+          }
+        });
+  }
+
+  /** Saves the state, and holds back votes and messages until it is durable. */
+  void save() {
+    derive();
+    saveCursors();
+    savesInFlight++;
+    shard.store().whenDurable(() -> savesInFlight--);
+  }
+
+  /** Saves without holding anything back: a cursor that a crash sets back only costs a listing. */
+  void saveCursors() {
+    if (!closed) {
+      shard.store().putState(id, state.encode());
+    }
+  }
+
+  boolean isSaving() {
+    return savesInFlight > 0;
+  }
+
+  void whenSaved(Runnable task) {
+    if (isSaving()) {
+      shard.store().whenDurable(() -> whenSaved(task));
+    } else {
+      task.run();
+    }
+  }
+
+  /** The state must be saved. */
+  Exchange exchange(int to, long call, Body body) {
+    return new Exchange(shard.self(), id, call, standing(to), body);
+  }
+
+  /** The state must be saved. */
+  Standing standing(int to) {
+    return new Standing(
+        state.placement,
+        state.fence,
+        state.reserved,
+        state.eras,
+        state.bad,
+        state.sealed,
+        whole,
+        state.cursorInto(to));
+  }
+
+  /** Calls another holder. {@code done} runs later, once, with null if no answer came. */
+  void call(int node, Body body, Consumer<@Nullable Exchange> done) {
+    long retryNanos = shard.settings().retryInterval().toNanos();
+    long timeoutNanos =
+        body instanceof Body.Hello ? retryNanos : RETRIES_A_PACED_CALL_LASTS * retryNanos;
+    whenSaved(
+        () -> {
+          Peer peer = closed ? null : peer(node);
+          if (peer == null) {
+            shard.loop().execute(() -> done.accept(null));
+            return;
+          }
+          peer.call(
+              call -> exchange(node, call, body),
+              timeoutNanos,
+              answer -> {
+                if (answer != null) {
+                  onAnswer.accept(answer);
+                }
+                done.accept(
+                    !closed
+                            && answer instanceof Exchange exchange
+                            && !contradicts(exchange.standing().placement())
+                        ? exchange
+                        : null);
+              });
+        });
+  }
+
+  /** Whether a placement has our epoch but is not ours, so that one of the two maps is wrong. */
+  boolean contradicts(Placement other) {
+    return other.epoch() == state.placement.epoch() && !other.equals(state.placement);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Drops the copy. The state goes first, since items without a state are never trusted. */
+  void close() {
+    closed = true;
+    voter = false;
+    whole = false;
+    state.markDamaged();
+    shard.store().putState(id, null);
+    shard.store().drop(id);
+  }
+
+  private long clockOf(int node) {
+    if (node == shard.self()) {
+      return shard.loop().wallMillis();
+    }
+    Peer peer = peer(node);
+    return peer == null ? Long.MIN_VALUE : peer.wallMillis();
+  }
+
+  private void derive() {
+    Placement placement = state.placement;
+    if (stamp.epoch() != placement.epoch() || sources.isEmpty()) {
+      sources = placement.members().stream().filter(node -> node != shard.self()).toList();
+      voter = placement.voters().contains(shard.self());
+    }
+    stamp = new Stamp(placement.epoch(), state.fenceStamp(), state.eras.admission());
+  }
+}

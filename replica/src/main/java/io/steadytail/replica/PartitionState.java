@@ -1,0 +1,98 @@
+package io.steadytail.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.peer.Cursor;
+import io.steadytail.replica.peer.Eras;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.PeerFields;
+import io.steadytail.replica.peer.Standing;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a replica keeps on disk about a partition, besides its items. {@link Standing} describes the
+ * fields that peers see.
+ *
+ * <p>Invariant: {@code sealed} implies that the fence excludes a member, that no later term is
+ * reserved, and that the disk is not known bad.
+ */
+final class PartitionState {
+  private static final int FORMAT = 1;
+
+  Placement placement;
+  Fence fence = Fence.opening(0);
+  int reserved;
+  Eras eras = Eras.FIRST;
+  boolean bad;
+  boolean sealed;
+
+  /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
+  long caughtUpRank;
+
+  final Map<Integer, Cursor> cursors = new TreeMap<>();
+
+  PartitionState(Placement placement, boolean bad) {
+    this.placement = placement;
+    this.bad = bad;
+  }
+
+  Cursor cursorInto(int peer) {
+    return cursors.getOrDefault(peer, Cursor.START);
+  }
+
+  /** Ends the seal: once the term opens, writes may be acknowledged without this replica. */
+  void reserve(int term) {
+    reserved = term;
+    sealed = false;
+  }
+
+  void markBad() {
+    bad = true;
+    sealed = false;
+  }
+
+  /** For a copy that has lost items, which its cursors claim it holds. */
+  void markDamaged() {
+    markBad();
+    cursors.clear();
+  }
+
+  /** The fence as a stamp carries it. Equal epochs have equal members, so a place names one. */
+  long fenceStamp() {
+    return (long) fence.term() << 32
+        | (long) fence.restarts() << 2
+        | (placement.members().indexOf(fence.out()) + 1);
+  }
+
+  byte[] encode() {
+    ByteBuf out = Unpooled.buffer().writeByte(FORMAT);
+    placement.write(out);
+    PeerFields.writeFence(out.writeBoolean(bad).writeBoolean(sealed), fence);
+    PeerFields.writeEras(out.writeInt(reserved), eras);
+    out.writeLong(caughtUpRank).writeByte(cursors.size());
+    cursors.forEach((peer, cursor) -> PeerFields.writeCursor(out.writeInt(peer), cursor));
+    return ByteBufUtil.getBytes(out);
+  }
+
+  static PartitionState decode(byte[] bytes) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    int format = in.readUnsignedByte();
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          "partition state format " + format + " is from a newer release");
+    }
+    PartitionState state = new PartitionState(Placement.read(in), in.readBoolean());
+    state.sealed = in.readBoolean();
+    state.fence = PeerFields.readFence(in);
+    state.reserved = in.readInt();
+    state.eras = PeerFields.readEras(in);
+    state.caughtUpRank = in.readLong();
+    for (int left = in.readUnsignedByte(); left > 0; left--) {
+      state.cursors.put(in.readInt(), PeerFields.readCursor(in));
+    }
+    return state;
+  }
+}

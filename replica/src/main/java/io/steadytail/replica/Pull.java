@@ -1,0 +1,208 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Position;
+import io.steadytail.engine.Store;
+import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Cursor;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.Standing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over what a peer has changed since our cursor, page by page up to its head. It is all of
+ * repair, catch-up, rebuilding and moving.
+ *
+ * <p>Invariant: the cursor passes a page only once each listed version, or a newer one, is durable
+ * here. Pages have no upper bound, so a key that is overwritten meanwhile turns up in a later one.
+ */
+final class Pull {
+  private static final int FETCH_BYTES = 64 << 10;
+  private static final long BUSY_RETRY_NANOS = 2_000_000;
+
+  private final Partition partition;
+  private final ShardContext shard;
+  private final Store store;
+  private final int source;
+  private final Work work;
+  private final @Nullable MissingKeys listOnly;
+  private final boolean skipUnreadable;
+  private final BooleanSupplier wanted;
+  private final Consumer<@Nullable Standing> done;
+
+  /** One listing, and the entries of it that have not been looked at yet. */
+  private record Page(Standing standing, Body.Listing listing, Queue<Entry> left) {}
+
+  /**
+   * @param listOnly if given, lacking keys are noted there and neither fetched nor passed
+   * @param skipUnreadable whether an operator has accepted the loss of this source's values
+   * @param done gets the standing that came with the last page, or null if the pass failed
+   */
+  Pull(
+      Partition partition,
+      int source,
+      Work work,
+      @Nullable MissingKeys listOnly,
+      boolean skipUnreadable,
+      BooleanSupplier wanted,
+      Consumer<@Nullable Standing> done) {
+    this.partition = partition;
+    this.shard = partition.shard;
+    this.store = shard.store();
+    this.source = source;
+    this.work = work;
+    this.listOnly = listOnly;
+    this.skipUnreadable = skipUnreadable;
+    this.wanted = wanted;
+    this.done = done;
+  }
+
+  void start() {
+    list(partition.state.cursorInto(source).position());
+  }
+
+  private void list(Position after) {
+    partition.call(source, new Body.ListChanges(after, work, listOnly != null), this::onListing);
+  }
+
+  private void onListing(@Nullable Exchange answer) {
+    if (answer == null
+        || !wanted.getAsBoolean()
+        || !(answer.body() instanceof Body.Listing listing)) {
+      done.accept(null);
+    } else if (partition.missedPurge(answer.standing())) {
+      // It counts as an empty disk, which is what it is about to become.
+      done.accept(answer.standing());
+    } else {
+      shard.counters().add(Event.REPAIR_KEYS_LISTED, listing.entries().size());
+      Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
+      if (listOnly == null) {
+        fetchNext(page);
+      } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)) {
+        endPage(page);
+      } else {
+        done.accept(null);
+      }
+    }
+  }
+
+  private boolean lacks(Entry listed) {
+    return !store.newestAccepted(partition.id, listed.key()).isAtLeast(listed.version());
+  }
+
+  private void fetchNext(Page page) {
+    List<Item> tombstones = new ArrayList<>();
+    List<Entry> values = new ArrayList<>();
+    long bytes = 0;
+    while (!page.left().isEmpty() && values.size() < Body.Fetch.MAX_KEYS && bytes < FETCH_BYTES) {
+      Entry entry = page.left().remove();
+      if (!lacks(entry)) {
+        continue;
+      }
+      if (entry.isTombstone()) {
+        tombstones.add(Item.tombstone(entry.key(), entry.version()));
+      } else {
+        values.add(entry);
+        bytes += entry.key().length + entry.valueBytes();
+      }
+    }
+    Cost cost = new Cost(0, 0, bytes, bytes);
+    storeAll(
+        tombstones,
+        page.standing(),
+        () -> {
+          if (values.isEmpty()) {
+            endPage(page);
+          } else {
+            shard.debt().note(work, partition.state.bad, partition.whole);
+            shard.pacer().submit(work, cost, () -> fetch(values, page));
+          }
+        });
+  }
+
+  private void fetch(List<Entry> values, Page page) {
+    if (!wanted.getAsBoolean() || store.room(false, false) == Store.Put.DISK_FULL) {
+      done.accept(null);
+      return;
+    }
+    partition.call(
+        source,
+        new Body.Fetch(values.stream().map(Entry::key).toList(), work),
+        answer -> {
+          if (answer == null || !(answer.body() instanceof Body.Items fetched)) {
+            done.accept(null);
+            return;
+          }
+          count(fetched.items());
+          storeAll(
+              fetched.items(),
+              answer.standing(),
+              () -> {
+                // If the source no longer has a listed version, only a new listing can tell what we
+                // need.
+                if (!skipUnreadable && values.stream().anyMatch(this::lacks)) {
+                  done.accept(null);
+                } else {
+                  fetchNext(page);
+                }
+              });
+        });
+  }
+
+  private void storeAll(List<Item> items, Standing from, Runnable then) {
+    if (!wanted.getAsBoolean() || !partition.mayTakeFrom(from)) {
+      done.accept(null);
+      return;
+    }
+    for (int i = 0; i < items.size(); i++) {
+      Store.Put put = store.put(partition.id, items.get(i), work);
+      if (put == Store.Put.BUSY) {
+        List<Item> rest = items.subList(i, items.size());
+        shard.loop().schedule(BUSY_RETRY_NANOS, () -> storeAll(List.copyOf(rest), from, then));
+        return;
+      }
+      if (put != Store.Put.ACCEPTED) {
+        done.accept(null);
+        return;
+      }
+    }
+    then.run();
+  }
+
+  private void endPage(Page page) {
+    store.whenDurable(
+        () -> {
+          if (!wanted.getAsBoolean()) {
+            done.accept(null);
+            return;
+          }
+          Position next = page.listing().next();
+          if (listOnly == null) {
+            partition.state.cursors.put(source, new Cursor(next, page.standing().fence().rank()));
+          }
+          if (page.listing().last()) {
+            done.accept(page.standing());
+          } else {
+            list(next);
+          }
+        });
+  }
+
+  private void count(List<Item> items) {
+    long bytes = items.stream().mapToLong(Source::bytesOf).sum();
+    shard.counters().add(Event.REPAIR_KEYS_FETCHED, items.size());
+    shard
+        .counters()
+        .add(partition.isNewcomer() ? Event.MOVE_BYTES_FETCHED : Event.REPAIR_BYTES_FETCHED, bytes);
+  }
+}

@@ -1,0 +1,48 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.core.pace.Work;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Tells the scheduler how pressing the copying to and from this shard has lately been. */
+final class RepairDebt {
+  private static final long MEMORY_NANOS = 2_000_000_000L;
+
+  private final Loop loop;
+  private final Pacer pacer;
+  private final Map<Work, Peak> peaks = new EnumMap<>(Work.class);
+
+  private record Peak(double urgency, long atNanos) {}
+
+  RepairDebt(Loop loop, Pacer pacer) {
+    this.loop = loop;
+    this.pacer = pacer;
+  }
+
+  /** Notes a call on behalf of a copy, here or at a peer, that may lack values or even a vote. */
+  void note(Work work, boolean voteless, boolean whole) {
+    if (work != Work.REPAIR && work != Work.REBALANCE) {
+      return;
+    }
+    double urgency = work == Work.REBALANCE ? 0.5 : whole ? 0.1 : voteless ? 1 : 0.7;
+    Peak peak = peaks.get(work);
+    if (peak == null || urgency > peak.urgency()) {
+      pacer.reportDebt(work, urgency);
+    }
+    if (peak == null || urgency >= peak.urgency()) {
+      peaks.put(work, new Peak(urgency, loop.nowNanos()));
+    }
+  }
+
+  void tick() {
+    for (Work work : Work.values()) {
+      Peak peak = peaks.get(work);
+      if (peak != null && loop.nowNanos() - peak.atNanos() > MEMORY_NANOS) {
+        peaks.remove(work);
+        pacer.reportDebt(work, 0);
+      }
+    }
+  }
+}

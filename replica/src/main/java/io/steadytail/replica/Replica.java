@@ -1,0 +1,132 @@
+package io.steadytail.replica;
+
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.peer.Cursor;
+import io.steadytail.replica.peer.Eras;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Standing;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One partition's activities on this node, and how news from its other holders steers them. */
+final class Replica {
+  final Partition partition;
+  final CatchUp catchUp;
+
+  private final PartitionState state;
+  private final Repair repair;
+  private final Seal seal;
+  private final Purge purge;
+  private final ExpirySweep expiry;
+
+  /** What each holder last showed in this epoch. Any entry may be old, or from a past life. */
+  private final Map<Integer, Standing> lastShown = new TreeMap<>();
+
+  Replica(Partition partition) {
+    this.partition = partition;
+    this.state = partition.state;
+    this.catchUp = new CatchUp(partition);
+    this.seal = new Seal(partition, lastShown);
+    this.repair = new Repair(partition, seal);
+    this.purge = new Purge(partition, lastShown);
+    this.expiry = new ExpirySweep(partition);
+  }
+
+  boolean votes() {
+    return partition.isVoter() && catchUp.knowsEveryVersion();
+  }
+
+  void tick() {
+    catchUp.tick();
+    if (partition.whole) {
+      seal.tick();
+      repair.tick();
+      purge.tick();
+      expiry.tick();
+    }
+  }
+
+  /** Stops voting, and runs R4 as after a start. */
+  void startOver() {
+    repair.cancel();
+    purge.cancel();
+    catchUp.restart();
+  }
+
+  /** Follows a newer placement that still names this node. */
+  void moveTo(Placement next) {
+    Placement last = state.placement;
+    boolean wasNewcomer = partition.isNewcomer();
+    boolean isNewcomer = next.newcomer() == partition.shard.self();
+    // After a longer jump, the move that a newcomer finished may be one that was aborted.
+    boolean promoted = last.phase() == Placement.Phase.SWAPPED && next.epoch() == last.epoch() + 1;
+    state.placement = next;
+    state.cursors.keySet().retainAll(next.members());
+    lastShown.clear();
+    if (isNewcomer) {
+      state.markBad();
+    }
+    partition.save();
+    partition.spreadNews();
+    if (!partition.whole || isNewcomer || (wasNewcomer && !promoted)) {
+      startOver();
+    }
+  }
+
+  /** Takes in a holder's standing. Everything taken only rises, so a late one does no harm. */
+  void learn(int from, Standing peer) {
+    if (peer.placement().epoch() == state.placement.epoch()) {
+      lastShown.put(from, peer);
+    }
+    learnEras(peer.eras());
+    checkForRollback(peer.cursor());
+    if (peer.reserved() > state.reserved) {
+      state.reserve(peer.reserved());
+      partition.save();
+    }
+    learnFence(peer.fence());
+  }
+
+  void close() {
+    partition.close();
+    startOver();
+  }
+
+  private void learnEras(Eras theirs) {
+    Eras before = state.eras;
+    Eras after = before.inheriting(theirs);
+    if (after.equals(before)) {
+      return;
+    }
+    boolean fellBehind = after.missedPurge() && !before.missedPurge();
+    state.eras = partition.whole && !fellBehind ? after.withClean(after.admission()) : after;
+    if (fellBehind) {
+      state.markBad();
+      startOver();
+    }
+    partition.save();
+  }
+
+  /** A peer's cursor past the end of our history shows that this disk is an old copy. */
+  private void checkForRollback(Cursor intoUs) {
+    if (!partition.whole
+        && !state.bad
+        && intoUs.fenceRank() >= state.caughtUpRank
+        && !partition.shard.store().hasReached(intoUs.position())) {
+      state.markBad();
+      partition.save();
+      startOver();
+    }
+  }
+
+  private void learnFence(Fence theirs) {
+    if (theirs.out() != partition.shard.self()) {
+      if (state.fence.yieldsTo(theirs)) {
+        partition.adopt(theirs);
+      }
+    } else if (theirs.term() >= state.fence.term() && catchUp.hasFenced()) {
+      // The others went on without us. Only a new term ends their seal and lets our votes count.
+      startOver();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.steadytail.replica;
+
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.Standing;
+import java.util.Map;
+
+/**
+ * Lets two whole replicas go on without a silent third, so that either can restart from the other
+ * alone (R4).
+ *
+ * <p>Both move to a fence that names the third as out, under which it never votes. So every later
+ * write needs both, and a replica that then pulls the other's log holds every acknowledged write.
+ * Competing seals are safe because a replica excludes only one member in a term: at most one pair
+ * agrees. Asking the partner first only keeps one broken link from splitting all three.
+ */
+final class Seal {
+  private final Partition partition;
+  private final PartitionState state;
+  private final Map<Integer, Standing> lastShown;
+
+  Seal(Partition partition, Map<Integer, Standing> lastShown) {
+    this.partition = partition;
+    this.state = partition.state;
+    this.lastShown = lastShown;
+  }
+
+  void tick() {
+    if (state.reserved > state.fence.term()) {
+      openAbandonedTerm();
+    } else if (!state.fence.excludesSomeone()
+        && !partition.isNewcomer()
+        && state.placement.phase() != Placement.Phase.SWAPPED) {
+      int first = partition.sources().get(0);
+      int second = partition.sources().get(1);
+      if (agreesToExclude(first, second)) {
+        partition.adopt(state.fence.excluding(second));
+      } else if (agreesToExclude(second, first)) {
+        partition.adopt(state.fence.excluding(first));
+      }
+    }
+  }
+
+  /** Whether only a pull from the partner is missing. */
+  boolean awaitsPull() {
+    return isUnsealed()
+        && lastShown.entrySet().stream()
+            .anyMatch(
+                shown ->
+                    completes(shown.getKey(), shown.getValue())
+                        && partition.reaches(shown.getKey()));
+  }
+
+  /** Hears of a pull that reached the head of a peer's log. */
+  void onPulled(int source, Standing peer) {
+    if (isUnsealed() && completes(source, peer)) {
+      state.sealed = true;
+      partition.save();
+    }
+  }
+
+  private boolean isUnsealed() {
+    return !state.sealed
+        && state.reserved == state.fence.term()
+        && partition.sources().contains(state.fence.out());
+  }
+
+  private boolean completes(int source, Standing peer) {
+    return (peer.whole() || peer.sealed())
+        && partition.sources().contains(source)
+        && !partition.missedPurge(peer)
+        && peer.fence().term() == state.fence.term()
+        && peer.fence().out() == state.fence.out();
+  }
+
+  private boolean agreesToExclude(int partner, int third) {
+    Peer partnerLink = partition.peer(partner);
+    Peer thirdLink = partition.peer(third);
+    Standing shown = lastShown.get(partner);
+    if (partnerLink == null
+        || shown == null
+        || !shown.whole()
+        || !shown.fence().equals(state.fence)) {
+      return false;
+    }
+    if (thirdLink == null) {
+      return partition.shard.peers().isRemoved(third);
+    }
+    return thirdLink.silentNanos() >= partition.shard.settings().sealAfter().toNanos()
+        && partnerLink.agreesIsSilent(third);
+  }
+
+  /**
+   * A reservation bars seals, so if its maker died, anyone who saw it everywhere opens the term.
+   */
+  private void openAbandonedTerm() {
+    for (int node : partition.othersToFence()) {
+      Standing shown = lastShown.get(node);
+      if (shown == null || shown.reserved() < state.reserved) {
+        return;
+      }
+    }
+    partition.adopt(Fence.opening(state.reserved));
+  }
+}

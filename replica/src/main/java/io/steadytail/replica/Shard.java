@@ -1,0 +1,245 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's replicas: it routes their messages and gives them their ticks. */
+public final class Shard implements ShardReplicas, Receiver {
+  private static final int PARTITIONS_PER_TICK = 64;
+  private static final int MAX_TICKS_PER_PING = 16;
+  private static final int HOT_KEYS_SHOWN = 5;
+
+  private final int shardIndex;
+  private final ShardContext shard;
+  private final Votes votes;
+  private final Source source;
+  private final Healer healer;
+  private final HotKeys hotKeys;
+
+  /** Accepted losses of removed nodes, which also hold for newcomers that arrive later. */
+  private final Set<Integer> givenUp = new TreeSet<>();
+
+  private @Nullable Holdings holdings;
+
+  public Shard(
+      int nodeId,
+      int shardIndex,
+      Loop loop,
+      Network network,
+      Store store,
+      Pacer pacer,
+      ReplicaSettings settings,
+      MoveListener moves) {
+    Peers peers =
+        new Peers(
+            nodeId,
+            loop,
+            network,
+            settings.pingInterval().toNanos(),
+            settings.sealAfter().toNanos());
+    this.shardIndex = shardIndex;
+    this.shard = ShardContext.of(nodeId, loop, store, pacer, settings, peers, moves);
+    this.votes = new Votes(shard);
+    this.source = new Source(shard);
+    this.healer = new Healer(shard);
+    this.hotKeys = new HotKeys(loop.random());
+    network.listen(this);
+  }
+
+  @Override
+  public void found(ClusterMap firstMap, Runnable durable) {
+    holdings(firstMap).found();
+    shard.store().whenDurable(durable);
+  }
+
+  @Override
+  public void onMap(ClusterMap map) {
+    shard.peers().onMap(map);
+    holdings(map).onMap(map);
+  }
+
+  @Override
+  public void acceptLoss(Set<Integer> nodes) {
+    nodes.stream().filter(shard.peers()::isRemoved).forEach(givenUp::add);
+    replicas().forEach(replica -> replica.catchUp.acceptLoss(nodes));
+  }
+
+  @Override
+  public ShardStatus status() {
+    List<ShardStatus.Behind> behind = new ArrayList<>();
+    int sealed = 0;
+    long values = 0;
+    long tombstones = 0;
+    long liveBytes = 0;
+    for (Replica replica : replicas()) {
+      Partition partition = replica.partition;
+      if (!partition.whole || !partition.isVoter()) {
+        behind.add(replica.catchUp.describe());
+      } else if (partition.state.sealed && !partition.isSaving()) {
+        sealed++;
+      }
+      Store.PartitionSize size = shard.store().size(partition.id);
+      values += size.values();
+      tombstones += size.tombstones();
+      liveBytes += size.liveBytes();
+    }
+    return new ShardStatus(
+        replicas().size() - behind.size(),
+        sealed,
+        behind,
+        values,
+        tombstones,
+        liveBytes,
+        shard.counters().snapshot());
+  }
+
+  @Override
+  public Map<Integer, Placement> placements() {
+    return holdings == null ? Map.of() : holdings.newestPlacements();
+  }
+
+  public List<HotKeys.HotKey> hotKeys() {
+    return hotKeys.top(HOT_KEYS_SHOWN);
+  }
+
+  @Override
+  public void onMessage(Link link, Message message) {
+    if (message instanceof Request request) {
+      onRequest(link, request);
+    } else if (message instanceof PeerMessage fromPeer
+        && holdings != null
+        && link.rights().include(Rights.NODE)) {
+      onPeerMessage(link, holdings, fromPeer);
+    }
+  }
+
+  private void onRequest(Link link, Request request) {
+    switch (request) {
+      case Request.Read read -> {
+        hotKeys.note(read.key());
+        Replica replica = orDecline(link, read.id(), replicaOf(read.key()));
+        if (replica != null) {
+          votes.read(link, replica, read);
+        }
+      }
+      case Request.Write write -> {
+        Replica replica = orDecline(link, write.id(), replicaOf(write.item().key()));
+        if (replica != null) {
+          votes.write(link, replica, write);
+        }
+      }
+      case Request.Settle settle -> {
+        Replica replica = orDecline(link, settle.id(), replicaOf(settle.key()));
+        if (replica != null) {
+          votes.settle(link, replica, settle);
+        }
+      }
+      case Request.Scan scan -> {
+        Replica replica =
+            orDecline(link, scan.id(), holdings == null ? null : holdings.of(scan.partition()));
+        if (replica != null) {
+          votes.scan(link, replica, scan);
+        }
+      }
+      case Request.Latency latency -> shard.pacer().reportClientLatency(latency.micros());
+    }
+  }
+
+  private @Nullable Replica replicaOf(byte[] key) {
+    return holdings == null ? null : holdings.of(key);
+  }
+
+  private @Nullable Replica orDecline(Link link, long id, @Nullable Replica replica) {
+    if (replica == null) {
+      link.send(
+          new Reply.Declined(
+              id, holdings == null ? Reply.Reason.CATCHING_UP : Reply.Reason.NOT_VOTER));
+    }
+    return replica;
+  }
+
+  private void onPeerMessage(Link link, Holdings held, PeerMessage message) {
+    if (message instanceof PeerMessage.Ping ping && !shard.peers().isRemoved(ping.from())) {
+      link.send(shard.peers().pong());
+    } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
+      Replica replica = held.learn(call);
+      if (replica != null) {
+        source.serve(link, replica, call);
+      } else if (!(call.body() instanceof Body.News)) {
+        link.send(
+            new PeerMessage.Moved(
+                call.partition(), call.call(), held.newestPlacement(call.partition())));
+      }
+    }
+  }
+
+  private Holdings holdings(ClusterMap map) {
+    if (holdings == null) {
+      Member self = Objects.requireNonNull(map.member(shard.self()), "the map names this node");
+      Holdings held = new Holdings(shard, shardIndex, self.shards(), map);
+      holdings = held;
+      shard
+          .store()
+          .onDamage(
+              (partition, key) -> {
+                Replica replica = held.of(partition);
+                if (replica != null) {
+                  healer.report(replica, key);
+                }
+              });
+      shard.loop().execute(() -> tick(0, 1));
+    }
+    return holdings;
+  }
+
+  private List<Replica> replicas() {
+    return holdings == null ? List.of() : holdings.all();
+  }
+
+  /** Visits every replica once in a ping interval, a few at a time so that no read waits long. */
+  private void tick(int slice, int slicesBefore) {
+    List<Replica> replicas = replicas();
+    int slices =
+        slice > 0
+            ? slicesBefore
+            : Math.clamp(replicas.size() / PARTITIONS_PER_TICK, 1, MAX_TICKS_PER_PING);
+    for (int i = slice; i < replicas.size(); i += slices) {
+      if (!givenUp.isEmpty()) {
+        replicas.get(i).catchUp.acceptLoss(givenUp);
+      }
+      replicas.get(i).tick();
+    }
+    if (slice == 0) {
+      shard.peers().tick();
+      shard.debt().tick();
+      healer.tick();
+    }
+    shard
+        .loop()
+        .schedule(
+            shard.settings().pingInterval().toNanos() / slices,
+            () -> tick((slice + 1) % slices, slices));
+  }
+}

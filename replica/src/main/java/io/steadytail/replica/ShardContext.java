@@ -1,0 +1,53 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.engine.Store;
+import io.steadytail.replica.peer.Peers;
+
+/** What all the partitions of one shard share. */
+record ShardContext(
+    int self,
+    Loop loop,
+    Store store,
+    Pacer pacer,
+    ReplicaSettings settings,
+    Peers peers,
+    ShardReplicas.MoveListener moves,
+    ReplicaCounters counters,
+    RepairDebt debt,
+    MissingKeys.Budget missingBudget,
+    Turns fencingTurns,
+    Turns listingTurns,
+    Turns catchUpTurns,
+    Turns repairTurns) {
+  /** Each kind has its own turns, so that a long rebuild delays neither votes nor seals. */
+  static ShardContext of(
+      int self,
+      Loop loop,
+      Store store,
+      Pacer pacer,
+      ReplicaSettings settings,
+      Peers peers,
+      ShardReplicas.MoveListener moves) {
+    return new ShardContext(
+        self,
+        loop,
+        store,
+        pacer,
+        settings,
+        peers,
+        moves,
+        new ReplicaCounters(),
+        new RepairDebt(loop, pacer),
+        new MissingKeys.Budget(settings.missingKeysBudget()),
+        new Turns(loop, 32),
+        new Turns(loop, 8),
+        new Turns(loop, 12),
+        new Turns(loop, 8));
+  }
+
+  long now() {
+    return loop.nowNanos();
+  }
+}

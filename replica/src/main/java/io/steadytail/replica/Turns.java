@@ -1,0 +1,37 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Loop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Lets a few partitions at a time do one kind of work. Each waits here at most once. */
+final class Turns {
+  private final Loop loop;
+  private final Queue<Consumer<Runnable>> waiting = new ArrayDeque<>();
+  private int free;
+
+  Turns(Loop loop, int atOnce) {
+    this.loop = loop;
+    this.free = atOnce;
+  }
+
+  /** Runs a job later. It is handed a task that it must run, once, when it is over. */
+  void take(Consumer<Runnable> job) {
+    waiting.add(job);
+    dispatch();
+  }
+
+  private void dispatch() {
+    if (free > 0 && !waiting.isEmpty()) {
+      free--;
+      Consumer<Runnable> job = waiting.remove();
+      loop.execute(() -> job.accept(this::release));
+    }
+  }
+
+  private void release() {
+    free++;
+    dispatch();
+  }
+}

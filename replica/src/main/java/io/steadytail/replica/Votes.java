@@ -1,0 +1,337 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.peer.Body;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers coordinators, from durable state only. What it can't vouch for, it declines (R2). */
+final class Votes {
+  /** Bounds the requests that wait for a sync, a peer or the scheduler. */
+  private static final int MAX_WAITING = 32_768;
+
+  /** No honest write jumps further, and a counter takes 2^31 such jumps to run out. */
+  private static final long MAX_COUNTER_JUMP = 1L << 32;
+
+  private static final int MAX_SCAN_KEYS = 1000;
+
+  private final ShardContext shard;
+  private final Store store;
+  private final Pacer pacer;
+  private final ReplicaCounters counters;
+  private int waiting;
+
+  Votes(ShardContext shard) {
+    this.shard = shard;
+    this.store = shard.store();
+    this.pacer = shard.pacer();
+    this.counters = shard.counters();
+  }
+
+  void read(Link link, Replica replica, Request.Read read) {
+    boolean toWrite = read.want() == Want.TO_WRITE || read.want() == Want.TO_DELETE;
+    long deadline = read.want() == Want.VALUE ? shard.now() + read.budgetMicros() * 1000L : 0;
+    if (toWrite && !link.rights().include(Rights.WRITE)) {
+      decline(link, read.id(), Reason.FORBIDDEN);
+    } else if (read.background()) {
+      Entry entry = store.get(replica.partition.id, read.key());
+      long bytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
+      Cost cost =
+          read.want() == Want.VALUE
+              ? new Cost(1, bytes, 0, bytes)
+              : toWrite ? new Cost(0, 0, 1024, 1024) : Cost.CPU_ONLY;
+      await(
+          link,
+          read.id(),
+          then -> pacer.submit(Work.REBALANCE, cost, then),
+          () -> lookUp(link, replica, read, deadline));
+    } else {
+      lookUp(link, replica, read, deadline);
+    }
+  }
+
+  void settle(Link link, Replica replica, Request.Settle settle) {
+    counters.add(Event.SETTLES, 1);
+    Partition partition = replica.partition;
+    Runnable answer =
+        () ->
+            lookUp(
+                link,
+                replica,
+                new Request.Read(settle.id(), settle.key(), Want.VERSION, false, false, 0),
+                0);
+    Entry held = store.get(partition.id, settle.key());
+    if (!replica.votes() || (held != null && held.version().isAtLeast(settle.version()))) {
+      answer.run();
+    } else if (store.newestAccepted(partition.id, settle.key()).isAtLeast(settle.version())
+        || !partition.sources().contains(settle.holder())) {
+      await(link, settle.id(), store::whenDurable, answer);
+    } else {
+      await(link, settle.id(), then -> fetch(partition, settle, then), answer);
+    }
+  }
+
+  void write(Link link, Replica replica, Request.Write write) {
+    Partition partition = replica.partition;
+    Reason refusal = store(link, partition, write);
+    if (refusal != null) {
+      counters.add(Event.WRITES_DROPPED, 1);
+      decline(link, write.id(), refusal);
+      return;
+    }
+    counters.add(Event.WRITES, 1);
+    if (mayVote(link, replica, write.id())) {
+      int attempt = replica.catchUp.attempt();
+      await(
+          link,
+          write.id(),
+          store::whenDurable,
+          () -> acknowledge(link, replica, write.id(), attempt));
+    }
+  }
+
+  void scan(Link link, Replica replica, Request.Scan scan) {
+    Partition partition = replica.partition;
+    if (!mayVote(link, replica, scan.id())) {
+      return;
+    }
+    if (!partition.whole) {
+      decline(link, scan.id(), Reason.CATCHING_UP);
+    } else if (partition.isSaving()) {
+      await(link, scan.id(), partition::whenSaved, () -> scan(link, replica, scan));
+    } else if (admitRead(link, scan.id(), false, false)) {
+      Store.Page page =
+          store.scan(
+              partition.id,
+              Math.clamp(scan.fromPlace(), 0, KeyOrder.END - 1),
+              Math.clamp(scan.limit(), 1, MAX_SCAN_KEYS));
+      long now = partition.agreedMillis();
+      List<Reply.Listed> keys =
+          page.entries().stream()
+              .map(
+                  entry ->
+                      new Reply.Listed(
+                          entry.key(),
+                          KeyOrder.place(KeyOrder.hash(entry.key())),
+                          entry.version(),
+                          !entry.isTombstone() && !hasExpired(entry, now)))
+              .toList();
+      link.send(new Reply.Keys(scan.id(), partition.stamp(), keys, page.nextPlace()));
+    }
+  }
+
+  private void lookUp(Link link, Replica replica, Request.Read read, long deadline) {
+    Partition partition = replica.partition;
+    if (!mayVote(link, replica, read.id())) {
+      return;
+    }
+    if (partition.isSaving()) {
+      await(link, read.id(), partition::whenSaved, () -> lookUp(link, replica, read, deadline));
+      return;
+    }
+    Entry entry = store.get(partition.id, read.key());
+    if (replica.catchUp.missing().lacks(read.key(), entry)) {
+      counters.add(Event.ABSTENTIONS, 1);
+      decline(link, read.id(), Reason.ABSTAINS);
+      return;
+    }
+    boolean toWrite = read.want() == Want.TO_WRITE || read.want() == Want.TO_DELETE;
+    long now = toWrite || (entry != null && entry.hasExpiry()) ? partition.agreedMillis() : 0;
+    if (entry != null && hasExpired(entry, now)) {
+      if (ExpirySweep.expire(partition, entry, Work.FOREGROUND)) {
+        await(link, read.id(), store::whenDurable, () -> lookUp(link, replica, read, deadline));
+      } else {
+        decline(link, read.id(), Reason.BUSY);
+      }
+    } else if (toWrite) {
+      Reason refusal =
+          pacer.admitWrite()
+              ? reasonFor(store.room(entry == null, read.want() == Want.TO_DELETE))
+              : Reason.BUSY;
+      counters.add(refusal == null ? Event.VERSION_READS : Event.WRITES_REFUSED, 1);
+      link.send(
+          refusal == null
+              ? held(read, partition.stamp(), entry, null, partition.state.eras.floor(), now)
+              : new Reply.Declined(read.id(), refusal));
+    } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
+      readValue(link, partition, read, entry, now, deadline);
+    } else if (admitRead(link, read.id(), read.hedge(), false)) {
+      counters.add(Event.VERSION_READS, 1);
+      link.send(held(read, partition.stamp(), entry, null, 0, now));
+    }
+  }
+
+  private void readValue(
+      Link link, Partition partition, Request.Read read, Entry entry, long now, long deadline) {
+    byte[] cached = store.cachedValue(partition.id, read.key());
+    if (!admitRead(link, read.id(), read.hedge(), cached == null)) {
+      return;
+    }
+    counters.add(Event.VALUE_READS, 1);
+    // The vote is cast now. The disk only delays it, as the network might.
+    Stamp stamp = partition.stamp();
+    if (cached != null) {
+      link.send(held(read, stamp, entry, cached, 0, now));
+      return;
+    }
+    counters.add(Event.DISK_READS, 1);
+    store.readValue(
+        partition.id,
+        read.key(),
+        read.background() ? Work.REBALANCE : Work.FOREGROUND,
+        deadline,
+        value ->
+            link.send(
+                value == null
+                    ? new Reply.Declined(read.id(), Reason.ABSTAINS)
+                    : held(read, stamp, entry, value, 0, now)));
+  }
+
+  private void fetch(Partition partition, Request.Settle settle, Runnable then) {
+    partition.call(
+        settle.holder(),
+        new Body.Fetch(List.of(settle.key()), Work.FOREGROUND),
+        answer -> {
+          if (answer != null && answer.body() instanceof Body.Items fetched) {
+            fetched
+                .items()
+                .forEach(item -> partition.take(item, answer.standing(), Work.FOREGROUND));
+          }
+          store.whenDurable(then);
+        });
+  }
+
+  /** Stores a live write, even while catching up, or says why not. */
+  private @Nullable Reason store(Link link, Partition partition, Request.Write write) {
+    Item item = write.item();
+    if (!link.rights().include(Rights.WRITE)) {
+      return Reason.FORBIDDEN;
+    }
+    if (!partition.state.eras.admits(write.era())) {
+      return Reason.OLD_ERA;
+    }
+    if (!isPlausible(partition, item)) {
+      return Reason.BAD_VERSION;
+    }
+    Item stored = item.value() == null ? Item.tombstone(item.key(), item.version()) : item;
+    return reasonFor(store.put(partition.id, stored, Work.FOREGROUND));
+  }
+
+  private boolean isPlausible(Partition partition, Item item) {
+    long counter = item.version().counter();
+    return counter > 0
+        && item.version().step() == 0
+        && (counter <= MAX_COUNTER_JUMP
+            || counter - MAX_COUNTER_JUMP
+                <= Math.max(
+                    partition.state.eras.floor(),
+                    store.newestAccepted(partition.id, item.key()).counter()));
+  }
+
+  private void acknowledge(Link link, Replica replica, long id, int attempt) {
+    if (replica.partition.isSaving()) {
+      await(link, id, replica.partition::whenSaved, () -> acknowledge(link, replica, id, attempt));
+    } else if (attempt != replica.catchUp.attempt()) {
+      // The copy may have been discarded since the write was stored.
+      decline(link, id, Reason.CATCHING_UP);
+    } else if (mayVote(link, replica, id)) {
+      link.send(new Reply.Stored(id, replica.partition.stamp()));
+    }
+  }
+
+  private static boolean mayVote(Link link, Replica replica, long id) {
+    boolean votes = replica.votes();
+    if (!votes) {
+      decline(link, id, replica.partition.isVoter() ? Reason.CATCHING_UP : Reason.NOT_VOTER);
+    }
+    return votes;
+  }
+
+  private boolean admitRead(Link link, long id, boolean hedge, boolean fromDisk) {
+    boolean admitted = pacer.admitRead(hedge, fromDisk);
+    if (!admitted) {
+      counters.add(hedge ? Event.HEDGES_DROPPED : Event.READS_REFUSED, 1);
+      decline(link, id, Reason.BUSY);
+    } else if (hedge) {
+      counters.add(Event.HEDGES_SERVED, 1);
+    }
+    return admitted;
+  }
+
+  /** Goes on with a request after an event, or says "busy" if too many wait already. */
+  private void await(Link link, long id, Consumer<Runnable> event, Runnable then) {
+    if (waiting >= MAX_WAITING) {
+      decline(link, id, Reason.BUSY);
+      return;
+    }
+    waiting++;
+    event.accept(
+        () -> {
+          waiting--;
+          then.run();
+        });
+  }
+
+  private Reply.Held held(
+      Request.Read read,
+      Stamp stamp,
+      @Nullable Entry entry,
+      byte @Nullable [] value,
+      long floor,
+      long now) {
+    return entry == null
+        ? new Reply.Held(
+            read.id(),
+            stamp,
+            Version.ABSENT,
+            Item.NEVER,
+            Entry.TOMBSTONE,
+            null,
+            floor,
+            now,
+            pacer.queueMicros())
+        : new Reply.Held(
+            read.id(),
+            stamp,
+            entry.version(),
+            entry.expiresAtMillis(),
+            entry.valueBytes(),
+            value,
+            floor,
+            now,
+            pacer.queueMicros());
+  }
+
+  private static boolean hasExpired(Entry entry, long nowMillis) {
+    return entry.hasExpiry() && entry.expiresAtMillis() <= nowMillis;
+  }
+
+  private static @Nullable Reason reasonFor(Store.Put put) {
+    return switch (put) {
+      case ACCEPTED -> null;
+      case BUSY -> Reason.BUSY;
+      case DISK_FULL -> Reason.DISK_FULL;
+      case INDEX_FULL -> Reason.INDEX_FULL;
+    };
+  }
+
+  private static void decline(Link link, long id, Reason reason) {
+    link.send(new Reply.Declined(id, reason));
+  }
+}

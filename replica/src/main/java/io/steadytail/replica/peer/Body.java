@@ -1,0 +1,44 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Position;
+import java.util.List;
+
+/** What an exchange says besides the sender's standing. */
+public sealed interface Body {
+  /** A body that answers a call. */
+  sealed interface Answer extends Body {}
+
+  /** Asks only for the receiver's standing, after it has saved what it learned from this one. */
+  record Hello() implements Body {}
+
+  /** Spreads a change at once. Not answered. */
+  record News() implements Body {}
+
+  /**
+   * Asks what changed after a position: everything, if that is not in the receiver's history.
+   *
+   * @param forVote whether the caller can't vote until it knows
+   */
+  record ListChanges(Position after, Work work, boolean forVote) implements Body {}
+
+  /** Asks for the current items of some keys. */
+  record Fetch(List<byte[]> keys, Work work) implements Body {
+    public static final int MAX_KEYS = 32;
+  }
+
+  /** Answers a hello, and any call that the receiver won't serve now. */
+  record Noted() implements Answer {}
+
+  /** A page of changes, oldest first. The last one reaches the head of the sender's history. */
+  record Listing(List<Entry> entries, Position next, boolean last) implements Answer {}
+
+  /**
+   * Fetched items.
+   *
+   * @param complete whether every key left out is absent, rather than unreadable or too much
+   */
+  record Items(List<Item> items, boolean complete) implements Answer {}
+}

@@ -1,0 +1,148 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.PeerMessage.Moved;
+import io.steadytail.replica.peer.PeerMessage.Ping;
+import io.steadytail.replica.peer.PeerMessage.Pong;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The link to one shard of another node: whether it answers, its clock, and the calls to it. */
+public final class Peer implements Receiver {
+  private static final int PINGS_MISSED_BY_THE_UNREACHABLE = 5;
+
+  private final int self;
+  private final int node;
+  private final Endpoint endpoint;
+  private final Loop loop;
+  private final long patienceNanos;
+  private final Link link;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+  /** Starts at random, so that an answer to an earlier incarnation matches no call. */
+  private long nextCall;
+
+  private long heardNanos;
+  private long usedNanos;
+  private @Nullable Pong pong;
+
+  private record Call(long deadlineNanos, Consumer<@Nullable PeerMessage> done) {}
+
+  Peer(int self, int node, Endpoint endpoint, Loop loop, Network network, long pingNanos) {
+    this.self = self;
+    this.node = node;
+    this.endpoint = endpoint;
+    this.loop = loop;
+    this.patienceNanos = PINGS_MISSED_BY_THE_UNREACHABLE * pingNanos;
+    this.nextCall = loop.random().nextLong();
+    this.heardNanos = loop.nowNanos();
+    this.link = network.connect(endpoint, this);
+  }
+
+  public boolean isReachable() {
+    return pong != null && link.isUp() && silentNanos() < patienceNanos;
+  }
+
+  public long silentNanos() {
+    return loop.nowNanos() - heardNanos;
+  }
+
+  /** Whether it has just said that it doesn't hear that node either. */
+  public boolean agreesIsSilent(int other) {
+    return pong != null && isReachable() && pong.silentNodes().contains(other);
+  }
+
+  /** Its wall clock, carried forward by our monotonic one, or {@link Long#MIN_VALUE}. */
+  public long wallMillis() {
+    return pong == null ? Long.MIN_VALUE : pong.wallMillis() + silentNanos() / 1_000_000;
+  }
+
+  public void tell(PeerMessage message) {
+    link.send(message);
+  }
+
+  /** Sends a message that carries the given call id. {@code done} gets null, later, on failure. */
+  public void call(
+      LongFunction<PeerMessage> message, long timeoutNanos, Consumer<@Nullable PeerMessage> done) {
+    long id = nextCall++;
+    if (isReachable() && link.send(message.apply(id))) {
+      calls.put(id, new Call(loop.nowNanos() + timeoutNanos, done));
+    } else {
+      loop.execute(() -> done.accept(null));
+    }
+  }
+
+  @Override
+  public void onMessage(Link from, Message message) {
+    switch (message) {
+      case Pong fresh -> {
+        pong = fresh;
+        heardNanos = loop.nowNanos();
+      }
+      case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
+      case Moved moved -> answer(moved.call(), moved);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onUp(Link up) {
+    up.send(new Ping(self));
+  }
+
+  @Override
+  public void onDown(Link down) {
+    failCalls(true);
+  }
+
+  int node() {
+    return node;
+  }
+
+  Endpoint endpoint() {
+    return endpoint;
+  }
+
+  void markUsed() {
+    usedNanos = loop.nowNanos();
+  }
+
+  long unusedNanos() {
+    return loop.nowNanos() - usedNanos;
+  }
+
+  void tick() {
+    link.send(new Ping(self));
+    failCalls(!isReachable());
+  }
+
+  void close() {
+    link.close();
+    failCalls(true);
+  }
+
+  private void answer(long id, PeerMessage answer) {
+    Call call = calls.remove(id);
+    if (call != null) {
+      call.done().accept(answer);
+    }
+  }
+
+  private void failCalls(boolean all) {
+    long now = loop.nowNanos();
+    List<Call> failed = new ArrayList<>();
+    calls.values().removeIf(call -> (all || now - call.deadlineNanos() >= 0) && failed.add(call));
+    failed.forEach(call -> loop.execute(() -> call.done().accept(null)));
+  }
+}

@@ -1,0 +1,154 @@
+package io.steadytail.replica.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Wire;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.PeerMessage.Moved;
+import io.steadytail.replica.peer.PeerMessage.Ping;
+import io.steadytail.replica.peer.PeerMessage.Pong;
+
+/** The bytes of peer messages: each record's fields, in the order of their declaration. */
+public final class PeerCodec implements Codec {
+  private static final int PING = 32;
+  private static final int PONG = 33;
+  private static final int EXCHANGE = 34;
+  private static final int MOVED = 35;
+
+  private static final int HELLO = 1;
+  private static final int NEWS = 2;
+  private static final int LIST_CHANGES = 3;
+  private static final int FETCH = 4;
+  private static final int NOTED = 5;
+  private static final int LISTING = 6;
+  private static final int ITEMS = 7;
+
+  @Override
+  public boolean encodes(Message message) {
+    return message instanceof PeerMessage;
+  }
+
+  @Override
+  public boolean decodes(int type) {
+    return type >= PING && type <= MOVED;
+  }
+
+  @Override
+  public void encode(Message message, ByteBuf out) {
+    switch ((PeerMessage) message) {
+      case Ping ping -> out.writeByte(PING).writeInt(ping.from());
+      case Pong pong ->
+          Wire.writeList(
+              out.writeByte(PONG).writeLong(pong.wallMillis()),
+              pong.silentNodes(),
+              ByteBuf::writeInt);
+      case Exchange exchange -> {
+        out.writeByte(EXCHANGE)
+            .writeInt(exchange.from())
+            .writeShort(exchange.partition())
+            .writeLong(exchange.call());
+        writeStanding(out, exchange.standing());
+        writeBody(out, exchange.body());
+      }
+      case Moved moved ->
+          moved
+              .placement()
+              .write(out.writeByte(MOVED).writeShort(moved.partition()).writeLong(moved.call()));
+    }
+  }
+
+  @Override
+  public Message decode(int type, ByteBuf in) {
+    return switch (type) {
+      case PING -> new Ping(in.readInt());
+      case PONG -> new Pong(in.readLong(), Wire.readList(in, ByteBuf::readInt));
+      case EXCHANGE ->
+          new Exchange(
+              in.readInt(), in.readUnsignedShort(), in.readLong(), readStanding(in), readBody(in));
+      case MOVED -> new Moved(in.readUnsignedShort(), in.readLong(), Placement.read(in));
+      default -> throw new IllegalArgumentException("unknown peer message " + type);
+    };
+  }
+
+  private static void writeStanding(ByteBuf out, Standing standing) {
+    standing.placement().write(out);
+    PeerFields.writeFence(out, standing.fence());
+    PeerFields.writeEras(out.writeInt(standing.reserved()), standing.eras());
+    out.writeBoolean(standing.bad()).writeBoolean(standing.sealed()).writeBoolean(standing.whole());
+    PeerFields.writeCursor(out, standing.cursor());
+  }
+
+  private static Standing readStanding(ByteBuf in) {
+    return new Standing(
+        Placement.read(in),
+        PeerFields.readFence(in),
+        in.readInt(),
+        PeerFields.readEras(in),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
+        PeerFields.readCursor(in));
+  }
+
+  private static void writeBody(ByteBuf out, Body body) {
+    switch (body) {
+      case Body.Hello _ -> out.writeByte(HELLO);
+      case Body.News _ -> out.writeByte(NEWS);
+      case Body.Noted _ -> out.writeByte(NOTED);
+      case Body.ListChanges list -> {
+        PeerFields.writePosition(out.writeByte(LIST_CHANGES), list.after());
+        out.writeByte(list.work().ordinal()).writeBoolean(list.forVote());
+      }
+      case Body.Fetch fetch -> {
+        Wire.writeList(out.writeByte(FETCH), fetch.keys(), Wire::writeKey);
+        out.writeByte(fetch.work().ordinal());
+      }
+      case Body.Listing listing -> {
+        Wire.writeList(out.writeByte(LISTING), listing.entries(), PeerCodec::writeEntry);
+        PeerFields.writePosition(out, listing.next());
+        out.writeBoolean(listing.last());
+      }
+      case Body.Items items -> {
+        Wire.writeList(out.writeByte(ITEMS), items.items(), Wire::writeItem);
+        out.writeBoolean(items.complete());
+      }
+    }
+  }
+
+  private static Body readBody(ByteBuf in) {
+    int kind = in.readUnsignedByte();
+    return switch (kind) {
+      case HELLO -> new Body.Hello();
+      case NEWS -> new Body.News();
+      case NOTED -> new Body.Noted();
+      case LIST_CHANGES ->
+          new Body.ListChanges(PeerFields.readPosition(in), readWork(in), in.readBoolean());
+      case FETCH -> new Body.Fetch(Wire.readList(in, Wire::readKey), readWork(in));
+      case LISTING ->
+          new Body.Listing(
+              Wire.readList(in, PeerCodec::readEntry),
+              PeerFields.readPosition(in),
+              in.readBoolean());
+      case ITEMS -> new Body.Items(Wire.readList(in, Wire::readItem), in.readBoolean());
+      default -> throw new IllegalArgumentException("unknown exchange " + kind);
+    };
+  }
+
+  private static Work readWork(ByteBuf in) {
+    return Work.values()[in.readUnsignedByte()];
+  }
+
+  private static void writeEntry(ByteBuf out, Entry entry) {
+    Wire.writeKey(out, entry.key());
+    Wire.writeVersion(out, entry.version());
+    out.writeLong(entry.expiresAtMillis()).writeInt(entry.valueBytes());
+  }
+
+  private static Entry readEntry(ByteBuf in) {
+    return new Entry(Wire.readKey(in), Wire.readVersion(in), in.readLong(), in.readInt());
+  }
+}

@@ -1,0 +1,45 @@
+package io.steadytail.replica.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.engine.Position;
+
+/** The fields that peer messages share with a partition's saved state. */
+public final class PeerFields {
+  private PeerFields() {}
+
+  public static void writeFence(ByteBuf out, Fence fence) {
+    out.writeInt(fence.term()).writeInt(fence.restarts()).writeInt(fence.out());
+  }
+
+  public static Fence readFence(ByteBuf in) {
+    return new Fence(in.readInt(), in.readInt(), in.readInt());
+  }
+
+  public static void writeEras(ByteBuf out, Eras eras) {
+    out.writeInt(eras.admission())
+        .writeInt(eras.clean())
+        .writeInt(eras.purged())
+        .writeLong(eras.floor());
+  }
+
+  public static Eras readEras(ByteBuf in) {
+    return new Eras(in.readInt(), in.readInt(), in.readInt(), in.readLong());
+  }
+
+  public static void writeCursor(ByteBuf out, Cursor cursor) {
+    writePosition(out, cursor.position());
+    out.writeLong(cursor.fenceRank());
+  }
+
+  public static Cursor readCursor(ByteBuf in) {
+    return new Cursor(readPosition(in), in.readLong());
+  }
+
+  static void writePosition(ByteBuf out, Position position) {
+    out.writeLong(position.opening()).writeLong(position.sequence());
+  }
+
+  static Position readPosition(ByteBuf in) {
+    return new Position(in.readLong(), in.readLong());
+  }
+}

@@ -1,0 +1,25 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Message;
+import java.util.List;
+
+/** From one node's shard to another's. */
+public sealed interface PeerMessage extends Message {
+  /** Asks for a {@link Pong}. */
+  record Ping(int from) implements PeerMessage {}
+
+  /**
+   * Shows that a shard is alive.
+   *
+   * @param silentNodes whom it has not heard for long enough to go on without
+   */
+  record Pong(long wallMillis, List<Integer> silentNodes) implements PeerMessage {}
+
+  /** A call or its answer, which repeats {@code call}. */
+  record Exchange(int from, int partition, long call, Standing standing, Body body)
+      implements PeerMessage {}
+
+  /** Answers a call from or to a node that does not hold the partition under this placement. */
+  record Moved(int partition, long call, Placement placement) implements PeerMessage {}
+}

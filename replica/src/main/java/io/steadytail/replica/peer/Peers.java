@@ -1,0 +1,93 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.replica.peer.PeerMessage.Pong;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that share partitions with this one. A link lasts while some partition uses it. */
+public final class Peers {
+  private static final int IDLE_PINGS_BEFORE_CLOSING = 100;
+
+  private final int self;
+  private final Loop loop;
+  private final Network network;
+  private final long pingNanos;
+  private final long sealAfterNanos;
+  private final Map<Long, Peer> byShard = new HashMap<>();
+  private SortedMap<Integer, Member> members = new TreeMap<>();
+  private List<Integer> silentNodes = List.of();
+
+  public Peers(int self, Loop loop, Network network, long pingNanos, long sealAfterNanos) {
+    this.self = self;
+    this.loop = loop;
+    this.network = network;
+    this.pingNanos = pingNanos;
+    this.sealAfterNanos = sealAfterNanos;
+  }
+
+  public void onMap(ClusterMap map) {
+    members = map.members();
+    byShard.values().removeIf(peer -> closeIf(isGone(peer), peer));
+  }
+
+  /** The shard of a node that would hold a partition. Null if it is removed or not known yet. */
+  public @Nullable Peer of(int node, int partition) {
+    Member member = members.get(node);
+    if (member == null || member.status() == Member.Status.REMOVED) {
+      return null;
+    }
+    long key = (long) node << 16 | member.shardOf(partition);
+    Peer peer = byShard.get(key);
+    if (peer == null) {
+      peer = new Peer(self, node, member.endpointOf(partition), loop, network, pingNanos);
+      byShard.put(key, peer);
+    }
+    peer.markUsed();
+    return peer;
+  }
+
+  public boolean isRemoved(int node) {
+    Member member = members.get(node);
+    return member != null && member.status() == Member.Status.REMOVED;
+  }
+
+  public Pong pong() {
+    return new Pong(loop.wallMillis(), silentNodes);
+  }
+
+  /** Call once every ping interval. */
+  public void tick() {
+    byShard
+        .values()
+        .removeIf(
+            peer -> closeIf(peer.unusedNanos() > IDLE_PINGS_BEFORE_CLOSING * pingNanos, peer));
+    byShard.values().forEach(Peer::tick);
+    silentNodes =
+        byShard.values().stream()
+            .filter(peer -> peer.silentNanos() >= sealAfterNanos)
+            .map(Peer::node)
+            .toList();
+  }
+
+  private boolean isGone(Peer peer) {
+    Member member = members.get(peer.node());
+    return member == null
+        || member.status() == Member.Status.REMOVED
+        || !member.endpointOf(peer.endpoint().lane()).equals(peer.endpoint());
+  }
+
+  private static boolean closeIf(boolean condition, Peer peer) {
+    if (condition) {
+      peer.close();
+    }
+    return condition;
+  }
+}

@@ -1,0 +1,23 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.protocol.map.Placement;
+
+/**
+ * The sender's durable state, which heads every message about a partition. So any exchange spreads
+ * placements, fences and eras, and confirms what the sender holds.
+ *
+ * @param reserved the highest term that a holder may be about to open
+ * @param bad its disk is known bad (R4)
+ * @param sealed it holds every acknowledged write
+ * @param whole it has caught up since it started, values included
+ * @param cursor into the receiver's history
+ */
+public record Standing(
+    Placement placement,
+    Fence fence,
+    int reserved,
+    Eras eras,
+    boolean bad,
+    boolean sealed,
+    boolean whole,
+    Cursor cursor) {}
