@@ -9,6 +9,11 @@
   <artifactId>steadytail-redis</artifactId>
   <description>The Redis protocol.</description>
 
+  <properties>
+    <!-- Jazzer prints a line for every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.steadytail</groupId>
@@ -17,6 +22,12 @@
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,0 +1,62 @@
+package io.steadytail.redis;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.steadytail.client.Operations;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.redis.command.CommandTable;
+import io.steadytail.redis.command.Host;
+import io.steadytail.redis.command.Session;
+import io.steadytail.redis.topology.TopologySource;
+import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.NettyLoop;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.IntSupplier;
+
+/** Serves the Redis protocol on one loop, where all of its methods are called. */
+public final class RedisFront {
+  private final NettyLoop loop;
+  private final Operations operations;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Host host;
+  private long lastId;
+
+  /**
+   * Makes a front, on any thread.
+   *
+   * @param selfId this node's id, or {@code Member.NONE} in a gateway
+   */
+  public RedisFront(
+      NettyLoop loop,
+      Operations operations,
+      MapSource maps,
+      Authenticator authenticator,
+      IntSupplier selfId) {
+    this.loop = loop;
+    this.operations = operations;
+    var topologies = new TopologySource(loop, maps, selfId, _ -> false);
+    this.host = new Host(loop, new CommandTable(), authenticator, topologies, connections::size);
+  }
+
+  /** Takes over a channel of this loop. Bytes that were already read are passed on afterwards. */
+  public void install(Channel channel) {
+    var session = new Session(host, ++lastId, (InetSocketAddress) channel.localAddress());
+    var connection = new Connection(channel, loop, operations, session);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    // A client may end its side after its last command, and still expect the replies.
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.pipeline().addLast(connection);
+  }
+
+  /** Closes each connection once the commands that it has begun are answered. */
+  public void leave() {
+    connections.forEach(Connection::leave);
+  }
+
+  public int connections() {
+    return connections.size();
+  }
+}

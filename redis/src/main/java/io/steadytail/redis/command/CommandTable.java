@@ -1,0 +1,131 @@
+package io.steadytail.redis.command;
+
+import static io.steadytail.protocol.net.Rights.READ;
+import static io.steadytail.protocol.net.Rights.WRITE;
+
+import io.steadytail.redis.command.Command.Handler;
+import io.steadytail.redis.command.Command.Keys;
+import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Every command that has a name here, including those that are refused with a reason. */
+public final class CommandTable {
+  private static final String READ_MODIFY_WRITE =
+      """
+      append copy decr decrby expire expireat getdel getex getset incr incrby incrbyfloat msetnx
+      persist pexpire pexpireat rename renamenx setbit setnx setrange watch""";
+
+  private final Map<String, Command> byName = new LinkedHashMap<>();
+  private final Resp described;
+
+  public CommandTable() {
+    read("get", 2, Keys.FIRST, ReadCommands::get);
+    read("mget", -2, Keys.ALL, ReadCommands::mget);
+    read("exists", -2, Keys.ALL, ReadCommands::exists);
+    read("strlen", 2, Keys.FIRST, ReadCommands::strlen);
+    read("type", 2, Keys.FIRST, ReadCommands::type);
+    read("ttl", 2, Keys.FIRST, words -> ReadCommands.timeLeft(words, 1000));
+    read("pttl", 2, Keys.FIRST, words -> ReadCommands.timeLeft(words, 1));
+    read("expiretime", 2, Keys.FIRST, words -> ReadCommands.expiryTime(words, 1000));
+    read("pexpiretime", 2, Keys.FIRST, words -> ReadCommands.expiryTime(words, 1));
+    read("scan", -2, Keys.NONE, ReadCommands::scan);
+
+    write("set", -3, Keys.FIRST, WriteCommands::set);
+    write("setex", 4, Keys.FIRST, words -> WriteCommands.setExpiring(words, "ex"));
+    write("psetex", 4, Keys.FIRST, words -> WriteCommands.setExpiring(words, "px"));
+    write("mset", -3, Keys.EVERY_OTHER, WriteCommands::mset);
+    write("del", -2, Keys.ALL, WriteCommands::delete);
+    write("unlink", -2, Keys.ALL, WriteCommands::delete);
+
+    add(new Command("hello", -1, Keys.NONE, null, ConnectionCommands::hello));
+    add(new Command("auth", -2, Keys.NONE, null, ConnectionCommands::auth));
+    anonymous("quit", -1, (session, _) -> session.quit());
+    anonymous("reset", 1, (session, _) -> session.reset());
+    local("ping", -1, (_, words) -> ConnectionCommands.ping(words));
+    local("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
+    local("select", 2, (_, words) -> ConnectionCommands.select(words));
+    local("client", -2, ConnectionCommands::client);
+    local("multi", 1, (session, _) -> session.beginTransaction());
+    local("exec", 1, (session, _) -> session.endTransaction(true));
+    local("discard", 1, (session, _) -> session.endTransaction(false));
+    for (String name : List.of("readonly", "readwrite", "asking")) {
+      local(name, 1, (_, _) -> Resp.OK);
+    }
+    local("info", -1, ServerCommands::info);
+    local("config", -2, (_, words) -> ServerCommands.config(words));
+    local("cluster", -2, ServerCommands::cluster);
+    local("command", -1, (_, words) -> command(words));
+
+    // Cluster clients send only commands that COMMAND lists, so these must be listed to be heard.
+    for (String name : READ_MODIFY_WRITE.split("\\s", -1)) {
+      Handler refuse =
+          (_, _) -> {
+            throw Rejected.needsAtomicity(name.toUpperCase(Locale.ROOT));
+          };
+      add(new Command(name, -2, Keys.FIRST, WRITE, refuse));
+    }
+    for (String name : List.of("keys", "dbsize", "randomkey", "flushall", "flushdb")) {
+      String error = "ERR " + name.toUpperCase(Locale.ROOT) + " is not supported; use SCAN";
+      local(name, -1, (_, _) -> Resp.error(error));
+    }
+    described = new Resp.Array(byName.values().stream().map(Command::describe).toList());
+  }
+
+  @Nullable Command find(String lowerCaseName) {
+    return byName.get(lowerCaseName);
+  }
+
+  private Resp command(Arguments words) {
+    if (words.count() == 1) {
+      return described;
+    }
+    return switch (words.keyword(1)) {
+      case "count" -> Resp.of(byName.size());
+      case "list" -> new Resp.Array(byName.keySet().stream().map(Resp::of).toList());
+      case "info" -> words.count() == 2 ? described : describeNamed(words);
+      default -> throw words.unknownSubcommand();
+    };
+  }
+
+  private Resp describeNamed(Arguments words) {
+    words.expectCount(3, 1000);
+    List<Resp> entries = new ArrayList<>();
+    for (int i = 2; i < words.count(); i++) {
+      Command command = find(words.keyword(i));
+      entries.add(command == null ? Resp.NIL : command.describe());
+    }
+    return new Resp.Array(entries);
+  }
+
+  private void read(String name, int arity, Keys keys, Function<Arguments, Call> plan) {
+    add(new Command(name, arity, keys, READ, (_, words) -> plan.apply(words)));
+  }
+
+  private void write(String name, int arity, Keys keys, Function<Arguments, Call> plan) {
+    add(new Command(name, arity, keys, WRITE, (_, words) -> plan.apply(words)));
+  }
+
+  private void local(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {
+    add(new Command(name, arity, Keys.NONE, READ, answering(answer)));
+  }
+
+  private void anonymous(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {
+    add(new Command(name, arity, Keys.NONE, null, answering(answer)));
+  }
+
+  private static Handler answering(BiFunction<Session, Arguments, Resp> answer) {
+    return (session, words) -> Call.answered(answer.apply(session, words));
+  }
+
+  private void add(Command command) {
+    byName.put(command.name(), command);
+  }
+}

@@ -1,0 +1,18 @@
+package io.steadytail.redis.command;
+
+import io.steadytail.core.Loop;
+import io.steadytail.redis.topology.TopologySource;
+import io.steadytail.transport.Authenticator;
+import java.util.function.IntSupplier;
+
+/**
+ * What the sessions of one loop share.
+ *
+ * @param connections how many this loop serves
+ */
+public record Host(
+    Loop loop,
+    CommandTable commands,
+    Authenticator authenticator,
+    TopologySource topologies,
+    IntSupplier connections) {}

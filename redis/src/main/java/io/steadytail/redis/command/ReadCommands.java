@@ -1,0 +1,124 @@
+package io.steadytail.redis.command;
+
+import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Limits;
+import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.ReadCall;
+import io.steadytail.redis.pipeline.ScanCall;
+import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that read keys. */
+final class ReadCommands {
+  private static final int MAX_SCAN_COUNT = 1000;
+  private static final Resp NO_SUCH_KEY = Resp.of(-2);
+  private static final Resp NO_EXPIRY = Resp.of(-1);
+
+  private ReadCommands() {}
+
+  static Call get(Arguments words) {
+    return new ReadCall(words.keys(), true, found -> valueOf(found[0]));
+  }
+
+  static Call mget(Arguments words) {
+    return new ReadCall(words.keys(), true, ReadCommands::valuesOf);
+  }
+
+  static Call exists(Arguments words) {
+    return new ReadCall(
+        words.keys(),
+        false,
+        found -> Resp.of(Arrays.stream(found).filter(Objects::nonNull).count()));
+  }
+
+  static Call strlen(Arguments words) {
+    return describe(words, Resp.of(0), found -> Resp.of(found.valueBytes()));
+  }
+
+  static Call type(Arguments words) {
+    return describe(words, new Resp.Status("none"), _ -> new Resp.Status("string"));
+  }
+
+  static Call timeLeft(Arguments words, int unitMillis) {
+    return describeExpiry(words, unitMillis, Found::ttlMillis);
+  }
+
+  static Call expiryTime(Arguments words, int unitMillis) {
+    return describeExpiry(words, unitMillis, Found::expiresAtMillis);
+  }
+
+  static Call scan(Arguments words) {
+    long cursor = cursorOf(words);
+    long count = 10;
+    Predicate<byte[]> wanted = _ -> true;
+    boolean strings = true;
+    for (int i = 2; i < words.count(); i += 2) {
+      switch (i + 1 < words.count() ? words.keyword(i) : "") {
+        case "match" -> wanted = patternOf(words.bytes(i + 1));
+        case "count" -> count = words.integer(i + 1);
+        case "type" -> strings = words.keyword(i + 1).equals("string");
+        default -> throw Rejected.syntax();
+      }
+      if (count < 1) {
+        throw Rejected.syntax();
+      }
+    }
+    return strings
+        ? new ScanCall(cursor, (int) Math.min(count, MAX_SCAN_COUNT), wanted)
+        : Call.answered(Resp.array(Resp.of("0"), Resp.EMPTY));
+  }
+
+  private static long cursorOf(Arguments words) {
+    try {
+      return Long.parseUnsignedLong(words.quoted(1));
+    } catch (NumberFormatException _) {
+      throw new Rejected("ERR invalid cursor");
+    }
+  }
+
+  private static Glob patternOf(byte[] pattern) {
+    if (pattern.length > Limits.MAX_KEY_BYTES) {
+      throw new Rejected("ERR pattern is over the limit of 1 KiB");
+    }
+    return new Glob(pattern);
+  }
+
+  private static Call describeExpiry(Arguments words, int unit, ToLongFunction<Found> millis) {
+    return describe(
+        words,
+        NO_SUCH_KEY,
+        found ->
+            found.ttlMillis() < 0
+                ? NO_EXPIRY
+                : Resp.of(Long.divideUnsigned(millis.applyAsLong(found) + unit / 2, unit)));
+  }
+
+  private static Call describe(Arguments words, Resp absent, Function<Found, Resp> present) {
+    return new ReadCall(
+        words.keys(),
+        false,
+        found -> {
+          Found only = found[0];
+          return only == null ? absent : present.apply(only);
+        });
+  }
+
+  private static Resp valuesOf(@Nullable Found[] found) {
+    List<Resp> values = new ArrayList<>(found.length);
+    for (Found each : found) {
+      values.add(valueOf(each));
+    }
+    return new Resp.Array(values);
+  }
+
+  private static Resp valueOf(@Nullable Found found) {
+    return found == null ? Resp.NIL : new Resp.Bulk(Objects.requireNonNull(found.value()));
+  }
+}

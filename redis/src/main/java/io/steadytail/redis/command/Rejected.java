@@ -1,0 +1,32 @@
+package io.steadytail.redis.command;
+
+import io.steadytail.redis.resp.Resp;
+
+/** A command that gets an error reply without running. It has no stack trace, to be cheap. */
+final class Rejected extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final String error;
+
+  Rejected(String error) {
+    super(error, null, false, false);
+    this.error = error;
+  }
+
+  static Rejected syntax() {
+    return new Rejected("ERR syntax error");
+  }
+
+  static Rejected wrongCount(String command) {
+    return new Rejected("ERR wrong number of arguments for '" + command + "' command");
+  }
+
+  static Rejected needsAtomicity(String what) {
+    return new Rejected(
+        "ERR " + what + " needs an atomic read-modify-write, which Steadytail does not offer");
+  }
+
+  Resp reply() {
+    return Resp.error(error);
+  }
+}

@@ -1,0 +1,96 @@
+package io.steadytail.redis.command;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.steadytail.core.Limits;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What clients and tools ask about the server. */
+final class ServerCommands {
+  /** Clients pick features by this number. It is the release whose replies ours are tested on. */
+  static final String REDIS_VERSION = "7.0.15";
+
+  /** The Redis settings that tools read, with the values that describe this store. */
+  private static final List<Map.Entry<String, String>> SETTINGS =
+      List.of(
+          Map.entry("appendfsync", "always"),
+          Map.entry("appendonly", "yes"),
+          Map.entry("cluster-enabled", "yes"),
+          Map.entry("databases", "1"),
+          Map.entry("maxmemory", "0"),
+          Map.entry("maxmemory-policy", "noeviction"),
+          Map.entry("notify-keyspace-events", ""),
+          Map.entry("proto-max-bulk-len", Integer.toString(Limits.MAX_VALUE_BYTES)),
+          Map.entry("save", ""),
+          Map.entry("timeout", "0"));
+
+  private static final List<String> EVERY_SECTION = List.of("all", "default", "everything");
+
+  private ServerCommands() {}
+
+  static Resp info(Session session, Arguments words) {
+    List<List<String>> sections =
+        List.of(
+            List.of(
+                "Server",
+                "redis_version:" + REDIS_VERSION,
+                "server_name:steadytail",
+                "redis_mode:cluster",
+                "process_id:" + ProcessHandle.current().pid(),
+                "tcp_port:" + session.local.getPort()),
+            List.of("Clients", "connected_clients:" + session.host.connections().getAsInt()),
+            List.of("Persistence", "loading:0"),
+            List.of("Replication", "role:master", "connected_slaves:0"),
+            List.of("Cluster", "cluster_enabled:1"));
+    List<String> asked = IntStream.range(1, words.count()).mapToObj(words::keyword).toList();
+    boolean all = asked.isEmpty() || asked.stream().anyMatch(EVERY_SECTION::contains);
+    return new Resp.Verbatim(
+        sections.stream()
+            .filter(lines -> all || asked.contains(lines.getFirst().toLowerCase(Locale.ROOT)))
+            .map(lines -> "# " + String.join("\r\n", lines) + "\r\n")
+            .collect(Collectors.joining("\r\n")));
+  }
+
+  static Resp config(Arguments words) {
+    if (!words.keyword(1).equals("get")) {
+      throw new Rejected("ERR only CONFIG GET is supported; settings live in the config file");
+    }
+    words.expectCount(3, 100);
+    List<Glob> patterns =
+        IntStream.range(2, words.count())
+            .mapToObj(i -> new Glob(words.keyword(i).getBytes(US_ASCII)))
+            .toList();
+    Predicate<byte[]> wanted = name -> patterns.stream().anyMatch(glob -> glob.test(name));
+    List<Resp> pairs = new ArrayList<>();
+    for (var setting : SETTINGS) {
+      if (wanted.test(setting.getKey().getBytes(US_ASCII))) {
+        pairs.add(Resp.of(setting.getKey()));
+        pairs.add(Resp.of(setting.getValue()));
+      }
+    }
+    return new Resp.Pairs(pairs);
+  }
+
+  static Resp cluster(Session session, Arguments words) {
+    return switch (words.keyword(1)) {
+      case "slots" -> session.topology().slots();
+      case "nodes" -> session.topology().nodes();
+      case "shards" -> session.topology().shards();
+      case "info" -> session.topology().info();
+      case "myid" -> session.topology().myId();
+      case "keyslot" -> {
+        words.expectCount(3, 3);
+        yield Resp.of(Slots.of(words.bytes(2)));
+      }
+      default -> throw words.unknownSubcommand();
+    };
+  }
+}

@@ -1,0 +1,151 @@
+package io.steadytail.redis.command;
+
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.resp.Resp;
+import io.steadytail.redis.topology.Redirects;
+import io.steadytail.redis.topology.Topology;
+import io.steadytail.transport.Credentials;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one connection has said about itself. It turns requests into calls, in their order. */
+public final class Session {
+  private static final Set<String> HEARD_IN_TRANSACTION =
+      Set.of("multi", "exec", "discard", "quit", "reset");
+
+  /** How a web page's request begins. Its body could be read as inline commands. */
+  private static final Set<String> HTTP_WORDS = Set.of("post", "host:");
+
+  private static final Resp BUSY = Resp.error("TRYAGAIN too many logins are waiting");
+
+  final Host host;
+  final long id;
+  final InetSocketAddress local;
+  boolean resp3;
+  byte @Nullable [] name;
+
+  private final Redirects redirects;
+  private @Nullable Rights rights;
+  private boolean inTransaction;
+  private boolean ended;
+
+  public Session(Host host, long id, InetSocketAddress local) {
+    this.host = host;
+    this.id = id;
+    this.local = local;
+    this.redirects = new Redirects(host.topologies());
+    this.rights = host.authenticator().anonymous();
+  }
+
+  public Call plan(byte[][] words) {
+    try {
+      Call call = dispatch(new Arguments(words));
+      byte[] key = call.firstKey();
+      Resp moved = key == null ? null : redirects.forKey(key);
+      return moved == null ? call : Call.answered(moved);
+    } catch (Rejected rejected) {
+      return Call.answered(rejected.reply());
+    }
+  }
+
+  public boolean speaksResp3() {
+    return resp3;
+  }
+
+  public boolean isAnonymous() {
+    return rights == null;
+  }
+
+  /** Whether nothing more that the client sends is to be run. */
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public void end() {
+    ended = true;
+  }
+
+  private Call dispatch(Arguments words) {
+    String keyword = words.keyword(0);
+    Command command = host.commands().find(keyword);
+    if (command == null) {
+      ended |= HTTP_WORDS.contains(keyword);
+      throw words.unknownCommand();
+    } else if (!command.accepts(words.count())) {
+      throw Rejected.wrongCount(keyword);
+    }
+    Rights needed = command.needs();
+    if (needed != null && rights == null) {
+      throw new Rejected("NOAUTH Authentication required.");
+    } else if (needed != null && rights != null && !rights.include(needed)) {
+      throw new Rejected(
+          "NOPERM this user has no permissions to run the '" + keyword + "' command");
+    } else if (inTransaction && !HEARD_IN_TRANSACTION.contains(keyword)) {
+      throw new Rejected("ERR Steadytail has no transactions, so nothing after MULTI is applied");
+    }
+    return command.handler().plan(this, words);
+  }
+
+  Topology topology() {
+    return host.topologies().seenFrom(local);
+  }
+
+  /** A failed attempt leaves the connection's rights as they were. */
+  Call logIn(Credentials credentials, Supplier<Resp> welcome) {
+    return Call.deferred(
+        reply -> {
+          var _ =
+              host.authenticator()
+                  .authenticate(credentials)
+                  .whenCompleteAsync(
+                      (granted, busy) ->
+                          reply.accept(busy == null ? admit(granted, welcome) : BUSY),
+                      host.loop()::execute);
+        });
+  }
+
+  private Resp admit(Optional<Rights> granted, Supplier<Resp> welcome) {
+    if (granted.isEmpty()) {
+      return Resp.error("WRONGPASS invalid username-password pair or user is disabled.");
+    }
+    rights = granted.get();
+    return welcome.get();
+  }
+
+  /**
+   * Clients send a transaction's commands without waiting to hear about MULTI. Refusing MULTI alone
+   * would apply them one by one, so it is they that are refused, as Redis refuses a bad one.
+   */
+  Resp beginTransaction() {
+    if (inTransaction) {
+      throw new Rejected("ERR MULTI calls can not be nested");
+    }
+    inTransaction = true;
+    return Resp.OK;
+  }
+
+  Resp endTransaction(boolean exec) {
+    if (!inTransaction) {
+      throw new Rejected("ERR " + (exec ? "EXEC" : "DISCARD") + " without MULTI");
+    }
+    inTransaction = false;
+    return exec ? Resp.error("EXECABORT Steadytail has no transactions; none applied") : Resp.OK;
+  }
+
+  Resp quit() {
+    end();
+    return Resp.OK;
+  }
+
+  Resp reset() {
+    resp3 = false;
+    name = null;
+    inTransaction = false;
+    rights = host.authenticator().anonymous();
+    return new Resp.Status("RESET");
+  }
+}

@@ -1,0 +1,94 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.redis.resp.Resp;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One command, from its arrival until its reply is written. */
+public abstract sealed class Call permits Call.Answered, Call.Deferred, KeyByKey, ScanCall {
+  static final byte[][] NO_KEYS = {};
+  private static final int[] NO_SLOTS = {};
+
+  final byte[][] keys;
+  final boolean writes;
+
+  @Nullable Resp reply;
+  boolean resp3;
+  int heldBytes;
+
+  /** It starts only once every earlier reply has been written. */
+  boolean waitsForHead;
+
+  /** Nothing after it is even parsed until it is answered. */
+  boolean alone;
+
+  int[] slots = NO_SLOTS;
+  int blockers;
+  @Nullable List<Call> followers;
+
+  Call(byte[][] keys, boolean writes) {
+    this.keys = keys;
+    this.writes = writes;
+    for (byte[] key : keys) {
+      heldBytes += key.length;
+    }
+  }
+
+  /** A command that needs nothing from the replicas. */
+  public static Call answered(Resp reply) {
+    return new Answered(reply);
+  }
+
+  /** A command that changes its connection, once it has heard from another thread. */
+  public static Call deferred(Consumer<Consumer<Resp>> task) {
+    return new Deferred(task);
+  }
+
+  public final byte @Nullable [] firstKey() {
+    return keys.length == 0 ? null : keys[0];
+  }
+
+  /** Ends, maybe within this call, in {@link Pipeline#finish} or {@link Pipeline#postpone}. */
+  abstract void start(Pipeline pipeline);
+
+  static Resp errorFor(Failure failure, String reason) {
+    return Resp.error(
+        switch (failure) {
+          case REFUSED -> "TRYAGAIN not applied: " + reason;
+          case UNCERTAIN -> "UNCERTAIN the write may or may not take effect: " + reason;
+          case FORBIDDEN -> "NOPERM " + reason;
+        });
+  }
+
+  static final class Deferred extends Call {
+    private final Consumer<Consumer<Resp>> task;
+
+    Deferred(Consumer<Consumer<Resp>> task) {
+      super(NO_KEYS, false);
+      this.task = task;
+      alone = true;
+    }
+
+    @Override
+    void start(Pipeline pipeline) {
+      task.accept(answer -> pipeline.finish(this, answer));
+    }
+  }
+
+  static final class Answered extends Call {
+    private final Resp answer;
+
+    Answered(Resp answer) {
+      super(NO_KEYS, false);
+      this.answer = answer;
+      heldBytes = answer.maxBytes();
+    }
+
+    @Override
+    void start(Pipeline pipeline) {
+      pipeline.finish(this, answer);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.steadytail.redis.pipeline;
+
+/** A command that runs one operation for each key, several at once, until one fails. */
+abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
+  private int issued;
+  private int running;
+  private boolean issuing;
+  private boolean stopped;
+
+  KeyByKey(byte[][] keys, boolean writes) {
+    super(keys, writes);
+  }
+
+  /** Starts one key's operation, which ends in {@link #keyEnded}. */
+  abstract void issue(Pipeline pipeline, int index, long deadlineNanos);
+
+  /** No operation is running, and no more will start. */
+  abstract void conclude(Pipeline pipeline);
+
+  @Override
+  final void start(Pipeline pipeline) {
+    issued = 0;
+    stopped = false;
+    advance(pipeline);
+  }
+
+  final void keyEnded(Pipeline pipeline, boolean carryOn) {
+    running--;
+    stopped |= !carryOn;
+    if (!issuing) {
+      advance(pipeline);
+    }
+  }
+
+  private void advance(Pipeline pipeline) {
+    issuing = true;
+    while (!stopped && issued < keys.length && running < pipeline.keysAtOnce()) {
+      running++;
+      issue(pipeline, issued++, pipeline.deadlineNanos());
+    }
+    issuing = false;
+    if (running == 0) {
+      conclude(pipeline);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.redis.resp.Resp;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads keys. Nobody knows how large a value is before it comes, so a read that finds no room drops
+ * what it has and runs again when it is first in line. Later writes to its keys wait until then.
+ */
+public final class ReadCall extends KeyByKey {
+  private static final int MAX_REPLY_BYTES = 32 << 20;
+
+  private final boolean withValues;
+  private final Function<@Nullable Found[], Resp> format;
+  private final @Nullable Found[] found;
+  private int valueBytes;
+  private boolean crowdedOut;
+  private @Nullable Resp error;
+
+  /** The format sees one result for each key, null where it is absent. */
+  public ReadCall(byte[][] keys, boolean withValues, Function<@Nullable Found[], Resp> format) {
+    super(keys, false);
+    this.withValues = withValues;
+    this.format = format;
+    this.found = new Found[keys.length];
+  }
+
+  @Override
+  void issue(Pipeline pipeline, int index, long deadlineNanos) {
+    var outcome =
+        new Outcome<@Nullable Found>() {
+          @Override
+          public void succeeded(@Nullable Found result) {
+            keyEnded(pipeline, result == null || keep(pipeline, index, result));
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            error = errorFor(failure, reason);
+            keyEnded(pipeline, false);
+          }
+        };
+    pipeline.operations().read(keys[index], withValues, deadlineNanos, outcome);
+  }
+
+  private boolean keep(Pipeline pipeline, int index, Found result) {
+    int bytes = withValues ? result.valueBytes() : 0;
+    if (valueBytes + bytes > MAX_REPLY_BYTES) {
+      error = Resp.error("ERR reply is over the limit of 32 MiB; ask for fewer keys at once");
+      return false;
+    } else if (withValues && !pipeline.hold(this, bytes)) {
+      crowdedOut = true;
+      return false;
+    }
+    valueBytes += bytes;
+    found[index] = result;
+    return true;
+  }
+
+  @Override
+  void conclude(Pipeline pipeline) {
+    if (error == null && !crowdedOut) {
+      pipeline.finish(this, format.apply(found));
+      return;
+    }
+    pipeline.release(this, valueBytes);
+    Arrays.fill(found, null);
+    valueBytes = 0;
+    crowdedOut = false;
+    if (error == null) {
+      pipeline.postpone(this);
+    } else {
+      pipeline.finish(this, error);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.redis.resp.Resp;
+import java.util.function.Predicate;
+
+/** One step of a scan. It may name any key, so it runs alone in its connection. */
+public final class ScanCall extends Call {
+  private final long cursor;
+  private final int count;
+  private final Predicate<byte[]> wanted;
+
+  public ScanCall(long cursor, int count, Predicate<byte[]> wanted) {
+    super(NO_KEYS, false);
+    this.cursor = cursor;
+    this.count = count;
+    this.wanted = wanted;
+    waitsForHead = true;
+    alone = true;
+  }
+
+  @Override
+  void start(Pipeline pipeline) {
+    var outcome =
+        new Outcome<ScanPage>() {
+          @Override
+          public void succeeded(ScanPage page) {
+            Resp keys = new Resp.Array(page.keys().stream().filter(wanted).map(Resp::of).toList());
+            Resp next = Resp.of(Long.toUnsignedString(page.nextCursor()));
+            pipeline.finish(ScanCall.this, Resp.array(next, keys));
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            pipeline.finish(ScanCall.this, errorFor(failure, reason));
+          }
+        };
+    pipeline.operations().scan(cursor, count, pipeline.deadlineNanos(), outcome);
+  }
+}

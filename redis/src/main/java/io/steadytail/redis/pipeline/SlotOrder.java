@@ -1,0 +1,84 @@
+package io.steadytail.redis.pipeline;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.steadytail.protocol.map.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a command wait for earlier ones in the same hash slot, if either of them writes.
+ *
+ * <p>The slot, not the key, is the unit because that is the order which Redis Cluster's users can
+ * count on: keys that share a {@code {tag}} change in the order in which they were sent.
+ */
+final class SlotOrder {
+  private final IntObjectHashMap<Unfinished> bySlot = new IntObjectHashMap<>();
+
+  /** A slot's last writer, and the readers since. Earlier commands all precede that writer. */
+  private static final class Unfinished {
+    @Nullable Call writer;
+    final List<Call> readers = new ArrayList<>(1);
+  }
+
+  /** Returns whether the call may start now. */
+  boolean enter(Call call) {
+    call.slots =
+        call.keys.length == 1
+            ? new int[] {Slots.of(call.keys[0])}
+            : Arrays.stream(call.keys).mapToInt(Slots::of).toArray();
+    for (int slot : call.slots) {
+      Unfinished earlier = bySlot.get(slot);
+      if (earlier == null) {
+        earlier = new Unfinished();
+        bySlot.put(slot, earlier);
+      }
+      follow(earlier.writer, call);
+      if (call.writes) {
+        earlier.readers.forEach(reader -> follow(reader, call));
+        earlier.readers.clear();
+        earlier.writer = call;
+      } else if (earlier.readers.isEmpty() || earlier.readers.getLast() != call) {
+        earlier.readers.add(call);
+      }
+    }
+    return call.blockers == 0;
+  }
+
+  void leave(Call call, Consumer<Call> unblocked) {
+    for (int slot : call.slots) {
+      Unfinished others = bySlot.get(slot);
+      if (others != null) {
+        if (others.writer == call) {
+          others.writer = null;
+        }
+        others.readers.remove(call);
+        if (others.writer == null && others.readers.isEmpty()) {
+          bySlot.remove(slot);
+        }
+      }
+    }
+    if (call.followers != null) {
+      for (Call follower : call.followers) {
+        if (--follower.blockers == 0) {
+          unblocked.accept(follower);
+        }
+      }
+    }
+  }
+
+  private static void follow(@Nullable Call earlier, Call call) {
+    if (earlier == null || earlier == call) {
+      return;
+    }
+    if (earlier.followers == null) {
+      earlier.followers = new ArrayList<>(2);
+    } else if (earlier.followers.getLast() == call) {
+      return;
+    }
+    earlier.followers.add(call);
+    call.blockers++;
+  }
+}

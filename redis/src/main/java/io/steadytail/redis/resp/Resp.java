@@ -1,0 +1,189 @@
+package io.steadytail.redis.resp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A reply, which can be written in either version of the protocol. */
+public sealed interface Resp {
+  Resp OK = new Status("OK");
+  Resp NIL = new Nil();
+  Resp EMPTY = new Array(List.of());
+
+  /** Room for a type, a number and two line ends. */
+  int FRAMING_BYTES = 25;
+
+  void write(ByteBuf out, boolean resp3);
+
+  /** At least the bytes that {@link #write} takes. */
+  int maxBytes();
+
+  static Resp of(long number) {
+    return new Int(number);
+  }
+
+  static Resp of(String text) {
+    return new Bulk(text.getBytes(UTF_8));
+  }
+
+  static Resp of(byte @Nullable [] bytes) {
+    return bytes == null ? NIL : new Bulk(bytes);
+  }
+
+  static Resp array(Resp... items) {
+    return new Array(List.of(items));
+  }
+
+  static Resp map(Resp... namesAndValues) {
+    return new Pairs(List.of(namesAndValues));
+  }
+
+  /** Line ends become spaces, so that text quoted from a request can't forge a second reply. */
+  static Resp error(String message) {
+    return new Problem(message.replace('\r', ' ').replace('\n', ' '));
+  }
+
+  /** A simple string. */
+  record Status(String text) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeLine(out, '+', text);
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES + text.length();
+    }
+  }
+
+  /** An error, whose first word is its kind. */
+  record Problem(String message) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeLine(out, '-', message);
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES + message.length();
+    }
+  }
+
+  /** An integer. */
+  record Int(long value) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, ':', value);
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES;
+    }
+  }
+
+  /** No value. */
+  record Nil() implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeLine(out, resp3 ? '_' : '$', resp3 ? "" : "-1");
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES;
+    }
+  }
+
+  /** A binary string. */
+  record Bulk(byte[] bytes) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, '$', bytes.length);
+      endLine(out.writeBytes(bytes));
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES + bytes.length;
+    }
+  }
+
+  /** Text that a terminal should show as it is. */
+  record Verbatim(byte[] text) implements Resp {
+    public Verbatim(String text) {
+      this(text.getBytes(UTF_8));
+    }
+
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      String format = resp3 ? "txt:" : "";
+      writeNumber(out, resp3 ? '=' : '$', format.length() + text.length);
+      out.writeCharSequence(format, ISO_8859_1);
+      endLine(out.writeBytes(text));
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES + text.length;
+    }
+  }
+
+  /** A list. */
+  record Array(List<Resp> items) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, '*', items.size());
+      writeAll(out, items, resp3);
+    }
+
+    @Override
+    public int maxBytes() {
+      return maxBytesOf(items);
+    }
+  }
+
+  /** A map, which RESP2 flattens into a list. */
+  record Pairs(List<Resp> namesAndValues) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, resp3 ? '%' : '*', namesAndValues.size() / (resp3 ? 2 : 1));
+      writeAll(out, namesAndValues, resp3);
+    }
+
+    @Override
+    public int maxBytes() {
+      return maxBytesOf(namesAndValues);
+    }
+  }
+
+  private static void writeAll(ByteBuf out, List<Resp> items, boolean resp3) {
+    for (Resp item : items) {
+      item.write(out, resp3);
+    }
+  }
+
+  private static int maxBytesOf(List<Resp> items) {
+    int bytes = FRAMING_BYTES;
+    for (Resp item : items) {
+      bytes += item.maxBytes();
+    }
+    return bytes;
+  }
+
+  private static void writeNumber(ByteBuf out, char type, long number) {
+    writeLine(out, type, Long.toString(number));
+  }
+
+  private static void writeLine(ByteBuf out, char type, String text) {
+    out.writeByte(type).writeCharSequence(text, ISO_8859_1);
+    endLine(out);
+  }
+
+  private static void endLine(ByteBuf out) {
+    out.writeShort('\r' << 8 | '\n');
+  }
+}

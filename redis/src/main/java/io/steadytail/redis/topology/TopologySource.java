@@ -1,0 +1,66 @@
+package io.steadytail.redis.topology;
+
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.map.Member;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one loop's {@link Topology} in step with the map, and with which nodes answer. */
+public final class TopologySource {
+  private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Loop loop;
+  private final MapSource maps;
+  private final IntSupplier selfId;
+  private final IntPredicate seemsDown;
+  private @Nullable Topology topology;
+  private long checkedNanos;
+
+  public TopologySource(Loop loop, MapSource maps, IntSupplier selfId, IntPredicate seemsDown) {
+    this.loop = loop;
+    this.maps = maps;
+    this.selfId = selfId;
+    this.seemsDown = seemsDown;
+  }
+
+  /** What to tell a client that reached this process at the given address. */
+  public Topology seenFrom(InetSocketAddress local) {
+    Topology current = current();
+    return current != null ? current : Topology.alone(local.getHostString(), local.getPort());
+  }
+
+  /** Null in a gateway, and in a node that has yet to find itself in the map. */
+  @Nullable Topology current() {
+    int id = selfId.getAsInt();
+    ClusterMap map = maps.current();
+    if (id == Member.NONE || map == null) {
+      return null;
+    }
+    long now = loop.nowNanos();
+    if (topology == null || now - checkedNanos > FRESH_NANOS) {
+      checkedNanos = now;
+      refresh(map, id);
+    }
+    return topology;
+  }
+
+  private void refresh(ClusterMap map, int id) {
+    Member self = map.member(id);
+    if (self == null) {
+      return;
+    }
+    List<Member> active =
+        map.members().values().stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();
+    IntPredicate down = other -> other != id && seemsDown.test(other);
+    Topology dealt = Topology.deal(map.clusterId(), map.version(), self, active, down);
+    if (topology == null || !dealt.sameAs(topology)) {
+      topology = dealt;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.steadytail.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.Limits;
+import io.steadytail.transport.Authenticator;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class LimitsTest {
+  private static final String LARGEST = "v".repeat(Limits.MAX_VALUE_BYTES);
+
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
+  private final TestServer.Client client = server.connect();
+
+  LimitsTest() throws IOException {}
+
+  @Test
+  void theLargestKeyAndValueFitAndOneMoreByteDoesNot() throws IOException {
+    String key = "k".repeat(Limits.MAX_KEY_BYTES);
+    assertThat(client.call("SET", key, LARGEST)).isEqualTo("+OK");
+    assertThat(client.call("SET", key, LARGEST + "v")).contains("limit of 4 MiB");
+    assertThat(client.call("MSET", "a", "v", key + "k", "v")).contains("limit of 1 KiB");
+    assertThat(client.call("MGET", key, "a").equals("[" + LARGEST + ", $-1]")).isTrue();
+  }
+
+  @Test
+  void anOversizeValueIsRefusedBeforeItIsSent() throws IOException {
+    client.send("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$100000000\r\n");
+    assertThat(client.reply()).contains("limit of 4 MiB");
+  }
+
+  @Test
+  void anOversizeReplyIsAnError() throws IOException {
+    client.call("SET", "k", LARGEST);
+    assertThat(client.pipeline("MGET" + " k".repeat(1000), "PING"))
+        .satisfiesExactly(
+            mget -> assertThat(mget).contains("limit of 32 MiB"),
+            ping -> assertThat(ping).isEqualTo("+PONG"));
+  }
+
+  @Test
+  void aLongMgetRunsInWaves() throws IOException {
+    String[] words =
+        Stream.concat(Stream.of("MGET"), Collections.nCopies(20_000, "k").stream())
+            .toArray(String[]::new);
+    assertThat(client.call(words)).isEqualTo(Collections.nCopies(20_000, "$-1").toString());
+    assertThat(server.store.mostAtOnce).hasValueLessThanOrEqualTo(512);
+  }
+
+  @Test
+  void aClientThatDoesNotReadCostsLittleAndLosesNothing() throws IOException {
+    var other = server.connect();
+    other.call("SET", "k", LARGEST);
+    client.send("GET k\r\n".repeat(100) + "SET k later\r\n");
+    for (int i = 0; i < 500; i++) {
+      assertThat(other.call("STRLEN", "k")).isEqualTo(":" + LARGEST.length());
+      assertThat(server.onLoop(server.loop.buffers()::heldBytes)).isLessThan(24 << 20);
+    }
+    for (int i = 0; i < 100; i++) {
+      assertThat(client.reply().length()).isEqualTo(LARGEST.length());
+    }
+    assertThat(client.reply()).isEqualTo("+OK");
+  }
+
+  @Test
+  void aClientMaySendAWholeBatchBeforeItReads() throws IOException {
+    String key = "k".repeat(200);
+    client.call("SET", key, "v".repeat(1000));
+    client.send(TestServer.Client.framed("GET", key).repeat(50_000));
+    for (int i = 0; i < 50_000; i++) {
+      assertThat(client.reply()).hasSize(1000);
+    }
+  }
+
+  @Test
+  void announcedLengthsCostNothing() throws IOException {
+    for (int i = 0; i < 1000; i++) {
+      var idle = server.connect();
+      idle.send("PING\r\n*1000000000\r\n$4194304\r\nx");
+      assertThat(idle.reply()).isEqualTo("+PONG");
+    }
+    assertThat(server.onLoop(server.front::connections)).isEqualTo(1000);
+    assertThat(server.onLoop(server.loop.buffers()::heldBytes)).isLessThan(1 << 20);
+  }
+
+  @Test
+  void manyUnfinishedCommandsShareOneBudget() throws IOException {
+    for (int i = 0; i < 40; i++) {
+      server.connect().send("*2\r\n$4\r\nECHO\r\n$4194304\r\n" + LARGEST);
+    }
+    assertThat(client.call("SET", "k", LARGEST)).isEqualTo("+OK");
+    assertThat(server.onLoop(server.loop.buffers()::heldBytes)).isLessThanOrEqualTo(64 << 20);
+  }
+}

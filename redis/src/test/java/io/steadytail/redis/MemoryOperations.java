@@ -1,0 +1,75 @@
+package io.steadytail.redis;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.client.Operations;
+import io.steadytail.core.Loop;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A store whose operations take effect after a random delay, so that concurrent ones race. */
+final class MemoryOperations implements Operations {
+  final Map<String, byte[]> values = new ConcurrentSkipListMap<>();
+  final Map<String, Failure> failures = new ConcurrentHashMap<>();
+  final AtomicInteger started = new AtomicInteger();
+  final AtomicInteger mostAtOnce = new AtomicInteger();
+
+  private final Loop loop;
+  private int running;
+
+  MemoryOperations(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void read(byte[] key, boolean withValue, long deadline, Outcome<Found> outcome) {
+    later(
+        text(key),
+        outcome,
+        () -> {
+          byte[] value = values.get(text(key));
+          outcome.succeeded(value == null ? null : new Found(value, value.length, 0, -1));
+        });
+  }
+
+  @Override
+  public void put(
+      byte[] key, byte[] value, Expiry expiry, long deadline, Outcome<Boolean> outcome) {
+    later(text(key), outcome, () -> outcome.succeeded(values.put(text(key), value) != null));
+  }
+
+  @Override
+  public void delete(byte[] key, long deadline, Outcome<Boolean> outcome) {
+    later(text(key), outcome, () -> outcome.succeeded(values.remove(text(key)) != null));
+  }
+
+  @Override
+  public void scan(long cursor, int count, long deadline, Outcome<ScanPage> outcome) {
+    List<byte[]> keys = values.keySet().stream().map(key -> key.getBytes(ISO_8859_1)).toList();
+    outcome.succeeded(new ScanPage(keys, 0));
+  }
+
+  private void later(String key, Outcome<?> outcome, Runnable effect) {
+    started.incrementAndGet();
+    Failure failure = failures.get(key);
+    if (failure != null) {
+      outcome.failed(failure, "injected");
+      return;
+    }
+    mostAtOnce.accumulateAndGet(++running, Math::max);
+    loop.schedule(
+        loop.random().nextLong(500_000),
+        () -> {
+          running--;
+          effect.run();
+        });
+  }
+
+  private static String text(byte[] key) {
+    return new String(key, ISO_8859_1);
+  }
+}

@@ -1,0 +1,136 @@
+package io.steadytail.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.transport.Authenticator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class PipeliningTest {
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
+  private final TestServer.Client client = server.connect();
+
+  PipeliningTest() throws IOException {}
+
+  @Test
+  void aPipelineSeesWhatOneCommandAtATimeWouldSee() throws IOException {
+    var random = new Random(1);
+    Map<String, String> model = new HashMap<>();
+    List<String> commands = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      String a = "k" + random.nextInt(40);
+      String b = "k" + random.nextInt(40);
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          commands.add("MSET %s a%d %s b%d".formatted(a, i, b, i));
+          model.put(a, "a" + i);
+          model.put(b, "b" + i);
+          expected.add("+OK");
+        }
+        case 1 -> {
+          commands.add("DEL " + a + " " + b);
+          expected.add(
+              ":" + ((model.remove(a) == null ? 0 : 1) + (model.remove(b) == null ? 0 : 1)));
+        }
+        case 2 -> {
+          commands.add("MGET " + a + " " + b);
+          expected.add(
+              List.of(model.getOrDefault(a, "$-1"), model.getOrDefault(b, "$-1")).toString());
+        }
+        default -> {
+          commands.add("GET " + a);
+          expected.add(model.getOrDefault(a, "$-1"));
+        }
+      }
+    }
+    assertThat(client.pipeline(commands.toArray(String[]::new))).isEqualTo(expected);
+  }
+
+  @Test
+  void writesToUnrelatedKeysOverlap() throws IOException {
+    client.pipeline(sets("rider:"));
+    assertThat(server.store.mostAtOnce).hasValueGreaterThan(10);
+  }
+
+  @Test
+  void writesThatShareATagRunOneAfterAnother() throws IOException {
+    client.pipeline(sets("{ride:7}:"));
+    assertThat(server.store.mostAtOnce).hasValue(1);
+  }
+
+  @Test
+  void aScanSeesEarlierWritesAndNoLaterOnes() throws IOException {
+    assertThat(client.pipeline("SET a1 x", "SET b x", "SCAN 0 MATCH a*", "SET a2 x"))
+        .containsExactly("+OK", "+OK", "[0, [a1]]", "+OK");
+  }
+
+  @Test
+  void eachReplyUsesTheProtocolOfItsCommand() throws IOException {
+    List<String> replies =
+        client.pipeline("GET a", "HELLO 3", "GET a", "HELLO 2 AUTH u p", "GET a");
+    assertThat(replies).map(reply -> reply.charAt(0)).containsExactly('$', '%', '_', '[', '$');
+  }
+
+  @Test
+  void onlyAWriteThatChangedNothingIsCalledRetryable() throws IOException {
+    server.store.failures.put("refused", Failure.REFUSED);
+    server.store.failures.put("lost", Failure.UNCERTAIN);
+
+    assertThat(client.call("SET", "refused", "v")).startsWith("-TRYAGAIN");
+    assertThat(client.call("SET", "lost", "v")).startsWith("-UNCERTAIN");
+    assertThat(client.call("MGET", "a", "refused")).startsWith("-TRYAGAIN");
+    assertThat(client.call("MSET", "refused", "v", "z", "v")).startsWith("-TRYAGAIN");
+    assertThat(server.store.values).isEmpty();
+
+    assertThat(client.call("MSET", "a", "v", "refused", "v")).startsWith("-UNCERTAIN only 1 of 2");
+    assertThat(client.call("DEL", "a", "refused")).startsWith("-UNCERTAIN");
+  }
+
+  @Test
+  void nothingInATransactionIsApplied() throws IOException {
+    assertThat(client.pipeline("MULTI", "SET a 1", "EXEC", "GET a"))
+        .map(reply -> reply.split(" ", 2)[0])
+        .containsExactly("+OK", "-ERR", "-EXECABORT", "$-1");
+  }
+
+  @Test
+  void aClientThatEndsItsSideStillGetsEveryReply() throws IOException {
+    client.send("SET a 1\r\nGET a\r\n".repeat(500));
+    client.socket.shutdownOutput();
+    assertThat(client.replies(1000)).endsWith("+OK", "1");
+    assertThat(client.atEnd()).isTrue();
+  }
+
+  @Test
+  void nothingRunsAfterQuitOrAProtocolErrorOrAnHttpHeader() throws IOException {
+    for (String last : List.of("QUIT", "*1\r\n+x", "POST / HTTP/1.1")) {
+      var other = server.connect();
+      other.send("PING\r\n" + last + "\r\nSET a 1\r\n");
+      assertThat(other.replies(2)).startsWith("+PONG");
+      assertThat(other.atEnd()).isTrue();
+    }
+    assertThat(server.store.started).hasValue(0);
+  }
+
+  @Test
+  void leavingAnswersEveryWriteThatBegan() throws IOException {
+    client.send("SET a 1\r\n".repeat(2000));
+    client.reply();
+    server.loop.execute(server.front::leave);
+    String rest = client.rest();
+    assertThat(rest).isEqualTo("+OK\r\n".repeat(server.store.started.get() - 1));
+  }
+
+  private static String[] sets(String prefix) {
+    return IntStream.range(0, 100).mapToObj(i -> "SET " + prefix + i + " v").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,78 @@
+package io.steadytail.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.Credentials;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class RightsTest {
+  private static final class TwoUsers implements Authenticator {
+    private final Map<Credentials, Rights> users =
+        Map.of(
+            new Credentials("viewer", "v"), Rights.READ,
+            new Credentials("default", "d"), Rights.WRITE);
+
+    @Override
+    public Rights anonymous() {
+      return null;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Rights>> authenticate(Credentials credentials) {
+      return CompletableFuture.supplyAsync(() -> Optional.ofNullable(users.get(credentials)));
+    }
+  }
+
+  @AutoClose private final TestServer server = new TestServer(new TwoUsers());
+  private final TestServer.Client client = server.connect();
+
+  RightsTest() throws IOException {}
+
+  @Test
+  void eachCommandRunsWithTheRightsOfTheLoginBeforeIt() throws IOException {
+    String[][] script = {
+      {"GET a", "-NOAUTH"},
+      {"CLUSTER SLOTS", "-NOAUTH"},
+      {"HELLO 3", "-NOAUTH"},
+      {"AUTH wrong", "-WRONGPASS"},
+      {"HELLO 3 AUTH viewer wrong", "-WRONGPASS"},
+      {"SET a 1", "-NOAUTH"},
+      {"AUTH d", "+OK"},
+      {"SET a 1", "+OK"},
+      {"HELLO 3 AUTH viewer v", "%[server,"},
+      {"SET a 2", "-NOPERM"},
+      {"DEL a", "-NOPERM"},
+      {"AUTH wrong", "-WRONGPASS"},
+      {"GET a", "1"},
+      {"RESET", "+RESET"},
+      {"GET a", "-NOAUTH"}
+    };
+    var all = new StringBuilder();
+    for (String[] step : script) {
+      all.append(step[0]).append("\r\n");
+    }
+    client.send(all.toString());
+    for (String[] step : script) {
+      assertThat(client.reply()).as(step[0]).startsWith(step[1]);
+    }
+  }
+
+  @Test
+  void onlyAUserMaySendLargeRequests() throws IOException {
+    String large = TestServer.Client.framed("SET", "a", "v".repeat(100_000));
+    client.send("AUTH d\r\n" + large);
+    assertThat(client.replies(2)).containsExactly("+OK", "+OK");
+
+    var stranger = server.connect();
+    stranger.send("*2\r\n$4\r\nAUTH\r\n$100000\r\n");
+    assertThat(stranger.reply()).contains("unauthenticated");
+    assertThat(stranger.atEnd()).isTrue();
+  }
+}

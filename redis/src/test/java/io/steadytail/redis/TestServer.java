@@ -1,0 +1,140 @@
+package io.steadytail.redis;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.Listener;
+import io.steadytail.transport.NettyLoop;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** A real port in front of {@link MemoryOperations}. It calls itself node 1. */
+final class TestServer implements AutoCloseable {
+  private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+  final NettyLoop loop = new NettyLoop("redis-test", fatal::add);
+  final MemoryOperations store = new MemoryOperations(loop);
+  final LocalMap maps = new LocalMap();
+  final RedisFront front;
+  private final Listener listener;
+  private final List<Client> clients = new ArrayList<>();
+
+  TestServer(Authenticator authenticator) throws IOException {
+    front = new RedisFront(loop, store, maps, authenticator, () -> 1);
+    listener =
+        Listener.open(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            authenticator,
+            Map.of(),
+            List.of(new Listener.Front(loop, front::install)),
+            fatal::add);
+  }
+
+  Client connect() throws IOException {
+    clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), listener.port())));
+    return clients.getLast();
+  }
+
+  <T> T onLoop(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, loop::execute).join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Client client : clients) {
+      client.socket.close();
+    }
+    listener.close();
+    loop.close();
+    assertThat(fatal).isEmpty();
+  }
+
+  /** Shows each reply as a short string. */
+  static final class Client {
+    final Socket socket;
+    private final InputStream in;
+
+    Client(Socket socket) throws IOException {
+      this.socket = socket;
+      socket.setSoTimeout(60_000);
+      socket.setTcpNoDelay(true);
+      in = new BufferedInputStream(socket.getInputStream());
+    }
+
+    static String framed(String... words) {
+      var request = new StringBuilder("*" + words.length + "\r\n");
+      for (String word : words) {
+        request.append("$" + word.length() + "\r\n" + word + "\r\n");
+      }
+      return request.toString();
+    }
+
+    void send(String bytes) throws IOException {
+      socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
+    }
+
+    String call(String... words) throws IOException {
+      send(framed(words));
+      return reply();
+    }
+
+    List<String> pipeline(String... lines) throws IOException {
+      send(String.join("\r\n", lines) + "\r\n");
+      return replies(lines.length);
+    }
+
+    List<String> replies(int count) throws IOException {
+      List<String> replies = new ArrayList<>();
+      while (replies.size() < count) {
+        replies.add(reply());
+      }
+      return replies;
+    }
+
+    String reply() throws IOException {
+      String line = line();
+      return switch (line.equals("$-1") ? '_' : line.charAt(0)) {
+        case '$', '=' -> new String(in.readNBytes(size(line)), ISO_8859_1) + line();
+        case '*' -> replies(size(line)).toString();
+        case '%' -> "%" + replies(2 * size(line));
+        default -> line;
+      };
+    }
+
+    String rest() throws IOException {
+      return new String(in.readAllBytes(), ISO_8859_1);
+    }
+
+    boolean atEnd() throws IOException {
+      return in.read() < 0;
+    }
+
+    private static int size(String line) {
+      return Integer.parseInt(line.substring(1));
+    }
+
+    private String line() throws IOException {
+      var line = new StringBuilder();
+      for (int next = in.read(); next != '\n'; next = in.read()) {
+        if (next < 0) {
+          throw new EOFException();
+        }
+        line.append((char) next);
+      }
+      return line.substring(0, line.length() - 1);
+    }
+  }
+}
