@@ -11,6 +11,7 @@ import io.steadytail.core.pace.Work;
  */
 final class ShardPacer implements Pacer {
   static final long TICK_NANOS = 10_000_000;
+  private static final int REQUESTS_PER_CLOCK_READ = 32;
 
   private final Loop loop;
   private final Controller controller;
@@ -24,7 +25,10 @@ final class ShardPacer implements Pacer {
   private boolean ticking;
   private boolean usedSinceTick;
   private long tickDueNanos;
+  private long lastTickLateNanos;
+  private long measuredAtNanos;
   private long lagNanos;
+  private int requests;
 
   ShardPacer(Loop loop, Controller controller) {
     this.loop = loop;
@@ -60,13 +64,13 @@ final class ShardPacer implements Pacer {
 
   @Override
   public boolean admitRead(boolean hedge, boolean fromDisk) {
-    keepTicking();
+    onRequest();
     return hedge ? admission.admitHedge(fromDisk) : admission.admitRead(fromDisk);
   }
 
   @Override
   public boolean admitWrite() {
-    keepTicking();
+    onRequest();
     return admission.admitWrite();
   }
 
@@ -95,16 +99,21 @@ final class ShardPacer implements Pacer {
     loop.schedule(TICK_NANOS, tick);
   }
 
+  /** A loop that is far behind runs its timers rarely, just when quick decisions matter most. */
+  private void onRequest() {
+    keepTicking();
+    if (++requests % REQUESTS_PER_CLOCK_READ == 0) {
+      long nowNanos = loop.nowNanos();
+      if (nowNanos - measuredAtNanos > 2 * TICK_NANOS && nowNanos - tickDueNanos > TICK_NANOS) {
+        measure(nowNanos, Math.max(lastTickLateNanos, nowNanos - tickDueNanos));
+      }
+    }
+  }
+
   private void tick() {
     long nowNanos = loop.nowNanos();
-    long lateNanos = Math.max(0, nowNanos - tickDueNanos);
-    // A single pause is over by the time it is seen, so it counts for little.
-    lagNanos += (Math.min(lateNanos, 2 * lagNanos + TICK_NANOS / 5) - lagNanos) / 2;
-    tally.waited(Wait.LOOP_LAG, lateNanos, controller.orders().isSlow(Wait.LOOP_LAG, lateNanos));
-    disk.tick(nowNanos, lateNanos);
-    admission.tick(nowNanos, lateNanos);
-    controller.report(index, demand, tally, nowNanos);
-    tally.clear();
+    lastTickLateNanos = Math.max(0, nowNanos - tickDueNanos);
+    measure(nowNanos, lastTickLateNanos);
     ticking =
         usedSinceTick
             || !slices.isEmpty()
@@ -117,5 +126,16 @@ final class ShardPacer implements Pacer {
     } else {
       lagNanos = 0;
     }
+  }
+
+  private void measure(long nowNanos, long lateNanos) {
+    measuredAtNanos = nowNanos;
+    // A single pause is over by the time it is seen, so it counts for little.
+    lagNanos += (Math.min(lateNanos, 2 * lagNanos + TICK_NANOS / 5) - lagNanos) / 2;
+    tally.waited(Wait.LOOP_LAG, lateNanos, controller.orders().isSlow(Wait.LOOP_LAG, lateNanos));
+    disk.tick(nowNanos, lateNanos);
+    admission.tick(nowNanos, lateNanos);
+    controller.report(index, demand, tally, nowNanos);
+    tally.clear();
   }
 }
