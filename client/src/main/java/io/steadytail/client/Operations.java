@@ -20,6 +20,11 @@ public interface Operations {
   /** Lists about {@code count} keys. A whole scan starts and ends at cursor zero. */
   void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome);
 
+  /** Whether a node's links are known to be down or dead. False says nothing. */
+  default boolean seemsDown(int nodeId) {
+    return false;
+  }
+
   /** Hears how an operation ended. Exactly one method is called, maybe within the call. */
   interface Outcome<T extends @Nullable Object> {
     void succeeded(T result);

@@ -1,0 +1,80 @@
+package io.steadytail.client;
+
+import io.steadytail.client.quorum.Context;
+import io.steadytail.client.quorum.Read;
+import io.steadytail.client.quorum.Scan;
+import io.steadytail.client.quorum.Write;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.net.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs quorum operations against replicas, for the Java client, the gateway and each node's Redis
+ * port. It may be made on any thread. After that only {@link #stats} may be called off its loop.
+ */
+public final class Coordinator implements Operations {
+  private final Context context;
+  private final boolean background;
+
+  public Coordinator(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
+    this(new Context(loop, network, maps, settings), false);
+    loop.execute(context.routes()::follow);
+  }
+
+  private Coordinator(Context context, boolean background) {
+    this.context = context;
+    this.background = background;
+  }
+
+  /**
+   * The same coordinator for work that nobody waits for: replicas pace it, and it is not hedged.
+   */
+  public Coordinator background() {
+    return new Coordinator(context, true);
+  }
+
+  @Override
+  public void read(
+      byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    Read.start(context, Sizes.checkKey(key), withValue, background, deadlineNanos, outcome);
+  }
+
+  @Override
+  public void put(
+      byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
+    Write.start(
+        context,
+        Sizes.checkKey(key),
+        Sizes.checkValue(value),
+        expiry,
+        background,
+        deadlineNanos,
+        outcome);
+  }
+
+  @Override
+  public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
+    Write.start(
+        context, Sizes.checkKey(key), null, Expiry.NEVER, background, deadlineNanos, outcome);
+  }
+
+  @Override
+  public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
+    Scan.start(context, cursor, count, background, deadlineNanos, outcome);
+  }
+
+  @Override
+  public boolean seemsDown(int nodeId) {
+    return context.routes().seemsDown(nodeId);
+  }
+
+  public CoordinatorStats stats() {
+    return context.counters().snapshot();
+  }
+
+  /** Fails the operations in progress and closes every link. */
+  public void close() {
+    context.close();
+  }
+}

@@ -1,0 +1,87 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.tail.Budget;
+import io.steadytail.client.tail.Counters;
+import io.steadytail.client.tail.Patience;
+import io.steadytail.client.tail.ReplicaChoice;
+import io.steadytail.client.tail.Routes;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.net.Network;
+import org.jspecify.annotations.Nullable;
+
+/** What the operations of one coordinator share, and the bound on how many there are. */
+public final class Context {
+  private static final String CLOSED = "the client is closed";
+
+  final Loop loop;
+  final CoordinatorSettings settings;
+  final Counters counters = new Counters();
+  final Patience patience = new Patience();
+  final HotKeys hotKeys = new HotKeys();
+  final Routes routes;
+  final ReplicaChoice choice;
+  final Budget hedges;
+  final Budget retries;
+  final Alarms alarms;
+
+  private long nextWriter;
+  private int pending;
+  private long pendingBytes;
+  private boolean closed;
+
+  public Context(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    routes = new Routes(loop, network, maps, patience, counters);
+    choice = new ReplicaChoice(settings);
+    hedges = Budget.forHedges(loop.nowNanos());
+    retries = Budget.forRetries(loop.nowNanos());
+    alarms = new Alarms(loop);
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  public Counters counters() {
+    return counters;
+  }
+
+  /** Fails what is in progress, and refuses what comes later. */
+  public void close() {
+    closed = true;
+    for (Operation<?> operation = alarms.any(); operation != null; operation = alarms.any()) {
+      operation.fail(Failure.REFUSED, CLOSED);
+    }
+    routes.close();
+  }
+
+  /** Counts up from a random start, so that no two writes anywhere share a version (R1). */
+  long newWriter() {
+    if (nextWriter == 0) {
+      nextWriter = loop.random().nextLong();
+    }
+    return nextWriter++;
+  }
+
+  /** Counts an operation in. Returns why it can't go ahead, if so; it leaves either way. */
+  @Nullable String enter(int bytes) {
+    pending++;
+    pendingBytes += bytes;
+    if (closed) {
+      return CLOSED;
+    }
+    boolean full =
+        pending > settings.maxPending()
+            || (bytes > 0 && pendingBytes - bytes >= settings.maxPendingBytes());
+    return full ? "too many operations are in progress in this client" : null;
+  }
+
+  void leave(int bytes) {
+    pending--;
+    pendingBytes -= bytes;
+  }
+}

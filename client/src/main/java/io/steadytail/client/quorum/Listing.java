@@ -1,0 +1,103 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.Count;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Keys;
+import io.steadytail.protocol.quorum.Reply.Listed;
+import io.steadytail.protocol.quorum.Request;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Merges two voters' pages of one partition's keys. */
+final class Listing extends Operation<Listing.Page> {
+  /**
+   * The keys before {@code nextPlace}.
+   *
+   * @param live those that both voters hold
+   * @param disputed those that only one holds, which a read must settle
+   */
+  record Page(List<byte[]> live, List<byte[]> disputed, long nextPlace) {}
+
+  private final int partition;
+  private final long fromPlace;
+  private final int limit;
+
+  Listing(
+      Context context,
+      int partition,
+      long fromPlace,
+      int limit,
+      boolean background,
+      long deadlineNanos,
+      Outcome<Page> outcome) {
+    super(
+        context,
+        partition * Slots.COUNT / Math.max(1, context.routes.partitions()),
+        background,
+        deadlineNanos,
+        outcome);
+    this.partition = partition;
+    this.fromPlace = fromPlace;
+    this.limit = limit;
+  }
+
+  @Override
+  void record(Seat seat, Reply reply, long now) {
+    if (reply instanceof Keys keys) {
+      seat.vote(keys.stamp(), keys);
+      int quorum = Votes.quorum(seats);
+      if (quorum != 0
+          && Votes.first(seats, quorum).answer instanceof Keys one
+          && Votes.last(seats, quorum).answer instanceof Keys other) {
+        succeed(merge(one, other));
+      }
+    }
+  }
+
+  @Override
+  void plan(long now) {
+    gather(now);
+    // A scan sends nothing that proves a replica dead, so it goes by its own wait.
+    for (Seat late : seats) {
+      if (late.call != null
+          && !late.hedged
+          && !background
+          && now - late.call.sentNanos() >= context.patience.deadNanos()) {
+        Seat third = pick(responsive(now) & ~voted(), Kind.VERSION, now);
+        late.hedged = third != null && askToVote(third, Count.REPLACEMENTS, now);
+      }
+    }
+  }
+
+  @Override
+  boolean askToVote(Seat seat, Count why, long now) {
+    return send(
+        seat,
+        new Request.Scan(seat.peer.nextId(), partition, fromPlace, limit),
+        Kind.UNTIMED,
+        why,
+        now);
+  }
+
+  private static Page merge(Keys one, Keys other) {
+    long nextPlace = Math.min(one.nextPlace(), other.nextPlace());
+    Map<ByteBuffer, Integer> holders = new LinkedHashMap<>();
+    for (Keys page : List.of(one, other)) {
+      for (Listed listed : page.keys()) {
+        if (listed.live() && listed.place() < nextPlace) {
+          holders.merge(ByteBuffer.wrap(listed.key()), 1, Integer::sum);
+        }
+      }
+    }
+    Page merged = new Page(new ArrayList<>(), new ArrayList<>(), nextPlace);
+    holders.forEach(
+        (key, count) -> (count > 1 ? merged.live() : merged.disputed()).add(key.array()));
+    return merged;
+  }
+}

@@ -1,0 +1,145 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.Count;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.protocol.quorum.Reply.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a scan. Its cursor is a partition and a place in it, which mean the same on every
+ * replica, so a scan survives restarts and moves, and any coordinator can continue it.
+ */
+public final class Scan implements Outcome<Listing.Page> {
+  private static final int MOST_KEYS = 1000;
+
+  /** Bounds the time that a page takes when partitions are nearly empty. */
+  private static final int MOST_LISTINGS = 64;
+
+  private final Context context;
+  private final int wanted;
+  private final boolean background;
+  private final long deadlineNanos;
+  private final Outcome<ScanPage> outcome;
+  private final List<byte[]> keys = new ArrayList<>();
+
+  private long cursor;
+  private int listings;
+
+  private Scan(
+      Context context,
+      long cursor,
+      int count,
+      boolean background,
+      long deadlineNanos,
+      Outcome<ScanPage> outcome) {
+    this.context = context;
+    this.cursor = cursor;
+    this.wanted = Math.clamp(count, 1, MOST_KEYS);
+    this.background = background;
+    this.deadlineNanos = deadlineNanos;
+    this.outcome = outcome;
+  }
+
+  public static void start(
+      Context context,
+      long cursor,
+      int count,
+      boolean background,
+      long deadlineNanos,
+      Outcome<ScanPage> outcome) {
+    context.counters.add(Count.SCANS);
+    new Scan(context, cursor, count, background, deadlineNanos, outcome).next();
+  }
+
+  private void next() {
+    long partition = Long.divideUnsigned(cursor, Keys.END);
+    int partitions = context.routes.partitions();
+    if (partitions == 0 && cursor != 0) {
+      outcome.failed(Failure.REFUSED, "there is no cluster map yet");
+    } else if (partitions > 0 && partition >= partitions) {
+      outcome.succeeded(new ScanPage(keys, 0));
+    } else if (cursor != 0 && (keys.size() >= wanted || listings >= MOST_LISTINGS)) {
+      outcome.succeeded(new ScanPage(keys, cursor));
+    } else {
+      new Listing(
+              context,
+              (int) partition,
+              cursor % Keys.END,
+              wanted - keys.size(),
+              background,
+              deadlineNanos,
+              this)
+          .start(context.loop.nowNanos());
+    }
+  }
+
+  @Override
+  public void succeeded(Listing.Page page) {
+    new Dispute(page).settle();
+  }
+
+  /** What earlier listings found is still a page. */
+  @Override
+  public void failed(Failure failure, String reason) {
+    if (listings > 0 && cursor != 0) {
+      outcome.succeeded(new ScanPage(keys, cursor));
+    } else {
+      outcome.failed(failure, reason);
+    }
+  }
+
+  /** Reads the keys on which a listing's voters differ, and then moves the scan on. */
+  private final class Dispute {
+    private final Listing.Page page;
+    private int unsettled;
+    private boolean failed;
+
+    Dispute(Listing.Page page) {
+      this.page = page;
+      unsettled = page.disputed().size() + 1;
+    }
+
+    void settle() {
+      for (byte[] key : page.disputed()) {
+        Read.start(
+            context,
+            key,
+            false,
+            background,
+            deadlineNanos,
+            new Outcome<@Nullable Found>() {
+              @Override
+              public void succeeded(@Nullable Found found) {
+                if (found != null) {
+                  page.live().add(key);
+                }
+                settled();
+              }
+
+              @Override
+              public void failed(Failure failure, String reason) {
+                if (!failed) {
+                  failed = true;
+                  Scan.this.failed(failure, reason);
+                }
+              }
+            });
+      }
+      settled();
+    }
+
+    private void settled() {
+      if (--unsettled == 0) {
+        keys.addAll(page.live());
+        cursor += page.nextPlace() - cursor % Keys.END;
+        listings++;
+        next();
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.tail.Call;
+import io.steadytail.client.tail.Peer;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One voter's part in one step of one operation.
+ *
+ * <p>Invariant: everything recorded of its votes was said under {@link #stamp}, in reply to
+ * requests sent after the operation began.
+ */
+final class Seat implements Call.Caller {
+  final Operation<?> operation;
+  final int index;
+  final Peer peer;
+
+  /** The call that is waited for. One that was given up on may still be answered. */
+  @Nullable Call call;
+
+  boolean hedged;
+  int asks;
+  long restUntilNanos;
+  @Nullable Reason declined;
+
+  @Nullable Stamp stamp;
+  Version lowest = Version.ABSENT;
+  Version highest = Version.ABSENT;
+
+  /** Its newest vote that is a whole answer: for a read, one that lacks no value. */
+  @Nullable Reply answer;
+
+  Seat(Operation<?> operation, int index, Peer peer, long now) {
+    this.operation = operation;
+    this.index = index;
+    this.peer = peer;
+    restUntilNanos = now;
+  }
+
+  int bit() {
+    return 1 << index;
+  }
+
+  boolean isFree(long now) {
+    return call == null && now - restUntilNanos >= 0 && peer.isUp();
+  }
+
+  /** Whether asking again can't help within a deadline. */
+  boolean isHopeless() {
+    return declined == Reason.DISK_FULL
+        || declined == Reason.INDEX_FULL
+        || declined == Reason.OLD_ERA
+        || declined == Reason.BAD_VERSION;
+  }
+
+  boolean combinesWith(Seat other) {
+    return stamp != null && other.stamp != null && stamp.combinesWith(other.stamp);
+  }
+
+  void vote(Stamp given, Reply reply) {
+    stamp = given;
+    answer = reply;
+  }
+
+  void vote(Held held, boolean whole) {
+    Version version = held.version();
+    if (held.stamp().equals(stamp)) {
+      lowest = version.isAtLeast(lowest) ? lowest : version;
+      highest = version.isAtLeast(highest) ? version : highest;
+    } else {
+      stamp = held.stamp();
+      lowest = version;
+      highest = version;
+      // A version's value never changes, so it outlives the stamp if the version is confirmed.
+      if (answer instanceof Held earlier && !earlier.version().equals(version)) {
+        answer = null;
+      }
+    }
+    if (whole && (!(answer instanceof Held earlier) || version.isAtLeast(earlier.version()))) {
+      answer = held;
+    }
+  }
+
+  @Override
+  public void answered(Call answered, Reply reply, long now) {
+    operation.answered(this, answered, reply, now);
+  }
+
+  @Override
+  public void disconnected(long now) {
+    operation.advance(now);
+  }
+}

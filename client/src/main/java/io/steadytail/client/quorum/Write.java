@@ -1,0 +1,170 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.CoordinatorSettings.Hedging;
+import io.steadytail.client.Count;
+import io.steadytail.client.Expiry;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A put or a delete (R1): learn the version from two voters, then store a higher one on two.
+ *
+ * <p>The item and its era are fixed once. Choosing again could make one value take effect twice.
+ */
+public final class Write extends Operation<Boolean> {
+  private final byte[] key;
+  private final byte @Nullable [] value;
+  private final Expiry expiry;
+
+  private @Nullable Item item;
+  private int era;
+  private boolean existed;
+  private boolean sent;
+
+  private Write(
+      Context context,
+      byte[] key,
+      byte @Nullable [] value,
+      Expiry expiry,
+      boolean background,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    super(context, Slots.of(key), background, deadlineNanos, outcome);
+    this.key = key;
+    this.value = value;
+    this.expiry = expiry;
+  }
+
+  /** A null value deletes. */
+  public static void start(
+      Context context,
+      byte[] key,
+      byte @Nullable [] value,
+      Expiry expiry,
+      boolean background,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    context.counters.add(Count.WRITES);
+    new Write(context, key, value, expiry, background, deadlineNanos, outcome)
+        .start(context.loop.nowNanos());
+  }
+
+  @Override
+  int bytes() {
+    return value == null ? 0 : value.length;
+  }
+
+  @Override
+  boolean mayHaveApplied() {
+    return sent;
+  }
+
+  @Override
+  void record(Seat seat, Reply reply, long now) {
+    if (item == null && reply instanceof Held held) {
+      seat.vote(held.stamp(), held);
+      int quorum = Votes.quorum(seats);
+      if (quorum != 0
+          && Votes.first(seats, quorum).answer instanceof Held one
+          && Votes.last(seats, quorum).answer instanceof Held other) {
+        avoidOutvoted(quorum, now);
+        chooseVersion(one, other, now);
+      }
+    } else if (item != null && reply instanceof Reply.Stored stored) {
+      seat.vote(stored.stamp(), stored);
+      if (Votes.quorum(seats) != 0) {
+        succeed(existed);
+      }
+    }
+  }
+
+  @Override
+  void plan(long now) {
+    probeSilent(key, now);
+    if (item == null) {
+      gather(now);
+      hedgeFirstStep(now);
+    } else if (Integer.bitCount(voted()) >= 2) {
+      retryStamps(now);
+    } else {
+      for (Seat seat : seats) {
+        if (seat.stamp == null && seat.isFree(now)) {
+          askToVote(seat, seat.asks == 0 ? Count.FIRST_REQUESTS : cause, now);
+        }
+      }
+    }
+  }
+
+  @Override
+  boolean askToVote(Seat seat, Count why, long now) {
+    long id = seat.peer.nextId();
+    if (item == null) {
+      Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
+      return send(
+          seat,
+          new Request.Read(id, key, want, false, background, budgetMicros(now)),
+          Kind.VERSION,
+          why,
+          now);
+    }
+    boolean taken = send(seat, new Request.Write(id, item, era), Kind.UNTIMED, why, now);
+    sent |= taken;
+    return taken;
+  }
+
+  private void chooseVersion(Held one, Held other, long now) {
+    Held newer = one.version().isAtLeast(other.version()) ? one : other;
+    existed = newer.valueBytes() >= 0;
+    if (value == null && !existed && one.version().equals(other.version())) {
+      succeed(
+          false); // A read would find nothing, so the delete takes effect where that read would.
+      return;
+    }
+    long counter = Math.max(newer.version().counter(), Math.max(one.floor(), other.floor()));
+    if (counter == Long.MAX_VALUE) {
+      fail(Failure.REFUSED, "the key's version can't be raised");
+      return;
+    }
+    Version version = new Version(counter + 1, context.newWriter(), 0);
+    item =
+        new Item(
+            key, version, expiresAtMillis(Math.max(one.nowMillis(), other.nowMillis())), value);
+    era = Math.min(one.stamp().era(), other.stamp().era());
+    reseat(now);
+  }
+
+  /** Never zero, which would mean "never". */
+  private long expiresAtMillis(long nowMillis) {
+    return switch (expiry) {
+      case Expiry.Never _ -> Item.NEVER;
+      case Expiry.At(long unixMillis) -> Math.max(1, unixMillis);
+      case Expiry.After(long millis) ->
+          Math.max(1, nowMillis + Math.min(millis, Long.MAX_VALUE - Math.max(0, nowMillis)));
+    };
+  }
+
+  /** It needs no budget: the request is served from memory, and there is only one more to ask. */
+  private void hedgeFirstStep(long now) {
+    if (background || context.settings.hedging() == Hedging.OFF) {
+      return;
+    }
+    for (Seat late : seats) {
+      if (late.call != null
+          && !late.hedged
+          && now - late.call.sentNanos() >= 2 * context.patience.lateNanos()) {
+        Seat third = pick(responsive(now) & ~voted(), Kind.VERSION, now);
+        late.hedged =
+            third != null && third.declined == null && askToVote(third, Count.WRITE_HEDGES, now);
+      }
+    }
+  }
+}

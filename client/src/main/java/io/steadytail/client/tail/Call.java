@@ -1,0 +1,52 @@
+package io.steadytail.client.tail;
+
+import io.steadytail.protocol.quorum.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** One request to one replica. It stays open after its operation ends, to be timed and counted. */
+public final class Call {
+  /** What the wait for a reply says about the replica. */
+  public enum Kind {
+    /** Answered from memory, so only a stalled loop or network delays it. */
+    VERSION,
+    /** May wait for the disk. */
+    VALUE,
+    /** Waits for a sync, a peer or the scheduler, and says nothing about reads. */
+    UNTIMED
+  }
+
+  /** Hears how a call ended. */
+  public interface Caller {
+    void answered(Call call, Reply reply, long now);
+
+    void disconnected(long now);
+  }
+
+  final Kind kind;
+  final long sentNanos;
+  @Nullable Caller caller;
+  boolean open = true;
+
+  Call(Kind kind, long sentNanos, @Nullable Caller caller) {
+    this.kind = kind;
+    this.sentNanos = sentNanos;
+    this.caller = caller;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public long sentNanos() {
+    return sentNanos;
+  }
+
+  /** Whether a reply would still be heard. */
+  public boolean isOpen() {
+    return open;
+  }
+
+  public void abandon() {
+    caller = null;
+  }
+}

@@ -1,0 +1,59 @@
+package io.steadytail.client.tail;
+
+/**
+ * How long one kind of request takes at one replica. It jumps to a peak at once, and forgets it
+ * with each better reply and with time, so that a replica that was passed over is tried again.
+ */
+final class LatencyEstimate {
+  private static final double SAMPLE_WEIGHT = 0.1;
+  private static final double DECAY_NANOS = 500e6;
+  private static final long DECAY_STEP_NANOS = 4_000_000;
+
+  /** A longer wait says no more, and would take longer to forget. */
+  private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
+
+  private double peakNanos;
+  private double meanNanos;
+  private double queueNanos;
+  private long decayedAtNanos;
+
+  LatencyEstimate(long now) {
+    decayedAtNanos = now;
+  }
+
+  void record(long latencyNanos, long queuedNanos, long now) {
+    raise(latencyNanos, now);
+    long sample = Math.min(latencyNanos, LONGEST_SAMPLE_NANOS);
+    peakNanos += SAMPLE_WEIGHT * (sample - peakNanos);
+    meanNanos += 0.3 * (sample - meanNanos);
+    queueNanos += 0.3 * (Math.min(queuedNanos, sample) - queueNanos);
+  }
+
+  /** Takes in a wait that has not ended, or one that the replica predicts. */
+  void raise(long atLeastNanos, long now) {
+    decay(now);
+    peakNanos = Math.max(peakNanos, (double) Math.min(atLeastNanos, LONGEST_SAMPLE_NANOS));
+  }
+
+  double peakCost(int inFlight, long now) {
+    decay(now);
+    return peakNanos * (inFlight + 1);
+  }
+
+  double c3Cost(int inFlight, long now) {
+    decay(now);
+    double service = Math.max(meanNanos - queueNanos, 20_000);
+    double queue = 1 + inFlight + queueNanos / service;
+    return meanNanos - service + queue * queue * queue * service;
+  }
+
+  private void decay(long now) {
+    if (now - decayedAtNanos >= DECAY_STEP_NANOS) {
+      double kept = StrictMath.exp((decayedAtNanos - now) / DECAY_NANOS);
+      peakNanos *= kept;
+      meanNanos *= kept;
+      queueNanos *= kept;
+      decayedAtNanos = now;
+    }
+  }
+}

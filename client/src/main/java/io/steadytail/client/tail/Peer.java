@@ -1,0 +1,222 @@
+package io.steadytail.client.tail;
+
+import io.steadytail.client.Count;
+import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard of one node: the link to it, and what its replies and its silences have shown.
+ *
+ * <p>Slow is told from dead by version requests. A replica answers those from memory however bad
+ * its disk is, so only one that leaves them unanswered loses its calls outside any budget.
+ */
+public final class Peer {
+  private static final long MILLI = 1_000_000;
+  private static final long NEVER = Long.MIN_VALUE;
+
+  final Endpoint endpoint;
+  final Ramp ramp;
+
+  private final int nodeId;
+  private final Loop loop;
+  private final Patience patience;
+  private final Counters counters;
+  private final OpenCalls calls;
+  private final LatencyEstimate versionLatency;
+  private final LatencyEstimate valueLatency;
+  private final LatencyReport report;
+  private final Link link;
+
+  // When the first read, and the first version request, were sent since the last reply.
+  private long unansweredSinceNanos = NEVER;
+  private long challengedAtNanos = NEVER;
+
+  private long probedAtNanos;
+  private long busyAtNanos = NEVER;
+  private boolean wasDown;
+
+  Peer(
+      int nodeId,
+      Endpoint endpoint,
+      Loop loop,
+      Network network,
+      Patience patience,
+      Counters counters) {
+    this.nodeId = nodeId;
+    this.endpoint = endpoint;
+    this.loop = loop;
+    this.patience = patience;
+    this.counters = counters;
+    long now = loop.nowNanos();
+    calls = new OpenCalls(loop.random().nextLong());
+    versionLatency = new LatencyEstimate(now);
+    valueLatency = new LatencyEstimate(now);
+    report = new LatencyReport(now);
+    ramp = new Ramp(now);
+    probedAtNanos = now;
+    link = network.connect(endpoint, new Replies());
+  }
+
+  public int nodeId() {
+    return nodeId;
+  }
+
+  public boolean isUp() {
+    return link.isUp();
+  }
+
+  /** The id that the next request must carry. */
+  public long nextId() {
+    return calls.nextId();
+  }
+
+  /** Returns null if the link did not take the request. */
+  public @Nullable Call send(Request request, Kind kind, Call.@Nullable Caller caller, long now) {
+    if (!link.send(request)) {
+      return null;
+    }
+    Call call = new Call(kind, now, caller);
+    calls.add(call);
+    if (kind != Kind.UNTIMED && unansweredSinceNanos == NEVER) {
+      unansweredSinceNanos = now;
+    }
+    if (kind == Kind.VERSION && challengedAtNanos == NEVER) {
+      challengedAtNanos = now;
+    }
+    return call;
+  }
+
+  /** How long it has owed a prompt reply and sent nothing at all. */
+  public long silentNanos(long now) {
+    return unansweredSinceNanos == NEVER ? 0 : now - unansweredSinceNanos;
+  }
+
+  public boolean isSilent(long now) {
+    return silentNanos(now) >= patience.lateNanos();
+  }
+
+  public boolean isDead(long now) {
+    return challengedAtNanos != NEVER && now - challengedAtNanos >= patience.deadNanos();
+  }
+
+  public boolean wasBusyWithin(long nanos, long now) {
+    return busyAtNanos != NEVER && now - busyAtNanos < nanos;
+  }
+
+  /** Nobody chooses a silent replica, so this is how it gets to show that it is back. */
+  public void probeIfSilent(byte[] key, long now) {
+    if (!isSilent(now)) {
+      return;
+    }
+    long interval = Math.clamp(silentNanos(now) / 4, 4 * MILLI, 100 * MILLI);
+    if (challengedAtNanos == NEVER || (isDead(now) && now - probedAtNanos >= interval)) {
+      probedAtNanos = now;
+      var probe = new Request.Read(nextId(), key, Request.Want.VERSION, false, false, 1_000_000);
+      if (send(probe, Kind.VERSION, null, now) != null) {
+        counters.add(Count.PROBES);
+      }
+    }
+  }
+
+  public void noteLate(Call call, long now) {
+    latency(call.kind).raise(now - call.sentNanos, now);
+  }
+
+  LatencyEstimate latency(Kind kind) {
+    return kind == Kind.VALUE ? valueLatency : versionLatency;
+  }
+
+  int inFlight(Kind kind, long now) {
+    calls.forgetOld(now);
+    return calls.count(kind);
+  }
+
+  boolean seemsDown(long now) {
+    return link.isUp() ? isDead(now) : wasDown;
+  }
+
+  void close() {
+    link.close();
+    dropCalls();
+  }
+
+  private void hear(Reply reply) {
+    long now = loop.nowNanos();
+    unansweredSinceNanos = NEVER;
+    challengedAtNanos = NEVER;
+    Call call = calls.remove(reply.id());
+    if (call == null) {
+      return;
+    }
+    if (call.kind != Kind.UNTIMED) {
+      learn(call.kind, reply, now - call.sentNanos, now);
+    }
+    if (call.caller != null) {
+      call.caller.answered(call, reply, now);
+    }
+  }
+
+  private void learn(Kind kind, Reply reply, long latencyNanos, long now) {
+    if (reply instanceof Reply.Held held) {
+      long queuedNanos = 1000L * held.queueMicros();
+      latency(kind).record(latencyNanos, queuedNanos, now);
+      valueLatency.raise(queuedNanos, now);
+      if (kind == Kind.VALUE) {
+        patience.record(latencyNanos);
+      }
+      report.record(latencyNanos);
+      if (report.isDue(now)) {
+        link.send(new Request.Latency(report.takeMicros(now)));
+      }
+    } else if (reply instanceof Reply.Declined declined) {
+      if (declined.reason() == Reason.BUSY) {
+        busyAtNanos = now;
+        latency(kind).raise(2 * patience.deadNanos(), now);
+      } else if (declined.reason() == Reason.CATCHING_UP) {
+        ramp.setBack(now);
+      }
+    }
+  }
+
+  private void dropCalls() {
+    long now = loop.nowNanos();
+    unansweredSinceNanos = NEVER;
+    challengedAtNanos = NEVER;
+    for (Call call : calls.removeAll()) {
+      if (call.caller != null) {
+        call.caller.disconnected(now);
+      }
+    }
+  }
+
+  private final class Replies implements Receiver {
+    @Override
+    public void onMessage(Link from, Message message) {
+      if (message instanceof Reply reply) {
+        hear(reply);
+      }
+    }
+
+    @Override
+    public void onUp(Link up) {
+      if (wasDown) {
+        ramp.restart(loop.nowNanos());
+      }
+    }
+
+    @Override
+    public void onDown(Link down) {
+      wasDown = true;
+      dropCalls();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.steadytail.client.tail;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.CoordinatorSettings.Choice;
+import io.steadytail.client.tail.Call.Kind;
+
+/**
+ * Picks the voter to ask next: first by standing, then by cost.
+ *
+ * <p>Each slot has its own order of voters. Value reads follow it unless that costs several times
+ * more, so that each replica caches a different third of the keys.
+ */
+public final class ReplicaChoice {
+  public static final int NONE = -1;
+
+  private static final int WELL = 0;
+  private static final int WARMING = 1;
+  private static final int SILENT = 2;
+  private static final int NOT_VOTING = 3;
+  private static final int DEAD = 4;
+
+  private static final double AFFINITY_FACTOR = 4;
+  private static final double AFFINITY_SLACK_NANOS = 2e6;
+
+  /** One choice in this many ignores cost, which keeps an idle replica's estimate fresh. */
+  private static final int TRICKLE = 61;
+
+  private final CoordinatorSettings settings;
+  private int untilTrickle = TRICKLE;
+
+  public ReplicaChoice(CoordinatorSettings settings) {
+    this.settings = settings;
+  }
+
+  /**
+   * Returns a voter's index, or {@link #NONE}.
+   *
+   * @param eligible a bit for each voter that may be picked
+   */
+  public int pick(Route route, int eligible, int slot, Kind kind, long now) {
+    if (eligible == 0) {
+      return NONE;
+    }
+    if (settings.choice() == Choice.FIXED || Integer.bitCount(eligible) == 1) {
+      return Integer.numberOfTrailingZeros(eligible);
+    }
+    boolean sticky = kind == Kind.VALUE && settings.keyAffinity();
+    boolean trickle = --untilTrickle == 0;
+    if (trickle) {
+      untilTrickle = TRICKLE;
+    }
+    int size = route.size();
+    int stride = (slot & 1) == 0 ? 1 : size - 1;
+    int best = NONE;
+    int bestStanding = Integer.MAX_VALUE;
+    double costToBeat = 0;
+    for (int step = 0, index = slot % size; step < size; step++) {
+      if ((eligible & (1 << index)) != 0) {
+        int standing = standing(route, index, slot, now);
+        if (standing <= bestStanding) {
+          Peer peer = route.voter(index);
+          int inFlight = peer.inFlight(kind, now);
+          double cost = trickle && inFlight == 0 ? 0 : cost(peer.latency(kind), inFlight, now);
+          if (standing < bestStanding || cost < costToBeat) {
+            best = index;
+            bestStanding = standing;
+            costToBeat = sticky ? (cost - AFFINITY_SLACK_NANOS) / AFFINITY_FACTOR : cost;
+          }
+        }
+      }
+      index += index + stride >= size ? stride - size : stride;
+    }
+    return best;
+  }
+
+  /** Whether a request that an operation could do without is likely to be answered. */
+  public boolean isResponsive(Route route, int index, long now) {
+    return !route.avoids(index, now) && !route.voter(index).isSilent(now);
+  }
+
+  private double cost(LatencyEstimate latency, int inFlight, long now) {
+    return settings.choice() == Choice.C3
+        ? latency.c3Cost(inFlight, now)
+        : latency.peakCost(inFlight, now);
+  }
+
+  private static int standing(Route route, int index, int slot, long now) {
+    Peer peer = route.voter(index);
+    if (peer.isSilent(now)) {
+      // A replica that has only just gone quiet is a better bet than one that can't vote.
+      return peer.isDead(now) ? DEAD : SILENT;
+    }
+    if (route.avoids(index, now)) {
+      return NOT_VOTING;
+    }
+    return peer.ramp.admits(slot, now) ? WELL : WARMING;
+  }
+}

@@ -1,0 +1,43 @@
+package io.steadytail.client.tail;
+
+/** The voters of one partition in one epoch, each on a different node. */
+public final class Route {
+  private static final long AVOID_NANOS = 250_000_000;
+
+  private final int epoch;
+  private final Peer[] voters;
+  private final long[] avoidUntilNanos;
+  boolean stale;
+
+  Route(int epoch, Peer[] voters, long now) {
+    this.epoch = epoch;
+    this.voters = voters;
+    avoidUntilNanos = new long[] {now, now, now};
+  }
+
+  public int epoch() {
+    return epoch;
+  }
+
+  public int size() {
+    return voters.length;
+  }
+
+  public Peer voter(int index) {
+    return voters[index];
+  }
+
+  /** Whether a newer map has replaced this route. */
+  public boolean isStale() {
+    return stale;
+  }
+
+  /** Asks a voter last for a while, because it can't vote on this partition now. */
+  public void avoid(int index, long now) {
+    avoidUntilNanos[index] = now + AVOID_NANOS;
+  }
+
+  boolean avoids(int index, long now) {
+    return now - avoidUntilNanos[index] < 0;
+  }
+}

@@ -1,0 +1,168 @@
+package io.steadytail.client.tail;
+
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the map into links. Routes are made on first use, and in a large cluster so are links. */
+public final class Routes {
+  private static final int MOST_SHARDS_CONNECTED_EAGERLY = 48;
+
+  private final Loop loop;
+  private final Network network;
+  private final MapSource maps;
+  private final Patience patience;
+  private final Counters counters;
+
+  /** By node id in the high half, and shard in the low half. */
+  private final NavigableMap<Long, Peer> peers = new TreeMap<>();
+
+  private @Nullable ClusterMap map;
+  private @Nullable Route[] routes = new Route[0];
+  private boolean closed;
+
+  public Routes(Loop loop, Network network, MapSource maps, Patience patience, Counters counters) {
+    this.loop = loop;
+    this.network = network;
+    this.maps = maps;
+    this.patience = patience;
+    this.counters = counters;
+  }
+
+  /** Starts following the map, and connects if the cluster is small. */
+  public void follow() {
+    maps.subscribe(_ -> connectIfSmall());
+    connectIfSmall();
+  }
+
+  /** Zero until there is a map. */
+  public int partitions() {
+    current();
+    return routes.length;
+  }
+
+  /** Null until there is a map. */
+  public @Nullable Route ofSlot(int slot, long now) {
+    ClusterMap current = current();
+    if (current == null) {
+      return null;
+    }
+    int partition = slot * routes.length / Slots.COUNT;
+    Route route = routes[partition];
+    if (route == null) {
+      route =
+          new Route(current.placements().get(partition).epoch(), voters(current, partition), now);
+      routes[partition] = route;
+    }
+    return route;
+  }
+
+  public void suspectStale() {
+    maps.suspectStale();
+  }
+
+  public boolean seemsDown(int nodeId) {
+    long now = loop.nowNanos();
+    return peers.subMap(keyOf(nodeId, 0), keyOf(nodeId + 1, 0)).values().stream()
+        .anyMatch(peer -> peer.seemsDown(now));
+  }
+
+  public void close() {
+    closed = true;
+    List.copyOf(peers.values()).forEach(Peer::close);
+    peers.clear();
+  }
+
+  private void connectIfSmall() {
+    ClusterMap current = current();
+    if (current == null || closed) {
+      return;
+    }
+    List<Member> present = current.members().values().stream().filter(Routes::isPresent).toList();
+    if (present.stream().mapToInt(Member::shards).sum() <= MOST_SHARDS_CONNECTED_EAGERLY) {
+      for (Member member : present) {
+        for (int shard = 0; shard < member.shards(); shard++) {
+          peer(member, shard);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing whole maps would cost far more than a read.
+  private @Nullable ClusterMap current() {
+    ClusterMap latest = maps.current();
+    if (latest != null && latest != map) {
+      map = latest;
+      adopt(latest);
+    }
+    return map;
+  }
+
+  private void adopt(ClusterMap latest) {
+    boolean membersChanged = false;
+    for (Map.Entry<Long, Peer> entry : new TreeMap<>(peers).entrySet()) {
+      Peer peer = entry.getValue();
+      Member member = latest.member(peer.nodeId());
+      if (member == null
+          || !isPresent(member)
+          || !member.endpointOf(peer.endpoint.lane()).equals(peer.endpoint)) {
+        peers.remove(entry.getKey());
+        // Later, because closing resumes operations, which need the new routes.
+        loop.execute(peer::close);
+        membersChanged = true;
+      }
+    }
+    int partitions = latest.placements().size();
+    for (int partition = 0; partition < routes.length; partition++) {
+      Route route = routes[partition];
+      if (route != null
+          && (membersChanged
+              || route.size() < 3
+              || route.epoch() != latest.placements().get(partition).epoch())) {
+        route.stale = true;
+        routes[partition] = null;
+      }
+    }
+    if (routes.length == 0) {
+      routes = new Route[partitions];
+    }
+  }
+
+  /** Two members at one address can only be one process, which must not vote twice. */
+  private Peer[] voters(ClusterMap current, int partition) {
+    List<Peer> voters = new ArrayList<>();
+    List<Endpoint> addresses = new ArrayList<>();
+    for (int id : current.placements().get(partition).voters()) {
+      Member member = current.member(id);
+      if (member != null && isPresent(member) && !addresses.contains(member.control())) {
+        addresses.add(member.control());
+        voters.add(peer(member, member.shardOf(partition)));
+      }
+    }
+    return voters.toArray(Peer[]::new);
+  }
+
+  private Peer peer(Member member, int shard) {
+    return peers.computeIfAbsent(
+        keyOf(member.id(), shard),
+        _ -> new Peer(member.id(), member.endpointOf(shard), loop, network, patience, counters));
+  }
+
+  private static boolean isPresent(Member member) {
+    return member.status() != Member.Status.REMOVED;
+  }
+
+  private static long keyOf(int nodeId, int shard) {
+    return (long) nodeId << 32 | shard;
+  }
+}
