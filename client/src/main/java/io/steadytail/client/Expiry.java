@@ -1,8 +1,19 @@
 package io.steadytail.client;
 
+import java.time.Duration;
+import java.time.Instant;
+
 /** When a written value stops existing. The replicas' clocks decide, not the caller's. */
 public sealed interface Expiry {
   Expiry NEVER = new Never();
+
+  static Expiry after(Duration life) {
+    return new After(life.toMillis());
+  }
+
+  static Expiry at(Instant time) {
+    return new At(time.toEpochMilli());
+  }
 
   /** It stays until it is replaced or deleted. */
   record Never() implements Expiry {}

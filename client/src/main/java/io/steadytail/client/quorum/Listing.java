@@ -86,18 +86,23 @@ final class Listing extends Operation<Listing.Page> {
   }
 
   private static Page merge(Keys one, Keys other) {
-    long nextPlace = Math.min(one.nextPlace(), other.nextPlace());
-    Map<ByteBuffer, Integer> holders = new LinkedHashMap<>();
-    for (Keys page : List.of(one, other)) {
-      for (Listed listed : page.keys()) {
-        if (listed.live() && listed.place() < nextPlace) {
-          holders.merge(ByteBuffer.wrap(listed.key()), 1, Integer::sum);
+    Page page =
+        new Page(
+            new ArrayList<>(), new ArrayList<>(), Math.min(one.nextPlace(), other.nextPlace()));
+    Map<ByteBuffer, byte[]> unmatched = new LinkedHashMap<>();
+    for (Keys keys : List.of(one, other)) {
+      for (Listed listed : keys.keys()) {
+        if (listed.live() && listed.place() < page.nextPlace()) {
+          ByteBuffer key = ByteBuffer.wrap(listed.key());
+          if (unmatched.remove(key) == null) {
+            unmatched.put(key, listed.key());
+          } else {
+            page.live().add(listed.key());
+          }
         }
       }
     }
-    Page merged = new Page(new ArrayList<>(), new ArrayList<>(), nextPlace);
-    holders.forEach(
-        (key, count) -> (count > 1 ? merged.live() : merged.disputed()).add(key.array()));
-    return merged;
+    page.disputed().addAll(unmatched.values());
+    return page;
   }
 }

@@ -1,0 +1,60 @@
+package io.steadytail.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Operations that any thread may call. Outcomes are heard on a lane's loop. */
+record HandOff(Lanes lanes, boolean background) implements Operations {
+  @Override
+  public void read(
+      byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    Sizes.checkKey(key);
+    Lane lane = lanes.next(deadlineNanos);
+    lane.submit(
+        1,
+        0,
+        outcome,
+        () -> lane.coordinator(background).read(key, withValue, deadlineNanos, outcome));
+  }
+
+  void readAll(List<byte[]> keys, long deadlineNanos, Outcome<List<byte @Nullable []>> outcome) {
+    List<byte[]> checked = keys.stream().map(Sizes::checkKey).toList();
+    Lane lane = lanes.next(deadlineNanos);
+    lane.submit(
+        checked.size(),
+        0,
+        outcome,
+        () -> new MultiRead(lane.coordinator(background), checked, deadlineNanos, outcome).start());
+  }
+
+  @Override
+  public void put(
+      byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
+    Sizes.checkKey(key);
+    Sizes.checkValue(value);
+    Lane lane = lanes.next(deadlineNanos);
+    lane.submit(
+        1,
+        value.length,
+        outcome,
+        () -> lane.coordinator(background).put(key, value, expiry, deadlineNanos, outcome));
+  }
+
+  @Override
+  public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
+    Sizes.checkKey(key);
+    Lane lane = lanes.next(deadlineNanos);
+    lane.submit(
+        1, 0, outcome, () -> lane.coordinator(background).delete(key, deadlineNanos, outcome));
+  }
+
+  @Override
+  public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
+    Lane lane = lanes.next(deadlineNanos);
+    lane.submit(
+        1,
+        0,
+        outcome,
+        () -> lane.coordinator(background).scan(cursor, count, deadlineNanos, outcome));
+  }
+}

@@ -1,0 +1,156 @@
+package io.steadytail.client;
+
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.MapCodec;
+import io.steadytail.protocol.map.MapFollower;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.quorum.QuorumCodec;
+import io.steadytail.transport.ClusterId;
+import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.NettyNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A client's loops. The first follows the map, and passes it to the others. */
+final class Lanes {
+  private static final Logger LOG = LoggerFactory.getLogger(SteadytailClient.class);
+
+  /** A refusal by one seed may be that seed's fault, so the others get this long to accept. */
+  private static final long REFUSAL_PATIENCE_NANOS = 1_500_000_000;
+
+  private final List<Lane> lanes;
+  private final List<LocalMap> maps = new ArrayList<>();
+  private final NettyNetwork firstNetwork;
+  private final MapFollower follower;
+  private final CountDownLatch awaitingMap;
+  private final AtomicBoolean suspicious = new AtomicBoolean();
+
+  private Lanes(ClientSettings settings) {
+    List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec());
+    ClusterId cluster = ClusterId.learned();
+    List<NettyNetwork> networks = new ArrayList<>();
+    for (int i = 0; i < settings.loops(); i++) {
+      var loop =
+          new NettyLoop("steadytail-client-" + i, cause -> LOG.error("a callback failed", cause));
+      networks.add(new NettyNetwork(loop, codecs, cluster, settings.security()));
+    }
+    firstNetwork = networks.getFirst();
+    follower = new MapFollower(firstNetwork.loop(), firstNetwork, settings.seeds());
+    awaitingMap = new CountDownLatch(networks.size());
+    List<Lane> made = new ArrayList<>();
+    for (NettyNetwork network : networks) {
+      maps.add(new LocalMap(this::suspectStale));
+      made.add(new Lane(network.loop(), network, maps.getLast(), settings.coordinator()));
+    }
+    lanes = List.copyOf(made);
+  }
+
+  /** Returns once every lane has a map. */
+  static Lanes connect(ClientSettings settings) {
+    Lanes lanes = new Lanes(settings);
+    lanes.firstNetwork.loop().execute(() -> lanes.follower.subscribe(lanes::share));
+    try {
+      lanes.awaitMap(settings);
+      return lanes;
+    } catch (RuntimeException failure) {
+      lanes.close();
+      throw failure;
+    }
+  }
+
+  List<Lane> all() {
+    return lanes;
+  }
+
+  /** Calls that one thread makes together go to one lane, and so leave in one packet a replica. */
+  Lane next(long deadlineNanos) {
+    return lanes.get(
+        Math.floorMod(Thread.currentThread().threadId() + (deadlineNanos >> 18), lanes.size()));
+  }
+
+  boolean inLoop() {
+    for (Lane lane : lanes) {
+      if (lane.loop().inLoop()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void close() {
+    lanes.forEach(Lane::close);
+    if (!inLoop()) {
+      lanes.forEach(
+          lane ->
+              lane.loop()
+                  .eventLoop()
+                  .terminationFuture()
+                  .awaitUninterruptibly(5, TimeUnit.SECONDS));
+    }
+  }
+
+  private void share(ClusterMap map) {
+    for (int i = 0; i < lanes.size(); i++) {
+      LocalMap local = maps.get(i);
+      lanes
+          .get(i)
+          .loop()
+          .execute(
+              () -> {
+                boolean first = local.current() == null;
+                local.offer(map);
+                if (first) {
+                  awaitingMap.countDown();
+                }
+              });
+    }
+  }
+
+  private void suspectStale() {
+    if (suspicious.compareAndSet(false, true)) {
+      firstNetwork
+          .loop()
+          .execute(
+              () -> {
+                suspicious.set(false);
+                follower.suspectStale();
+              });
+    }
+  }
+
+  private void awaitMap(ClientSettings settings) {
+    long start = System.nanoTime();
+    try {
+      while (!awaitingMap.await(20, TimeUnit.MILLISECONDS)) {
+        long waited = System.nanoTime() - start;
+        boolean timedOut = waited >= settings.connectTimeout().toNanos();
+        String refusal = firstNetwork.lastRefusal();
+        if (refusal != null && (timedOut || waited >= REFUSAL_PATIENCE_NANOS)) {
+          throw new RefusedException(refusal);
+        }
+        if (timedOut) {
+          String seeds =
+              settings.seeds().stream()
+                  .map(seed -> seed.host() + ":" + seed.port())
+                  .collect(Collectors.joining(", "));
+          throw new RefusedException(
+              "no cluster answered at "
+                  + seeds
+                  + " in "
+                  + settings.connectTimeout().toMillis()
+                  + " ms");
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new RefusedException("interrupted while connecting");
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.steadytail.client;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads many keys on one loop, a bounded number at a time. The first failure fails them all. */
+final class MultiRead {
+  private static final int AT_ONCE = 256;
+
+  private final Operations operations;
+  private final List<byte[]> keys;
+  private final long deadlineNanos;
+  private final Outcome<List<byte @Nullable []>> outcome;
+  private final List<byte @Nullable []> values;
+
+  private int started;
+  private int finished;
+  private boolean failed;
+
+  MultiRead(
+      Operations operations,
+      List<byte[]> keys,
+      long deadlineNanos,
+      Outcome<List<byte @Nullable []>> outcome) {
+    this.operations = operations;
+    this.keys = keys;
+    this.deadlineNanos = deadlineNanos;
+    this.outcome = outcome;
+    values = new ArrayList<>(Collections.<byte @Nullable []>nCopies(keys.size(), null));
+  }
+
+  /** Starts as many reads as may run, or succeeds if none is left. */
+  void start() {
+    if (finished == keys.size()) {
+      outcome.succeeded(values);
+    }
+    while (!failed && started < keys.size() && started - finished < AT_ONCE) {
+      int index = started++;
+      operations.read(keys.get(index), true, deadlineNanos, new One(index));
+    }
+  }
+
+  private final class One implements Outcome<@Nullable Found> {
+    private final int index;
+
+    One(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void succeeded(@Nullable Found found) {
+      values.set(index, found == null ? null : found.value());
+      finished++;
+      start();
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      if (!failed) {
+        failed = true;
+        outcome.failed(failure, reason);
+      }
+    }
+  }
+}
