@@ -203,10 +203,9 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void handlerRemoved(ChannelHandlerContext context) {
     stopDeadline();
     takeHeld().release();
-    context.fireChannelInactive();
   }
 
   @Override

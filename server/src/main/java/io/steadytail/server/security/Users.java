@@ -1,6 +1,9 @@
 package io.steadytail.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +52,10 @@ public final class Users {
   public void put(String name, String rights, String password) {
     if (!name.matches("[\\w.@-]{1,64}")) {
       throw new IllegalArgumentException("a user's name is up to 64 letters, digits and ._@-");
+    }
+    int bytes = password.getBytes(UTF_8).length;
+    if (bytes < 8 || bytes > Credentials.MAX_BYTES) {
+      throw new IllegalArgumentException("a password has 8 to " + Credentials.MAX_BYTES + " bytes");
     }
     byName.put(name, new User(rightsNamed(rights), PasswordHash.of(password)));
   }

@@ -1,0 +1,154 @@
+package io.steadytail.cli.secure;
+
+import io.netty.util.NetUtil;
+import io.steadytail.server.config.Values;
+import io.steadytail.server.security.SecretFiles;
+import io.steadytail.transport.Tls;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A cluster's own certificate authority, kept in a folder as {@code ca.pem} and {@code ca.key}. */
+public final class Authority {
+  private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
+  private static final Duration CERTIFICATE_LIFE = Duration.ofDays(825);
+
+  private final Path folder;
+
+  private Authority(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Uses the authority in the folder, or makes one. */
+  public static Authority in(Path folder) throws IOException, GeneralSecurityException {
+    var authority = new Authority(folder);
+    if (!Files.exists(folder.resolve("ca.pem"))) {
+      KeyPair keys = newKeys();
+      var name = new X500Name("CN=Steadytail authority " + SecretFiles.newPassword());
+      var draft =
+          draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      authority.save("ca", draft, keys.getPrivate(), keys.getPrivate());
+    }
+    return authority;
+  }
+
+  /**
+   * Writes {@code NAME.pem} and {@code NAME.key}.
+   *
+   * @param node false for a gateway, whose certificate proves nothing to a node
+   */
+  public void issue(String name, List<String> hosts, boolean node)
+      throws IOException, GeneralSecurityException {
+    if (Values.name(name).equalsIgnoreCase("ca")) {
+      throw new IllegalArgumentException("the name 'ca' is the authority's own");
+    }
+    var own = read("ca.pem", X509CertificateHolder.class);
+    PrivateKey signer =
+        new JcaPEMKeyConverter().getPrivateKey(read("ca.key", PrivateKeyInfo.class));
+    KeyPair keys = newKeys();
+    var subject = new X500Name((node ? "OU=" + Tls.NODE_UNIT + "," : "") + "CN=" + name);
+    var names = new GeneralNames(hosts.stream().map(Authority::nameOf).toArray(GeneralName[]::new));
+    KeyPurposeId[] purposes =
+        node
+            ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
+            : new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth};
+    var issuerId =
+        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.getSubjectPublicKeyInfo());
+    var draft =
+        draft(own.getSubject(), subject, keys.getPublic(), CERTIFICATE_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(Extension.authorityKeyIdentifier, false, issuerId)
+            .addExtension(Extension.subjectAlternativeName, false, names);
+    save(name, draft, signer, keys.getPrivate());
+  }
+
+  private static GeneralName nameOf(String host) {
+    Values.host(host.replaceFirst("^\\*\\.", ""));
+    boolean address = NetUtil.createByteArrayFromIpAddressString(host) != null;
+    return new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    var generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    return generator.generateKeyPair();
+  }
+
+  /** It is valid from yesterday, for machines whose clocks are behind. */
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, PublicKey key, Duration life)
+      throws IOException, GeneralSecurityException {
+    Instant start = Instant.now().minus(Duration.ofDays(1));
+    var serial = new BigInteger(127, new SecureRandom());
+    return new JcaX509v3CertificateBuilder(
+            issuer, serial, Date.from(start), Date.from(start.plus(life)), subject, key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private void save(String name, X509v3CertificateBuilder draft, PrivateKey signer, PrivateKey key)
+      throws IOException, GeneralSecurityException {
+    try {
+      var signed = draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer));
+      SecretFiles.write(folder.resolve(name + ".key"), pem(new JcaPKCS8Generator(key, null)));
+      Files.writeString(folder.resolve(name + ".pem"), pem(signed));
+    } catch (OperatorCreationException cause) {
+      throw new GeneralSecurityException(cause);
+    }
+  }
+
+  private static String pem(Object content) throws IOException {
+    var text = new StringWriter();
+    try (var writer = new JcaPEMWriter(text)) {
+      writer.writeObject(content);
+    }
+    return text.toString();
+  }
+
+  private <T> T read(String name, Class<T> kind) throws IOException {
+    try (var parser = new PEMParser(Files.newBufferedReader(folder.resolve(name)))) {
+      Object content = parser.readObject();
+      if (!kind.isInstance(content)) {
+        throw new IOException(folder.resolve(name) + " was not written by 'steadytail certs'");
+      }
+      return kind.cast(content);
+    }
+  }
+}

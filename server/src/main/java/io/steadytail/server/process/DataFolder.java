@@ -1,0 +1,74 @@
+package io.steadytail.server.process;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.steadytail.server.config.NodeConfig;
+import io.steadytail.server.config.Values;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A node's folder, locked for as long as the process lives. */
+final class DataFolder implements AutoCloseable {
+  private final Path path;
+  private final FileChannel lock;
+
+  private DataFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  static DataFolder lock(Path path) throws IOException {
+    var lock = FileChannel.open(createDurably(path).resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("the data folder " + path + " is already in use by another process");
+    }
+    return new DataFolder(path, lock);
+  }
+
+  /** The number that the folder was last used with, so that a bigger machine keeps it. */
+  Optional<Integer> shards() throws IOException {
+    Path file = path.resolve("shards");
+    String text = Files.exists(file) ? new String(Files.readAllBytes(file), US_ASCII) : "";
+    try {
+      return Optional.of(Values.whole(text.strip(), 1, NodeConfig.MAX_SHARDS));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  void rememberShards(int shards) throws IOException {
+    Files.writeString(path.resolve("shards"), shards + "\n");
+  }
+
+  Path subfolder(String name) throws IOException {
+    return createDurably(path.resolve(name));
+  }
+
+  /** A synced file is lost with its folder unless the folder's own entry is synced too. */
+  private static Path createDurably(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent == null || Files.isDirectory(folder)) {
+      return folder;
+    }
+    if (Files.exists(folder)) {
+      throw new IOException(folder + " is not a folder");
+    }
+    try (var entries = FileChannel.open(createDurably(parent), READ)) {
+      Files.createDirectories(folder);
+      entries.force(true);
+    }
+    return folder;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

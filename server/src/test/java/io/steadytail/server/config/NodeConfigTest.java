@@ -1,0 +1,82 @@
+package io.steadytail.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.protocol.net.Endpoint;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+  private static final String LEAST = "name = a\ndata = store\nseeds = a:1, [::1]:2\n";
+
+  private static NodeConfig parse(String text) {
+    return NodeConfig.parse(text, Path.of("/etc/node.conf"));
+  }
+
+  @Test
+  void threeKeysAreEnoughAndNothingLeavesLoopback() {
+    NodeConfig config = parse(LEAST);
+    assertThat(config.data()).isEqualTo(Path.of("/etc/store"));
+    assertThat(config.seeds())
+        .containsExactly(new Endpoint("a", 1, -1), new Endpoint("::1", 2, -1));
+    assertThat(config.addresses().listen()).isEqualTo("127.0.0.1");
+    assertThat(config.addresses().httpListen()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void aFileSavedOnWindowsWithQuotesAndCommentsMeansTheSame() {
+    String typed =
+        "\uFEFF# a node\r\nNAME:\t\"a\"  # who\r\n\r\n data='store' \r\nseeds=a:1 [::1]:2\u00a0";
+    assertThat(parse(typed)).isEqualTo(parse(LEAST));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512MiB,512", "512 MB,512", "512m,512", "1.5G,1536", "2048 kb,2", "1048576B,1"})
+  void sizes(String typed, long mebibytes) {
+    assertThat(parse(LEAST + "cache = " + typed).cacheBytes()).isEqualTo(mebibytes << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90s,90", "1h 30m,5400", "1h30m,5400", "15 minutes,900", "1.5 h,5400", "2000ms,2"})
+  void durations(String typed, long seconds) {
+    assertThat(parse(LEAST + "replace_after = " + typed).cluster().replaceAfter())
+        .isEqualTo(Duration.ofSeconds(seconds));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          cahce = 1G           | unknown key 'cahce'
+          colour = red         | the keys are name, zone
+          cache = 512          | with a unit
+          cache = 1,500 MB     | with a unit
+          cache = 1.500 MB     | with a unit
+          cache = 9999999999T  | too large
+          cache =              | has no value
+          name = b             | already set on line 1
+          port = 70000         | from 1 to 65535
+          io = fast            | one of direct, buffered
+          replace-after = 15   | with a unit
+          partitions = 100     | power of two
+          listen = a:7400      | without a port
+          listen = 0.0.0.0     | set 'advertise'
+          [section]            | expected 'key = value'
+          """)
+  void aMistakeIsNamedWithItsLine(String line, String complaint) {
+    assertThatThrownBy(() -> parse(LEAST + line))
+        .hasMessageStartingWith("/etc/node.conf, line 4: ")
+        .hasMessageContaining(complaint);
+  }
+
+  @Test
+  void halfOfSecurityIsRefused() {
+    assertThatThrownBy(() -> parse(LEAST + "users = users")).hasMessageContaining("go together");
+  }
+}
