@@ -122,8 +122,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     boolean wrote = sendReplies();
     if (!isStuck()) {
-      admitRequests();
-      pipeline.run();
+      try {
+        admitRequests();
+        pipeline.run();
+      } catch (RuntimeException bug) {
+        // Whatever a client's bytes provoke may cost its connection, but never the process.
+        LOG.error("A Redis command failed unexpectedly", bug);
+        close();
+      }
       wrote |= sendReplies();
     }
     turnDue = false;

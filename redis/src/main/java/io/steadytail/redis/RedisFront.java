@@ -13,6 +13,8 @@ import io.steadytail.transport.NettyLoop;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** Serves the Redis protocol on one loop, where all of its methods are called. */
@@ -36,7 +38,7 @@ public final class RedisFront {
       IntSupplier selfId) {
     this.loop = loop;
     this.operations = operations;
-    var topologies = new TopologySource(loop, maps, selfId, _ -> false);
+    var topologies = new TopologySource(loop, maps, selfId, operations::seemsDown);
     this.host = new Host(loop, new CommandTable(), authenticator, topologies, connections::size);
   }
 
@@ -54,6 +56,22 @@ public final class RedisFront {
   /** Closes each connection once the commands that it has begun are answered. */
   public void leave() {
     connections.forEach(Connection::leave);
+  }
+
+  /** Leaves, from any thread. It completes once no connection is left, or in three seconds. */
+  public CompletableFuture<Boolean> drain() {
+    var drained = new CompletableFuture<Boolean>();
+    loop.execute(() -> drainInto(drained));
+    return drained.completeOnTimeout(false, 3, TimeUnit.SECONDS);
+  }
+
+  private void drainInto(CompletableFuture<Boolean> drained) {
+    leave();
+    if (connections.isEmpty()) {
+      drained.complete(true);
+    } else if (!drained.isDone()) {
+      loop.schedule(TimeUnit.MILLISECONDS.toNanos(5), () -> drainInto(drained));
+    }
   }
 
   public int connections() {

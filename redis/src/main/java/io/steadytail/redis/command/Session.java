@@ -91,7 +91,11 @@ public final class Session {
   }
 
   Topology topology() {
-    return host.topologies().seenFrom(local);
+    Topology topology = host.topologies().seenFrom(local);
+    if (topology == null) {
+      throw new Rejected("CLUSTERDOWN this node is not part of a cluster yet");
+    }
+    return topology;
   }
 
   /** A failed attempt leaves the connection's rights as they were. */

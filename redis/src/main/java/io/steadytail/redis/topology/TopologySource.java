@@ -29,10 +29,12 @@ public final class TopologySource {
     this.seemsDown = seemsDown;
   }
 
-  /** What to tell a client that reached this process at the given address. */
-  public Topology seenFrom(InetSocketAddress local) {
+  /** What to tell a client that reached this process at the given address; null if no map. */
+  public @Nullable Topology seenFrom(InetSocketAddress local) {
     Topology current = current();
-    return current != null ? current : Topology.alone(local.getHostString(), local.getPort());
+    return current != null || maps.current() == null
+        ? current
+        : Topology.alone(local.getHostString(), local.getPort());
   }
 
   /** Null in a gateway, and in a node that has yet to find itself in the map. */
