@@ -1,0 +1,83 @@
+package io.steadytail.cli.data;
+
+import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.Subcommand;
+import io.steadytail.cli.data.BackupFile.Entry;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.quorum.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Scans the keys and reads each at quorum, so a backup is as right as any read, whatever replicas
+ * fail or move meanwhile. It is no snapshot: each key has a value that it held during the run.
+ */
+@Command(name = "backup", description = "Copy every key to a file, while the cluster serves.")
+public final class BackupCommand implements Subcommand {
+  private static final int PAGE_KEYS = 1000;
+
+  private final Patience patience = new Patience();
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Parameters(paramLabel = "FILE", description = "The file to create.")
+  private Path file = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(file)) {
+      throw new CommandFailure(file + " already exists");
+    } else if (!Files.isDirectory(file.resolveSibling("."))) {
+      throw new CommandFailure("the folder of " + file + " does not exist");
+    }
+    try (var client = Clients.background(cluster)) {
+      ClusterMap map = Clients.mapOf(client);
+      var progress = new Progress();
+      try (var writer = new BackupFile.Writer(file, map.clusterId())) {
+        long cursor = 0;
+        do {
+          long from = cursor;
+          ScanPage page = patience.insist(() -> client.scan(from, PAGE_KEYS));
+          copy(client, page, writer, progress);
+          progress.show((double) from / Reply.Keys.END / map.placements().size());
+          cursor = page.nextCursor();
+        } while (cursor != 0);
+        writer.finish();
+      }
+      System.out.println("Backed up " + progress.summary() + " to " + file);
+    }
+    return 0;
+  }
+
+  private void copy(
+      SteadytailClient client, ScanPage page, BackupFile.Writer writer, Progress progress) {
+    page.keys().stream()
+        .gather(Gatherers.mapConcurrent(Patience.AT_ONCE, key -> read(client, key)))
+        .flatMap(Optional::stream)
+        .forEach(
+            entry -> {
+              writer.add(entry);
+              progress.add(entry);
+            });
+  }
+
+  /** Empty if the key has gone since it was listed. */
+  private Optional<Entry> read(SteadytailClient client, byte[] key) {
+    return Optional.ofNullable(patience.<@Nullable Found>insist(() -> client.lookUp(key)))
+        .map(
+            found ->
+                new Entry(key, Objects.requireNonNull(found.value()), found.expiresAtMillis()));
+  }
+}

@@ -1,0 +1,39 @@
+package io.steadytail.cli.data;
+
+import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.client.ClientSettings;
+import io.steadytail.client.RefusedException;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.protocol.map.ClusterMap;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Java clients for the cluster that a command names. */
+final class Clients {
+  /** Background requests may queue behind everything else. */
+  private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(10);
+
+  private Clients() {}
+
+  static SteadytailClient connect(ClusterOptions cluster, int loops) {
+    try {
+      return SteadytailClient.connect(
+          ClientSettings.of(cluster.seeds()).withSecurity(cluster.access()).withLoops(loops));
+    } catch (RefusedException refused) {
+      throw new CommandFailure(String.valueOf(refused.getMessage()));
+    }
+  }
+
+  static SteadytailClient background(ClusterOptions cluster) {
+    return connect(cluster, 1).background().withTimeout(BACKGROUND_TIMEOUT);
+  }
+
+  static ClusterMap mapOf(SteadytailClient client) {
+    var lane = client.lanes().getFirst();
+    return CompletableFuture.supplyAsync(
+            () -> Objects.requireNonNull(lane.maps().current()), lane.loop()::execute)
+        .join();
+  }
+}

@@ -1,0 +1,62 @@
+package io.steadytail.cli.data;
+
+import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.ListenOptions;
+import io.steadytail.cli.Steadytail;
+import io.steadytail.cli.Subcommand;
+import io.steadytail.client.Lane;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.redis.RedisFront;
+import io.steadytail.transport.Listener;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A sidecar: the Redis protocol in front of the Java client's loops. It keeps no state. */
+@Command(
+    name = "gateway",
+    description = "Serve the Redis protocol beside an application, and coordinate for it.")
+public final class GatewayCommand implements Subcommand {
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private ListenOptions listen = new ListenOptions();
+
+  @Option(names = "--port", required = true, description = "The port to serve.")
+  private int port;
+
+  @Option(
+      names = "--threads",
+      description = "Event loops (default: a quarter of the cores, 1 to 4).")
+  private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var authenticator = listen.authenticator();
+    try (var client = Clients.connect(cluster, threads)) {
+      List<RedisFront> fronts = new ArrayList<>();
+      List<Listener.Front> doors = new ArrayList<>();
+      for (Lane lane : client.lanes()) {
+        var front =
+            new RedisFront(
+                lane.loop(), lane.coordinator(), lane.maps(), authenticator, () -> Member.NONE);
+        fronts.add(front);
+        doors.add(new Listener.Front(lane.loop(), front::install));
+      }
+      Listener listener = listen.open(port, doors, Steadytail::halt);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(listener, fronts)));
+      System.out.println("Serving the Redis protocol on " + listen.host() + ":" + listener.port());
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  private static void stop(Listener listener, List<RedisFront> fronts) {
+    listener.close();
+    CompletableFuture.allOf(
+            fronts.stream().map(RedisFront::drain).toArray(CompletableFuture[]::new))
+        .join();
+  }
+}

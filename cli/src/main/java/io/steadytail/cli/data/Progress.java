@@ -1,0 +1,34 @@
+package io.steadytail.cli.data;
+
+import java.time.Duration;
+
+/** Counts keys, and prints a line about once a second. */
+final class Progress {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final long startNanos = System.nanoTime();
+  private long printedNanos = startNanos;
+  private long keys;
+  private long bytes;
+
+  long keys() {
+    return keys;
+  }
+
+  void add(BackupFile.Entry entry) {
+    keys++;
+    bytes += entry.key().length + entry.value().length;
+  }
+
+  void show(double fractionDone) {
+    if (System.nanoTime() - printedNanos >= INTERVAL_NANOS) {
+      printedNanos = System.nanoTime();
+      System.err.printf("%3d%%  %s%n", (int) (100 * fractionDone), summary());
+    }
+  }
+
+  String summary() {
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    return "%,d keys (%,.1f MiB) in %.1f s".formatted(keys, bytes / (double) (1 << 20), seconds);
+  }
+}

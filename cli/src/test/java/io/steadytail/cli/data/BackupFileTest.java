@@ -1,0 +1,77 @@
+package io.steadytail.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.data.BackupFile.Entry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupFileTest {
+  private static final List<Entry> ENTRIES =
+      List.of(
+          new Entry(new byte[0], new byte[0], 0),
+          new Entry(new byte[] {0, -1}, new byte[] {1, 2, 3}, 1_900_000_000_000L));
+
+  @TempDir Path folder;
+  private Path file;
+  private byte[] whole;
+
+  @BeforeEach
+  void write() throws IOException {
+    file = folder.resolve("backup");
+    try (var writer = new BackupFile.Writer(file, new UUID(1, 2))) {
+      for (Entry entry : ENTRIES) {
+        writer.add(entry);
+      }
+      writer.finish();
+    }
+    whole = Files.readAllBytes(file);
+  }
+
+  @Test
+  void entriesComeBackAsTheyWent() throws IOException {
+    try (var reader = new BackupFile.Reader(file)) {
+      assertThat(reader.entries().toList()).usingRecursiveComparison().isEqualTo(ENTRIES);
+    }
+  }
+
+  @Test
+  void everyFlippedBitIsRefused() throws IOException {
+    for (int bit = 0; bit < 8 * whole.length; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      assertRefused(damaged);
+    }
+  }
+
+  @Test
+  void everyOtherLengthIsRefused() throws IOException {
+    for (int length = 0; length < whole.length; length++) {
+      assertRefused(Arrays.copyOf(whole, length));
+    }
+    assertRefused(Arrays.copyOf(whole, whole.length + 1));
+  }
+
+  @Test
+  void anAbandonedBackupLeavesNothing() throws IOException {
+    try (var writer = new BackupFile.Writer(folder.resolve("other"), new UUID(1, 2))) {
+      writer.add(ENTRIES.getFirst());
+    }
+    assertThat(folder.toFile().list()).containsExactly("backup");
+  }
+
+  private void assertRefused(byte[] bytes) throws IOException {
+    try (var reader = new BackupFile.Reader(Files.write(file, bytes))) {
+      assertThatThrownBy(reader::verify).isInstanceOf(CommandFailure.class);
+    }
+  }
+}
