@@ -2,10 +2,11 @@ package io.steadytail.client;
 
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.transport.Access;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * How a {@link SteadytailClient} connects.
@@ -22,6 +23,8 @@ public record ClientSettings(
     Duration timeout,
     Duration connectTimeout,
     CoordinatorSettings coordinator) {
+
+  private static final Pattern ADDRESS = Pattern.compile("\\[?([^\\s\\[\\]]+)]?:(\\d{1,5})");
 
   public ClientSettings {
     seeds = List.copyOf(seeds);
@@ -85,10 +88,11 @@ public record ClientSettings(
   }
 
   private static Endpoint parse(String seed) {
-    URI address = URI.create("//" + seed.strip());
-    if (address.getHost() == null || address.getPort() < 1 || address.getPort() > 65_535) {
+    Matcher address = ADDRESS.matcher(seed.strip());
+    int port = address.matches() ? Integer.parseInt(address.group(2)) : 0;
+    if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("a seed is HOST:PORT, not \"" + seed + "\"");
     }
-    return new Endpoint(address.getHost(), address.getPort(), Endpoint.CONTROL);
+    return new Endpoint(address.group(1), port, Endpoint.CONTROL);
   }
 }

@@ -13,6 +13,7 @@ public enum Count {
 
   FIRST_REQUESTS("Requests that an undisturbed operation needs"),
   HEDGES("Requests sent because a read was late"),
+  HEDGE_VOTES("Version requests that go with a hedge when there is no third replica"),
   WRITE_HEDGES("Version requests sent because a write's first step was late"),
   THIRD_REPLIES("Requests to the third replica because two disagreed"),
   VALUE_REFETCHES("Requests for the value of the version that a read chose"),

@@ -110,7 +110,7 @@ final class Alarms {
   private void wakeAll(long tick, long now) {
     for (Operation<?> due = heads[slotOf(tick)]; due != null; due = heads[slotOf(tick)]) {
       cancel(due);
-      due.advance(now);
+      due.wake(now);
     }
   }
 

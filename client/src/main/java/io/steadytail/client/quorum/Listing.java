@@ -63,7 +63,11 @@ final class Listing extends Operation<Listing.Page> {
   @Override
   void plan(long now) {
     gather(now);
-    // A scan sends nothing that proves a replica dead, so it goes by its own wait.
+  }
+
+  /** A scan sends nothing that proves a replica dead, so it goes by its own wait. */
+  @Override
+  void hedge(long now) {
     for (Seat late : seats) {
       if (late.call != null
           && !late.hedged

@@ -62,6 +62,9 @@ abstract class Operation<T extends @Nullable Object> {
   /** Sends what is missing. */
   abstract void plan(long now);
 
+  /** Asks elsewhere for what is late. */
+  abstract void hedge(long now);
+
   /** Asks a seat for a vote of the cheapest kind. */
   abstract boolean askToVote(Seat seat, Count cause, long now);
 
@@ -85,7 +88,21 @@ abstract class Operation<T extends @Nullable Object> {
     }
   }
 
-  final void advance(long now) {
+  /**
+   * Judges the calls that are awaited. A reply never leads here, because after a stall of this loop
+   * the other replies may be unread rather than late.
+   */
+  final void wake(long now) {
+    if (!done) {
+      giveUpOnCalls(now);
+      if (now - deadlineNanos < 0) {
+        hedge(now);
+      }
+      advance(now);
+    }
+  }
+
+  private void advance(long now) {
     if (done) {
       return;
     }
@@ -98,7 +115,6 @@ abstract class Operation<T extends @Nullable Object> {
       reseat(now);
     }
     if (route != null) {
-      giveUpOnCalls(now);
       plan(now);
     }
     if (!done) {
@@ -233,7 +249,7 @@ abstract class Operation<T extends @Nullable Object> {
   }
 
   final boolean isLate(Call call, long now) {
-    return now - call.sentNanos() >= context.patience.lateNanos();
+    return now - call.sentNanos() >= context.patience.lateNanos(call.kind());
   }
 
   final void probeSilent(byte[] key, long now) {
@@ -327,7 +343,9 @@ abstract class Operation<T extends @Nullable Object> {
     for (Seat seat : seats) {
       Call call = seat.call;
       if (call != null && !isLate(call, now)) {
-        wait = Math.min(wait, call.sentNanos() + context.patience.lateNanos() - now);
+        // A call that is not late yet may be waiting for a node that has frozen.
+        long lateIn = call.sentNanos() + context.patience.lateNanos(call.kind()) - now;
+        wait = Math.min(wait, Math.min(lateIn, 2 * context.patience.silentNanos()));
       }
       syncing |= call != null && call.kind() == Kind.UNTIMED;
     }

@@ -103,7 +103,6 @@ public final class Read extends Operation<@Nullable Found> {
     } else if (!awaitsThird(quorum, now)) {
       resolve(quorum, now);
     }
-    hedge(quorum, now);
   }
 
   @Override
@@ -202,13 +201,18 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   /** Repeats a late request at another replica, once, if the budget allows. */
-  private void hedge(int quorum, long now) {
+  @Override
+  void hedge(long now) {
+    int quorum = Votes.quorum(seats);
     if (context.settings.hedging() == Hedging.OFF) {
       return;
     }
     for (Seat late : seats) {
       Call call = late.call;
-      if (call == null || call.kind() == Kind.UNTIMED || late.hedged || !isLate(call, now)) {
+      if (call == null
+          || call.kind() == Kind.UNTIMED
+          || late.hedged
+          || !(isLate(call, now) || isFrozen(late, now))) {
         continue;
       }
       boolean value = call.kind() == Kind.VALUE;
@@ -226,7 +230,7 @@ public final class Read extends Operation<@Nullable Found> {
         late.hedged = ask(target, value, Count.HEDGES, now);
         if (late.hedged && target.stamp != null && quorum == 0) {
           // There is no third voter, but a replica with a slow disk still knows the version.
-          ask(late, false, Count.REPLACEMENTS, now);
+          ask(late, false, Count.HEDGE_VOTES, now);
         }
       }
     }
@@ -237,8 +241,7 @@ public final class Read extends Operation<@Nullable Found> {
     if (context.settings.hedging() == Hedging.UNBUDGETED) {
       return true;
     }
-    boolean frozen = late.peer.silentNanos(now) >= 2 * context.patience.lateNanos();
-    if ((frozen || context.hedges.hasSpare()) && context.hedges.trySpend(now)) {
+    if ((isFrozen(late, now) || context.hedges.hasSpare()) && context.hedges.trySpend(now)) {
       return true;
     }
     if (!deniedHedge) {
@@ -246,6 +249,10 @@ public final class Read extends Operation<@Nullable Found> {
       context.counters.add(Count.HEDGES_DENIED);
     }
     return false;
+  }
+
+  private boolean isFrozen(Seat seat, long now) {
+    return seat.peer.silentNanos(now) >= 2 * context.patience.silentNanos();
   }
 
   /** Passing a read from one overloaded replica to another adds load, so that is budgeted. */

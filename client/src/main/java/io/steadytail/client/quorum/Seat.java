@@ -93,6 +93,6 @@ final class Seat implements Call.Caller {
 
   @Override
   public void disconnected(long now) {
-    operation.advance(now);
+    operation.wake(now);
   }
 }

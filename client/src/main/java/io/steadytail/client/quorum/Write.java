@@ -92,7 +92,7 @@ public final class Write extends Operation<Boolean> {
     probeSilent(key, now);
     if (item == null) {
       gather(now);
-      hedgeFirstStep(now);
+
     } else if (Integer.bitCount(voted()) >= 2) {
       retryStamps(now);
     } else {
@@ -153,14 +153,15 @@ public final class Write extends Operation<Boolean> {
   }
 
   /** It needs no budget: the request is served from memory, and there is only one more to ask. */
-  private void hedgeFirstStep(long now) {
-    if (background || context.settings.hedging() == Hedging.OFF) {
+  @Override
+  void hedge(long now) {
+    if (item != null || background || context.settings.hedging() == Hedging.OFF) {
       return;
     }
     for (Seat late : seats) {
       if (late.call != null
           && !late.hedged
-          && now - late.call.sentNanos() >= 2 * context.patience.lateNanos()) {
+          && now - late.call.sentNanos() >= 2 * context.patience.silentNanos()) {
         Seat third = pick(responsive(now) & ~voted(), Kind.VERSION, now);
         late.hedged =
             third != null && third.declined == null && askToVote(third, Count.WRITE_HEDGES, now);

@@ -1,41 +1,58 @@
 package io.steadytail.client.tail;
 
+import io.steadytail.client.tail.Call.Kind;
+
 /**
- * How long to wait for a replica, learned from single requests for values.
+ * How long to wait for a replica, learned from single requests.
  *
  * <p>It never sees an operation's latency, which hedging shortens: learning from that would feed
- * the delay back into itself.
+ * the delay back into itself. Versions are timed apart from values, so that slow disks don't delay
+ * the discovery of a frozen node.
  */
 public final class Patience {
   private static final long MILLI = 1_000_000;
-
-  /** A read makes two requests, so this leaves about 5% of reads late. */
-  private static final double QUANTILE = 0.97;
-
   private static final double STEP = 0.01;
   private static final long LEAST_LATE_NANOS = MILLI;
   private static final long MOST_LATE_NANOS = 5 * MILLI;
 
-  private double quantileNanos = LEAST_LATE_NANOS;
+  // A read makes one request of each kind, so these leave at most 5% of reads late.
+  private static final double VALUE_QUANTILE = 0.97;
+  private static final double VERSION_QUANTILE = 0.98;
 
-  /** Moves the estimate by steps that cancel out at the quantile. */
-  void record(long latencyNanos) {
-    double step = latencyNanos > quantileNanos ? STEP * QUANTILE : -STEP * (1 - QUANTILE);
-    quantileNanos = Math.clamp(quantileNanos * (1 + step), LEAST_LATE_NANOS, 1000.0 * MILLI);
+  private double valueNanos = LEAST_LATE_NANOS;
+  private double versionNanos = LEAST_LATE_NANOS;
+
+  void record(Kind kind, long latencyNanos) {
+    if (kind == Kind.VALUE) {
+      valueNanos = stepTowards(VALUE_QUANTILE, valueNanos, latencyNanos);
+    } else {
+      versionNanos = stepTowards(VERSION_QUANTILE, versionNanos, latencyNanos);
+    }
   }
 
-  /** After this, a request is worth hedging, and a replica that has sent nothing is passed over. */
-  public long lateNanos() {
-    return Math.min((long) quantileNanos, MOST_LATE_NANOS);
+  /** After this, a request is worth hedging. */
+  public long lateNanos(Kind kind) {
+    return Math.min((long) (kind == Kind.VERSION ? versionNanos : valueNanos), MOST_LATE_NANOS);
+  }
+
+  /** A replica that owes a reply and sends nothing for this long is passed over. */
+  public long silentNanos() {
+    return lateNanos(Kind.VERSION);
   }
 
   /** A replica that answers nothing for this long, not even from memory, is taken for dead. */
   public long deadNanos() {
-    return Math.clamp(4 * (long) quantileNanos, 8 * MILLI, 100 * MILLI);
+    return Math.clamp(4 * (long) versionNanos, 8 * MILLI, 100 * MILLI);
   }
 
   /** After this, a request to a live replica is taken for lost. */
   public long lostNanos() {
-    return Math.max(50 * MILLI, 2 * (long) quantileNanos);
+    return Math.max(50 * MILLI, 2 * (long) Math.max(valueNanos, versionNanos));
+  }
+
+  /** The steps up and down cancel out where the estimate is the quantile. */
+  private static double stepTowards(double quantile, double estimate, long sample) {
+    double step = sample > estimate ? STEP * quantile : -STEP * (1 - quantile);
+    return Math.clamp(estimate * (1 + step), LEAST_LATE_NANOS, 1000.0 * MILLI);
   }
 }

@@ -101,7 +101,7 @@ public final class Peer {
   }
 
   public boolean isSilent(long now) {
-    return silentNanos(now) >= patience.lateNanos();
+    return silentNanos(now) >= patience.silentNanos();
   }
 
   public boolean isDead(long now) {
@@ -170,9 +170,7 @@ public final class Peer {
       long queuedNanos = 1000L * held.queueMicros();
       latency(kind).record(latencyNanos, queuedNanos, now);
       valueLatency.raise(queuedNanos, now);
-      if (kind == Kind.VALUE) {
-        patience.record(latencyNanos);
-      }
+      patience.record(kind, latencyNanos);
       report.record(latencyNanos);
       if (report.isDue(now)) {
         link.send(new Request.Latency(report.takeMicros(now)));

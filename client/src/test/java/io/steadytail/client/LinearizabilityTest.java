@@ -1,0 +1,152 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Rig.KEY;
+import static io.steadytail.client.Rig.MILLI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.CoordinatorSettings.Choice;
+import io.steadytail.client.CoordinatorSettings.Disagreement;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.Weather;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Races coordinators on one key in bad weather. The versions on the wire give the order of writes,
+ * so the history is linearizable if no operation's version is behind one that ended before it
+ * began.
+ */
+class LinearizabilityTest {
+  private static final List<Reason> PASSING =
+      List.of(Reason.BUSY, Reason.ABSTAINS, Reason.CATCHING_UP);
+
+  static LongStream seeds() {
+    return LongStream.range(0, 200);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noOperationGoesBackOnAnEarlierOne(long seed) {
+    Rig rig = new Rig(CoordinatorSettings.defaults(), seed);
+    RandomGenerator random = rig.world.newRandom();
+    Map<String, Version> versions = new HashMap<>();
+    rig.network.addFilter(
+        (_, _, message, _) -> {
+          if (message instanceof Request.Write write) {
+            Version earlier =
+                versions.put(new String(write.item().value(), UTF_8), write.item().version());
+            assertThat(earlier).isIn(null, write.item().version());
+          }
+          return true;
+        });
+    List<Coordinator> coordinators = coordinators(rig, random);
+    misbehave(rig, random);
+
+    List<Rig.Heard<Found>> reads = new ArrayList<>();
+    List<Rig.Heard<Boolean>> writes = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      Coordinator coordinator = coordinators.get(random.nextInt(coordinators.size()));
+      if (random.nextInt(3) == 0) {
+        // Short deadlines leave writes half done.
+        long deadline = rig.world.nowNanos() + random.nextLong(MILLI / 4, 30 * MILLI);
+        writes.add(rig.new Heard<>());
+        coordinator.put(
+            KEY, Rig.bytes("w" + (writes.size() - 1)), Expiry.NEVER, deadline, writes.getLast());
+      } else {
+        reads.add(rig.new Heard<>());
+        coordinator.read(KEY, true, rig.deadline(), reads.getLast());
+      }
+      rig.world.runFor(Duration.ofNanos(random.nextLong(MILLI)));
+    }
+    rig.world.runFor(Duration.ofSeconds(2));
+
+    List<Effect> effects = new ArrayList<>();
+    for (int i = 0; i < writes.size(); i++) {
+      var write = writes.get(i);
+      assertThat(write.ended).isTrue();
+      assertThat(versions.containsKey("w" + i)).isEqualTo(write.failure != Failure.REFUSED);
+      if (write.failure == null) {
+        effects.add(new Effect(write, versions.get("w" + i), true));
+      }
+    }
+    for (var read : reads) {
+      assertThat(read.ended).isTrue();
+      if (read.failure == null) {
+        effects.add(
+            new Effect(
+                read,
+                read.result == null
+                    ? Version.ABSENT
+                    : versions.get(new String(read.result.value(), UTF_8)),
+                false));
+      }
+    }
+    assertThat(
+            reads.stream()
+                .filter(read -> read.failure != null && !read.reason.contains("overloaded")))
+        .extracting(read -> read.reason)
+        .isEmpty();
+    assertThat(effects).hasSizeGreaterThan(300);
+    for (Effect earlier : effects) {
+      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
+    }
+  }
+
+  private static List<Coordinator> coordinators(Rig rig, RandomGenerator random) {
+    List<Coordinator> coordinators = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      SimLoop loop = rig.world.newLoop();
+      var settings =
+          CoordinatorSettings.defaults()
+              .withChoice(Choice.values()[i])
+              .withDisagreement(Disagreement.values()[random.nextInt(2)]);
+      coordinators.add(
+          new Coordinator(loop, rig.network.attach(loop, "client-" + i), rig.maps, settings));
+    }
+    return coordinators;
+  }
+
+  private static void misbehave(Rig rig, RandomGenerator random) {
+    rig.network.setWeather(
+        Weather.CALM
+            .withLoss(random.nextDouble(0.03))
+            .withDuplication(0.05)
+            .withReordering(0.1, 5 * MILLI));
+    double declines = random.nextDouble(0.1);
+    for (int id = 1; id <= 3; id++) {
+      ScriptedReplica node = rig.node(id);
+      node.syncNanos = () -> random.nextLong(4 * MILLI);
+      node.diskNanos = () -> random.nextLong(2 * MILLI);
+      node.declines =
+          _ -> random.nextDouble() < declines ? PASSING.get(random.nextInt(PASSING.size())) : null;
+      rig.world.schedule(
+          100 * MILLI + random.nextLong(10 * MILLI), () -> node.stamp = new Stamp(1, 2, 1));
+      long pauseAt = random.nextLong(300 * MILLI);
+      rig.world.schedule(pauseAt, rig.loop(id)::pause);
+      rig.world.schedule(pauseAt + random.nextLong(60 * MILLI), rig.loop(id)::resume);
+    }
+    rig.world.schedule(
+        random.nextLong(300 * MILLI), () -> rig.network.reset(Rig.host(1 + random.nextInt(3))));
+  }
+
+  private record Effect(Rig.Heard<?> operation, Version version, boolean wrote) {
+    boolean contradicts(Effect earlier) {
+      return operation.startNanos > earlier.operation.startNanos + earlier.operation.tookNanos
+          && version.compareTo(earlier.version) < (wrote ? 1 : 0);
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Rig.IN_ORDER;
+import static io.steadytail.client.Rig.KEY;
+import static io.steadytail.client.Rig.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.steadytail.client.CoordinatorSettings.Disagreement;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.testkit.Weather;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ReadTest {
+  private final Rig rig = new Rig(IN_ORDER);
+
+  @Test
+  void agreementCostsOneValueAndOneVersion() {
+    rig.hold(1, 1, 1);
+    assertThat(rig.get()).isEqualTo("v1");
+    assertThat(rig.heard(Request.Read.class))
+        .extracting(Request.Read::want)
+        .containsExactly(Request.Want.VALUE, Request.Want.VERSION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,2,3,v2",
+    "1,3,2,v2",
+    "2,1,3,v2",
+    "2,3,1,v2",
+    "3,1,2,v2",
+    "3,2,1,v2",
+    "2,1,1,v1",
+    "1,2,1,v1",
+    "2,1,2,v2",
+    "1,2,2,v2"
+  })
+  void disagreementYieldsTheMedianWithoutWriting(int a, int b, int c, String median) {
+    rig.hold(a, b, c);
+    assertThat(rig.get()).isEqualTo(median);
+    assertThat(rig.heard(Request.Settle.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,2", "2,1"})
+  void withoutAThirdTheNewerIsWrittenBackFirst(int a, int b) {
+    rig.hold(a, b, 1);
+    rig.loop(3).pause();
+    assertThat(rig.get()).isEqualTo("v2");
+    assertThat(rig.node(1).item(KEY).version()).isEqualTo(rig.node(2).item(KEY).version());
+  }
+
+  @Test
+  void aVersionThatOneReplicaHoldsIsNeverReturned() {
+    rig.hold(2, 1, 1);
+    rig.kill(3);
+    rig.node(2).declines = request -> request instanceof Request.Settle ? Reason.ABSTAINS : null;
+    assertThat(rig.read().failure).isEqualTo(Failure.REFUSED);
+  }
+
+  @Test
+  void absentAgainstATombstoneIsADisagreement() {
+    rig.node(2).store(Item.tombstone(KEY, new Version(2, 0, 0)));
+    rig.kill(3);
+    assertThat(rig.get()).isNull();
+    assertThat(rig.node(1).item(KEY).version().counter()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,1,1", "1,2,1", "1,1,3"})
+  void repliesThatDoNotCombineAreNoQuorum(int epoch, long fence, int era) {
+    rig.hold(1, 1, 2);
+    rig.node(2).stamp = new Stamp(epoch, fence, era);
+    rig.kill(3);
+    assertThat(rig.read().failure).isEqualTo(Failure.REFUSED);
+    assertThat(rig.count(Count.STAMP_RETRIES)).isBetween(2L, 100L);
+  }
+
+  @Test
+  void erasThatCombineOnlyThroughAThirdGiveNoMedian() {
+    // Node 1 read its value before a delete that node 3 has since purged.
+    rig.hold(1);
+    rig.node(2).store(Item.tombstone(KEY, new Version(2, 0, 0)));
+    rig.node(2).stamp = new Stamp(1, 1, 2);
+    rig.node(3).stamp = new Stamp(1, 1, 3);
+    assertThat(rig.get()).isNull();
+  }
+
+  @Test
+  void aStaleStampIsOutvotedByTheOtherTwo() {
+    rig.hold(1, 2, 2);
+    rig.node(1).stamp = new Stamp(1, 0, 1);
+    assertThat(rig.get()).isEqualTo("v2");
+  }
+
+  @Test
+  void aBriefSplitOfStampsIsWaitedOut() {
+    rig.hold(1, 1, 1);
+    rig.kill(3);
+    rig.node(2).stamp = new Stamp(1, 2, 1);
+    rig.world.schedule(2 * MILLI, () -> rig.node(1).stamp = new Stamp(1, 2, 1));
+    assertThat(rig.read().success().value()).asString().isEqualTo("v1");
+    assertThat(rig.count(Count.VALUE_REQUESTS)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_VOTER", "CATCHING_UP", "ABSTAINS", "BUSY"})
+  void aDeclineIsNotAnAnswer(Reason reason) {
+    rig.hold(1, 2, 2);
+    rig.node(1).declines = _ -> reason;
+    assertThat(rig.get()).isEqualTo("v2");
+    assertThat(rig.count(Count.REDIRECTS)).isPositive();
+    assertThat(rig.suspicions > 0).isEqualTo(reason == Reason.NOT_VOTER);
+  }
+
+  @Test
+  void aReplicaThatCannotReadItsValueStillVotes() {
+    rig.hold(1, 1, 1);
+    rig.kill(3);
+    rig.node(1).declines =
+        request ->
+            request instanceof Request.Read read && read.want() == Request.Want.VALUE
+                ? Reason.ABSTAINS
+                : null;
+    assertThat(rig.get()).isEqualTo("v1");
+  }
+
+  @Test
+  void oneReplicaIsNoQuorumEvenIfItRepeatsItself() {
+    rig.hold(1, 1, 1);
+    rig.network.setWeather(Weather.CALM.withDuplication(1));
+    rig.loop(2).pause();
+    rig.kill(3);
+    var read = rig.read();
+    assertThat(read.failure).isEqualTo(Failure.REFUSED);
+    assertThat(read.reason)
+        .contains("node 1 answered", "node 2 has not answered", "node 3 is not connected");
+    assertThat(read.tookNanos).isBetween(1000 * MILLI, 1001 * MILLI);
+  }
+
+  @Test
+  void twoMembersAtOneAddressVoteOnce() {
+    rig.members.put(2, new Member(2, "old", "zone", Rig.host(1), 1, 1, Member.Status.ACTIVE));
+    rig.place(Rig.FIRST);
+    rig.kill(3);
+    assertThat(rig.read().failure).isEqualTo(Failure.REFUSED);
+  }
+
+  @Test
+  void aWaitingReadFollowsTheMapToNewVoters() {
+    rig.hold(1, 1, 1, 1);
+    rig.kill(2);
+    rig.node(1).declines = _ -> Reason.NOT_VOTER;
+    rig.node(3).stamp = rig.node(4).stamp = new Stamp(4, 1, 1);
+    rig.world.schedule(20 * MILLI, () -> rig.place(Rig.FIRST.copying(1, 4).swapped().promoted()));
+    assertThat(rig.get()).isEqualTo("v1");
+    assertThat(rig.suspicions).isPositive();
+  }
+
+  @Test
+  void midMoveOnlyTheTwoThatStayAreAsked() {
+    rig.hold(1, 1, 1, 1);
+    rig.place(Rig.FIRST.copying(1, 4).swapped());
+    assertThat(rig.get()).isEqualTo("v1");
+    assertThat(rig.node(1).heard).isEmpty();
+    assertThat(rig.node(4).heard).isEmpty();
+  }
+
+  @Test
+  void lifeLeftIsByTheReplicasClock() {
+    rig.voters()
+        .forEach(node -> node.store(new Item(KEY, new Version(1, 0, 0), 5_700, Rig.bytes("abc"))));
+    Found found =
+        rig.<Found>run(heard -> rig.coordinator.read(KEY, false, rig.deadline(), heard)).success();
+    assertThat(found).isEqualTo(new Found(null, 3, 5_700, 700));
+    assertThat(rig.count(Count.VALUE_REQUESTS)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Disagreement.class)
+  void aKeyThatChangesBetweenAnyTwoRequestsIsStillRead(Disagreement disagreement) {
+    Rig hot = new Rig(IN_ORDER.withDisagreement(disagreement));
+    int[] counter = {0};
+    for (ScriptedReplica node : hot.voters()) {
+      node.declines =
+          _ -> {
+            node.store(new Item(KEY, new Version(++counter[0], 0, 0), Item.NEVER, Rig.bytes("v")));
+            return null;
+          };
+    }
+    for (int i = 0; i < 200; i++) {
+      assertThat(hot.read().tookNanos).isLessThan(2 * MILLI);
+    }
+    assertThat(hot.count(Count.REFUSED)).isZero();
+  }
+
+  @Test
+  void backgroundReadsAreMarkedAndNeverHedged() {
+    rig.hold(1, 1, 1);
+    rig.node(1).diskNanos = () -> 100 * MILLI;
+    rig.<Found>run(heard -> rig.coordinator.background().read(KEY, true, rig.deadline(), heard))
+        .success();
+    assertThat(rig.heard(Request.Read.class)).hasSize(2).allMatch(Request.Read::background);
+  }
+
+  @Test
+  void pendingWorkIsBoundedAndClosingEndsIt() {
+    Rig small = new Rig(IN_ORDER.withMaxPending(1, 100));
+    var first = small.new Heard<Found>();
+    small.coordinator.read(KEY, true, small.deadline(), first);
+    assertThat(small.read().reason).contains("too many operations");
+    small.coordinator.close();
+    assertThat(first.failure).isEqualTo(Failure.REFUSED);
+    assertThat(small.read().reason).contains("closed");
+    small.world.runFor(Duration.ofSeconds(1));
+    assertThat(small.network.connections("client")).isZero();
+  }
+
+  @Test
+  void anOversizedKeyIsRejectedAtTheCall() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> rig.coordinator.read(new byte[1025], true, rig.deadline(), rig.new Heard<>()))
+        .withMessageContaining("1025 bytes");
+  }
+}

@@ -1,0 +1,146 @@
+package io.steadytail.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Loop;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Stamp;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+
+/** A replica in memory, whose state, delays and declines a test sets. */
+final class ScriptedReplica implements Receiver {
+  static final int PARTITIONS = 8;
+
+  final List<Request> heard = new ArrayList<>();
+  Stamp stamp = new Stamp(1, 1, 1);
+  long floor;
+  long nowMillis = 5_000;
+  Function<Request, Reason> declines = _ -> null;
+  LongSupplier diskNanos = () -> 0;
+  LongSupplier syncNanos = () -> 0;
+
+  private final Loop loop;
+  private final IntFunction<ScriptedReplica> peers;
+  private final Map<String, Item> items = new HashMap<>();
+
+  ScriptedReplica(Loop loop, IntFunction<ScriptedReplica> peers) {
+    this.loop = loop;
+    this.peers = peers;
+  }
+
+  Item item(byte[] key) {
+    return items.getOrDefault(new String(key, ISO_8859_1), Item.tombstone(key, Version.ABSENT));
+  }
+
+  void store(Item item) {
+    if (!item(item.key()).version().isAtLeast(item.version())) {
+      items.put(new String(item.key(), ISO_8859_1), item);
+    }
+  }
+
+  <T extends Request> List<T> heard(Class<T> type) {
+    return heard.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  long valueRequests() {
+    return heard(Request.Read.class).stream().filter(read -> read.want() == Want.VALUE).count();
+  }
+
+  @Override
+  public void onMessage(Link link, Message message) {
+    Request request = (Request) message;
+    heard.add(request);
+    Reason reason = declines.apply(request);
+    switch (request) {
+      case Request.Read read when reason != null ->
+          link.send(new Reply.Declined(read.id(), reason));
+      case Request.Write write when reason != null ->
+          link.send(new Reply.Declined(write.id(), reason));
+      case Request.Settle settle when reason != null ->
+          link.send(new Reply.Declined(settle.id(), reason));
+      case Request.Scan scan when reason != null ->
+          link.send(new Reply.Declined(scan.id(), reason));
+      case Request.Read read -> {
+        Reply held = held(read.id(), read.key(), read.want() == Want.VALUE);
+        after(read.want() == Want.VALUE ? diskNanos.getAsLong() : 0, () -> link.send(held));
+      }
+      case Request.Write write ->
+          storeThen(write.item(), () -> link.send(new Reply.Stored(write.id(), stamp)));
+      case Request.Settle settle ->
+          storeThen(
+              peers.apply(settle.holder()).item(settle.key()),
+              () -> link.send(held(settle.id(), settle.key(), false)));
+      case Request.Scan scan -> link.send(list(scan));
+      case Request.Latency _ -> {}
+    }
+  }
+
+  private void storeThen(Item item, Runnable then) {
+    after(
+        syncNanos.getAsLong(),
+        () -> {
+          store(item);
+          then.run();
+        });
+  }
+
+  private void after(long nanos, Runnable task) {
+    if (nanos == 0) {
+      task.run();
+    } else {
+      loop.schedule(nanos, task);
+    }
+  }
+
+  private Reply held(long id, byte[] key, boolean withValue) {
+    Item item = item(key);
+    int bytes = item.value() == null ? -1 : item.value().length;
+    return new Reply.Held(
+        id,
+        stamp,
+        item.version(),
+        item.expiresAtMillis(),
+        bytes,
+        withValue ? item.value() : null,
+        floor,
+        nowMillis,
+        0);
+  }
+
+  private Reply list(Request.Scan scan) {
+    List<Reply.Listed> all =
+        items.values().stream()
+            .filter(item -> Slots.of(item.key()) * PARTITIONS / Slots.COUNT == scan.partition())
+            .map(
+                item ->
+                    new Reply.Listed(
+                        item.key(), placeOf(item.key()), item.version(), item.value() != null))
+            .filter(listed -> listed.place() >= scan.fromPlace())
+            .sorted(Comparator.comparingLong(Reply.Listed::place))
+            .toList();
+    return all.size() <= scan.limit()
+        ? new Reply.Keys(scan.id(), stamp, all, Reply.Keys.END)
+        : new Reply.Keys(
+            scan.id(), stamp, all.subList(0, scan.limit()), all.get(scan.limit()).place());
+  }
+
+  private static long placeOf(byte[] key) {
+    return (new String(key, ISO_8859_1).hashCode() * 0x9E3779B97F4A7C15L) >>> 16;
+  }
+}

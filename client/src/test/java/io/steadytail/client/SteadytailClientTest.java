@@ -1,0 +1,206 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Rig.KEY;
+import static io.steadytail.client.Rig.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.MapCodec;
+import io.steadytail.protocol.map.MapFeed;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.quorum.QuorumCodec;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.ClusterId;
+import io.steadytail.transport.Listener;
+import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.NettyNetwork;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client over real sockets, against scripted replicas that share one loop. */
+@Timeout(60)
+class SteadytailClientTest {
+  private final Queue<Throwable> fatal = new ConcurrentLinkedQueue<>();
+  private final NettyLoop loop = new NettyLoop("replicas", fatal::add);
+  private final List<ScriptedReplica> replicas = new ArrayList<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private ClientSettings settings;
+  private SteadytailClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    ClusterId id = ClusterId.unknown();
+    id.set(new UUID(1, 1));
+    List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec());
+    MapFeed feed = new MapFeed(loop);
+    var members = new TreeMap<Integer, Member>();
+    for (int node = 1; node <= 3; node++) {
+      var shard = new NettyNetwork(loop, codecs, id, Access.PLAIN);
+      var control = new NettyNetwork(loop, codecs, id, Access.PLAIN);
+      replicas.add(new ScriptedReplica(loop, peer -> replicas.get(peer - 1)));
+      shard.listen(replicas.getLast());
+      control.listen((link, message) -> feed.follow(link, (Follow) message));
+      listeners.add(
+          Listener.open(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              null,
+              Authenticator.OPEN,
+              Map.of(0, shard, Endpoint.CONTROL, control),
+              List.of(),
+              fatal::add));
+      members.put(
+          node,
+          new Member(
+              node,
+              "node-" + node,
+              "zone",
+              "127.0.0.1",
+              listeners.getLast().port(),
+              1,
+              Member.Status.ACTIVE));
+    }
+    onLoop(
+        () ->
+            feed.publish(
+                new ClusterMap(
+                    id.get(),
+                    1,
+                    members,
+                    Collections.nCopies(ScriptedReplica.PARTITIONS, Rig.FIRST))));
+    settings =
+        ClientSettings.of("127.0.0.1:" + listeners.getFirst().port())
+            .withLoops(2)
+            .withTimeout(Duration.ofSeconds(20));
+    client = SteadytailClient.connect(settings);
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    listeners.forEach(Listener::close);
+    loop.close();
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void itPutsGetsScansAndDeletes() {
+    assertThat(client.get(KEY)).isNull();
+    client.put(KEY, bytes("12.50"), Expiry.after(Duration.ofMinutes(1)));
+    assertThat(client.get(KEY)).isEqualTo(bytes("12.50"));
+    assertThat(client.lookUp(KEY).ttlMillis()).isEqualTo(60_000);
+    assertThat(client.background().scan(0, 10).keys()).containsExactly(KEY);
+    assertThat(client.delete(KEY)).isTrue();
+    assertThat(client.getAsync(KEY).join()).isNull();
+    assertThat(client.stats().get(Count.WRITES)).isEqualTo(2);
+  }
+
+  @Test
+  void aMultiGetKeepsOrderAndGaps() {
+    List<byte[]> keys = IntStream.range(0, 1000).mapToObj(i -> bytes("key-" + i)).toList();
+    IntStream.range(0, 500)
+        .mapToObj(i -> client.putAsync(keys.get(2 * i), keys.get(2 * i)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    assertThat(client.getAll(keys))
+        .containsExactlyElementsOf(
+            IntStream.range(0, 1000).mapToObj(i -> i % 2 == 0 ? keys.get(i) : null).toList());
+    assertThat(client.getAll(List.of())).isEmpty();
+  }
+
+  @Test
+  void theLargestValueFitsAndALargerOneIsRejected() {
+    client.put(new byte[1024], new byte[4 << 20]);
+    assertThat(client.get(new byte[1024])).hasSize(4 << 20);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.putAsync(KEY, new byte[(4 << 20) + 1]));
+  }
+
+  @Test
+  void exceptionsSayWhetherAWriteMayHaveApplied() {
+    decline(_ -> Reason.DISK_FULL);
+    assertThatThrownBy(() -> client.put(KEY, KEY))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("full disk");
+    decline(request -> request instanceof Request.Write ? Reason.DISK_FULL : null);
+    assertThatThrownBy(() -> client.put(KEY, KEY)).isInstanceOf(UncertainException.class);
+    decline(_ -> Reason.FORBIDDEN);
+    assertThatThrownBy(() -> client.delete(KEY)).isInstanceOf(ForbiddenException.class);
+    decline(_ -> Reason.CATCHING_UP);
+    assertThatThrownBy(() -> client.withTimeout(Duration.ofMillis(50)).getAll(List.of(KEY, KEY)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("deadline");
+  }
+
+  @Test
+  void blockingOnTheClientsOwnThreadIsAnError() {
+    var nested =
+        CompletableFuture.supplyAsync(
+            () -> client.get(KEY), client.lanes().getFirst().loop()::execute);
+    assertThatThrownBy(nested::join).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void closingLeavesNoOperationWithoutAnOutcome() {
+    decline(_ -> Reason.CATCHING_UP);
+    var reads =
+        CompletableFuture.supplyAsync(
+            () -> IntStream.range(0, 20_000).mapToObj(_ -> client.getAsync(KEY)).toList());
+    var first = client.getAsync(KEY);
+    client.close();
+    assertThat(first).isCompletedExceptionally();
+    assertThat(reads.join()).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThatThrownBy(() -> client.get(KEY)).hasMessageContaining("closed");
+  }
+
+  @Test
+  void connectingToNothingNamesTheSeeds() {
+    listeners.forEach(Listener::close);
+    assertThatThrownBy(
+            () -> SteadytailClient.connect(settings.withConnectTimeout(Duration.ofMillis(200))))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("no cluster answered at 127.0.0.1:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host", "host:0", "host:70000", "host:port", ":7000", "", "a b:1"})
+  void aMalformedSeedIsNamed(String seed) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ClientSettings.of(seed))
+        .withMessageContaining("HOST:PORT");
+  }
+
+  private void decline(Function<Request, Reason> declines) {
+    onLoop(() -> replicas.forEach(replica -> replica.declines = declines));
+  }
+
+  private void onLoop(Runnable task) {
+    CompletableFuture.runAsync(task, loop::execute).join();
+  }
+}

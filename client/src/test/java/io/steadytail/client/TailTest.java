@@ -1,0 +1,205 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Rig.MILLI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.CoordinatorSettings.Hedging;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The tail controls under 20,000 reads a second. All times are virtual. */
+class TailTest {
+  private static final List<byte[]> KEYS =
+      IntStream.range(0, 3000).mapToObj(i -> Rig.bytes("key-" + i)).toList();
+
+  private Rig rig = warmRig(CoordinatorSettings.defaults());
+
+  @Test
+  void calmReadsCostTwoRequestsAndEachKeyStaysWithOneReplica() {
+    Window calm = load(1000);
+    assertThat(calm.stats.get(Count.FIRST_REQUESTS)).isEqualTo(2L * calm.reads());
+    assertThat(rig.heard(Request.Read.class)).hasSize(2 * calm.reads());
+    long cached = 0;
+    for (ScriptedReplica node : rig.voters()) {
+      assertThat(node.valueRequests() / (double) calm.reads()).isBetween(0.3, 0.37);
+      cached +=
+          node.heard(Request.Read.class).stream()
+              .filter(read -> read.want() == Request.Want.VALUE)
+              .map(read -> new String(read.key(), UTF_8))
+              .distinct()
+              .count();
+    }
+    assertThat(cached).isLessThan(KEYS.size() * 11L / 10);
+  }
+
+  @Test
+  void aFreezeStrandsNoReadAndTheReplicaIsUsedAgainAfterIt() {
+    rig.world.schedule(100 * MILLI, rig.loop(1)::pause);
+    Window frozen = load(2000);
+    assertThat(frozen.failures()).isZero();
+    assertThat(frozen.percentile(1)).isLessThan(3 * MILLI);
+    assertThat(frozen.share(Count.HEDGES)).isLessThan(0.002);
+    assertThat(rig.coordinator.seemsDown(1)).isTrue();
+
+    rig.loop(1).resume();
+    load(3000);
+    Window after = load(500);
+    assertThat(rig.node(1).valueRequests() / (double) after.reads()).isGreaterThan(0.3);
+    assertThat(rig.coordinator.seemsDown(1)).isFalse();
+  }
+
+  @Test
+  void aFreezeFindsTheReserveAlthoughSlowDisksUseUpTheBudget() {
+    rig.voters()
+        .forEach(
+            node -> node.diskNanos = () -> rig.world.random().nextDouble() < 0.15 ? 6 * MILLI : 0);
+    assertThat(load(2000).stats.get(Count.HEDGES_DENIED)).isPositive();
+    rig.loop(1).pause();
+    Window frozen = load(200);
+    assertThat(frozen.failures()).isZero();
+    assertThat(frozen.stats.get(Count.REPLACEMENTS)).isZero();
+    assertThat(frozen.percentile(1)).isLessThan(10 * MILLI);
+  }
+
+  @Test
+  void withoutHedgesAFreezeStillFailsNoRead() {
+    rig = warmRig(Rig.IN_ORDER.withHedging(Hedging.OFF));
+    rig.network.isolate(Rig.host(1));
+    Window frozen = load(200);
+    assertThat(frozen.failures()).isZero();
+    assertThat(frozen.stats.get(Count.HEDGES)).isZero();
+    assertThat(frozen.percentile(0.5)).isGreaterThan(8 * MILLI);
+  }
+
+  @Test
+  void oneSlowDiskIsLeftAlone() {
+    rig.node(2).diskNanos = () -> 30 * MILLI;
+    Window slow = load(2000);
+    assertThat(slow.percentile(1)).isLessThan(3 * MILLI);
+    assertThat(rig.node(2).valueRequests() / (double) slow.reads()).isLessThan(0.01);
+  }
+
+  @Test
+  void whenAllDisksAreSlowHedgesStayWithinTheBudget() {
+    Window budgeted = brownout();
+    assertThat(budgeted.failures()).isZero();
+    assertThat(budgeted.share(Count.HEDGES)).isBetween(0.03, 0.05);
+    assertThat(budgeted.share(Count.VALUE_REQUESTS)).isLessThan(1.1);
+
+    rig = warmRig(CoordinatorSettings.defaults().withHedging(Hedging.UNBUDGETED));
+    assertThat(brownout().share(Count.VALUE_REQUESTS)).isGreaterThan(1.9);
+  }
+
+  @Test
+  void oneBusyReplicaFailsNoReadAndAllBusyAreNotHammered() {
+    Function<Request, Reason> busy =
+        request ->
+            request instanceof Request.Read read && read.want() == Request.Want.VALUE
+                ? Reason.BUSY
+                : null;
+    rig.node(1).declines = busy;
+    assertThat(load(1000).failures()).isZero();
+
+    rig.voters().forEach(node -> node.declines = busy);
+    Window overloaded = load(3000);
+    assertThat(overloaded.failures()).isEqualTo(overloaded.reads());
+    assertThat(overloaded.share(Count.VALUE_REQUESTS)).isLessThan(1.1);
+    assertThat(overloaded.stats.get(Count.HEDGES)).isZero();
+  }
+
+  @Test
+  void aRestartedReplicaGetsItsShareGradually() {
+    rig.network.reset(Rig.host(1));
+    Window first = load(1000);
+    assertThat(first.failures()).isZero();
+    assertThat(rig.node(1).valueRequests() / (double) first.reads()).isBetween(0.002, 0.03);
+    rig.world.runFor(Duration.ofSeconds(8));
+    Window later = load(500);
+    assertThat(rig.node(1).valueRequests() / (double) later.reads()).isGreaterThan(0.3);
+  }
+
+  @Test
+  void aReplicaThatIsCatchingUpIsRarelyAsked() {
+    rig.node(1).declines = _ -> Reason.CATCHING_UP;
+    Window window = load(1000);
+    assertThat(window.failures()).isZero();
+    assertThat(window.share(Count.REDIRECTS)).isLessThan(0.01);
+  }
+
+  @Test
+  void aPauseOfTheClientIsNotBlamedOnReplicas() {
+    rig.world.schedule(50 * MILLI, rig.clientLoop::pause);
+    rig.world.schedule(90 * MILLI, rig.clientLoop::resume);
+    Window window = load(50);
+    assertThat(window.stats.get(Count.HEDGES) + window.stats.get(Count.REPLACEMENTS)).isZero();
+  }
+
+  @Test
+  void replicasAreToldHowLongReadsWait() {
+    rig.voters().forEach(node -> node.diskNanos = () -> 3 * MILLI);
+    load(1000);
+    assertThat(rig.node(1).heard(Request.Latency.class).getLast().micros()).isBetween(3000, 4000);
+  }
+
+  private Window brownout() {
+    rig.voters()
+        .forEach(
+            node -> node.diskNanos = () -> rig.world.random().nextLong(10 * MILLI, 200 * MILLI));
+    return load(10_000);
+  }
+
+  private Rig warmRig(CoordinatorSettings settings) {
+    rig = new Rig(settings);
+    for (byte[] key : KEYS) {
+      rig.voters()
+          .forEach(node -> node.store(new Item(key, new Version(1, 0, 0), Item.NEVER, key)));
+    }
+    load(2100);
+    return rig;
+  }
+
+  private Window load(int millis) {
+    rig.voters().forEach(node -> node.heard.clear());
+    CoordinatorStats before = rig.coordinator.stats();
+    List<Rig.Heard<Found>> reads = new ArrayList<>();
+    for (int i = 0; i < 20 * millis; i++) {
+      reads.add(rig.new Heard<>());
+      rig.coordinator.read(
+          KEYS.get(rig.world.random().nextInt(KEYS.size())), true, rig.deadline(), reads.getLast());
+      rig.world.runFor(Duration.ofNanos(50_000));
+    }
+    reads.forEach(read -> rig.world.await(() -> read.ended));
+    return new Window(reads, rig.coordinator.stats().minus(before));
+  }
+
+  private record Window(List<Rig.Heard<Found>> all, CoordinatorStats stats) {
+    int reads() {
+      return all.size();
+    }
+
+    long failures() {
+      return all.stream().filter(read -> read.failure != null).count();
+    }
+
+    double share(Count count) {
+      return stats.get(count) / (double) reads();
+    }
+
+    long percentile(double quantile) {
+      return all.stream()
+          .mapToLong(read -> read.tookNanos)
+          .sorted()
+          .toArray()[(int) (quantile * (reads() - 1))];
+    }
+  }
+}

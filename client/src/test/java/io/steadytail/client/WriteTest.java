@@ -1,0 +1,159 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Rig.IN_ORDER;
+import static io.steadytail.client.Rig.KEY;
+import static io.steadytail.client.Rig.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Stamp;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WriteTest {
+  private final Rig rig = new Rig(IN_ORDER);
+
+  @Test
+  void aWriteOutranksBothRepliesAndGoesToAllThree() {
+    rig.hold(4, 7, 1);
+    assertThat(rig.put("new").success()).isTrue();
+    rig.world.runFor(Duration.ofMillis(1));
+    assertThat(rig.voters()).allMatch(node -> node.item(KEY).version().counter() == 8);
+  }
+
+  @Test
+  void itOutranksTheFloorAndCarriesTheLowestEra() {
+    rig.node(2).floor = 40;
+    rig.node(1).stamp = new Stamp(1, 1, 2);
+    assertThat(rig.put("new").success()).isFalse();
+    assertThat(rig.heard(Request.Write.class))
+        .allMatch(write -> write.item().version().counter() == 41 && write.era() == 1);
+  }
+
+  @Test
+  void racingWritesOfOneCoordinatorGetDifferentVersions() {
+    rig.coordinator.put(KEY, Rig.bytes("one"), Expiry.NEVER, rig.deadline(), rig.new Heard<>());
+    rig.put("other").success();
+    rig.world.runFor(Duration.ofMillis(1));
+    assertThat(rig.node(1).heard(Request.Write.class))
+        .extracting(write -> write.item().version())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aResentWriteKeepsItsVersionEraAndExpiry() {
+    rig.voters()
+        .forEach(
+            node ->
+                node.declines = request -> request instanceof Request.Write ? Reason.BUSY : null);
+    rig.world.schedule(
+        20 * MILLI,
+        () ->
+            rig.voters()
+                .forEach(
+                    node -> {
+                      node.declines = _ -> null;
+                      node.stamp = new Stamp(2, 2, 2);
+                      node.nowMillis += 20;
+                      rig.place(Rig.FIRST.copying(1, 4));
+                    }));
+    rig.put("new", new Expiry.After(1000)).success();
+    var writes = rig.heard(Request.Write.class);
+    assertThat(writes)
+        .hasSizeGreaterThan(3)
+        .allMatch(write -> write.era() == 1 && write.item().expiresAtMillis() == 6_000);
+    assertThat(writes)
+        .extracting(write -> write.item().version())
+        .containsOnly(writes.getFirst().item().version());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "DISK_FULL", "INDEX_FULL", "CATCHING_UP"})
+  void aFailedFirstStepIsARefusal(Reason reason) {
+    rig.node(1).declines = rig.node(2).declines = _ -> reason;
+    assertThat(rig.put("new").failure).isEqualTo(Failure.REFUSED);
+    assertThat(rig.heard(Request.Write.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Reason.class)
+  void anyFailureAfterSendingIsUncertain(Reason reason) {
+    rig.node(1).declines =
+        rig.node(2).declines = request -> request instanceof Request.Write ? reason : null;
+    assertThat(rig.put("new").failure).isEqualTo(Failure.UNCERTAIN);
+  }
+
+  @Test
+  void oneFullDiskStopsNothingAndTwoAreReportedAtOnce() {
+    rig.node(1).declines = _ -> Reason.DISK_FULL;
+    rig.put("new").success();
+    rig.node(2).declines = _ -> Reason.DISK_FULL;
+    var put = rig.put("newer");
+    assertThat(put.reason).contains("node 2 has a full disk");
+    assertThat(put.tookNanos).isLessThan(MILLI);
+  }
+
+  @Test
+  void aMissingRightIsForbidden() {
+    rig.voters().forEach(node -> node.declines = _ -> Reason.FORBIDDEN);
+    assertThat(rig.put("new").failure).isEqualTo(Failure.FORBIDDEN);
+  }
+
+  @Test
+  void acknowledgementsFromEitherSideOfAFenceAreNoQuorum() {
+    rig.kill(3);
+    rig.node(2).declines =
+        request -> {
+          rig.node(2).stamp = new Stamp(1, request instanceof Request.Write ? 2 : 1, 1);
+          return null;
+        };
+    assertThat(rig.put("new").failure).isEqualTo(Failure.UNCERTAIN);
+  }
+
+  @Test
+  void aFrozenReplicaDelaysAWriteOnlyBriefly() {
+    rig.loop(1).pause();
+    var put = rig.put("new");
+    put.success();
+    assertThat(put.tookNanos).isLessThan(4 * MILLI);
+  }
+
+  @Test
+  void deletingWhatTwoReplicasAgreeIsGoneStoresNothing() {
+    assertThat(rig.delete().success()).isFalse();
+    assertThat(rig.heard(Request.Write.class)).isEmpty();
+  }
+
+  @Test
+  void aDeleteThatFindsAHalfWrittenTombstoneStoresItsOwn() {
+    rig.hold(1, 1, 1);
+    rig.node(1).store(Item.tombstone(KEY, new Version(2, 0, 0)));
+    rig.delete().success();
+    rig.kill(1);
+    assertThat(rig.get()).isNull();
+  }
+
+  @Test
+  void expiryIgnoresTheCoordinatorsClockAndNeverWraps() {
+    rig.clientLoop.setClockErrorMillis(-3_600_000);
+    rig.node(2).nowMillis = 5_010;
+    assertThat(expiryOf(new Expiry.After(100))).isEqualTo(5_110);
+    assertThat(expiryOf(new Expiry.After(Long.MAX_VALUE))).isEqualTo(Long.MAX_VALUE);
+    assertThat(expiryOf(new Expiry.After(-5_010))).isOne();
+    assertThat(expiryOf(new Expiry.At(0))).isOne();
+    assertThat(expiryOf(Expiry.NEVER)).isEqualTo(Item.NEVER);
+  }
+
+  private long expiryOf(Expiry expiry) {
+    rig.put("new", expiry).success();
+    rig.world.runFor(Duration.ofMillis(1));
+    return rig.node(1).item(KEY).expiresAtMillis();
+  }
+}

@@ -1,0 +1,129 @@
+package io.steadytail.protocol.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.net.Message;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class QuorumCodecTest {
+  private static final byte[] KEY = {0, -1, 'k'};
+  private static final Version VERSION = new Version(7, -3, 1);
+  private static final Stamp STAMP = new Stamp(2, Long.MIN_VALUE, 5);
+
+  private final QuorumCodec codec = new QuorumCodec();
+
+  static List<Message> messages() {
+    List<Message> messages =
+        new ArrayList<>(
+            List.of(
+                new Request.Settle(1, KEY, VERSION, 9),
+                new Request.Write(2, new Item(KEY, VERSION, 11, new byte[] {1, 2}), 3),
+                new Request.Write(3, new Item(new byte[0], VERSION, 0, new byte[0]), 3),
+                new Request.Write(4, Item.tombstone(KEY, VERSION), 3),
+                new Request.Scan(5, 2047, 12, 100),
+                new Request.Latency(1234),
+                new Reply.Held(6, STAMP, VERSION, 13, 2, new byte[] {1, 2}, 14, 15, 16),
+                new Reply.Held(7, STAMP, Version.ABSENT, 0, -1, null, 0, 0, 0),
+                new Reply.Stored(-8, STAMP),
+                new Reply.Keys(
+                    9, STAMP, List.of(new Reply.Listed(KEY, 17, VERSION, true)), Reply.Keys.END)));
+    for (Request.Want want : Request.Want.values()) {
+      messages.add(new Request.Read(10, KEY, want, true, false, 500));
+      messages.add(new Request.Read(11, KEY, want, false, true, 500));
+    }
+    for (Reply.Reason reason : Reply.Reason.values()) {
+      messages.add(new Reply.Declined(12, reason));
+    }
+    return messages;
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void aMessageSurvivesItsBytes(Message message) {
+    assertThat(codec.encodes(message)).isTrue();
+    ByteBuf in = Unpooled.wrappedBuffer(encode(message));
+    int type = in.readUnsignedByte();
+    assertThat(codec.decodes(type)).isTrue();
+    assertThat(codec.decode(type, in)).usingRecursiveComparison().isEqualTo(message);
+    assertThat(in.isReadable()).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void noPrefixIsAMessage(Message message) {
+    byte[] bytes = encode(message);
+    for (int length = 1; length < bytes.length; length++) {
+      byte[] prefix = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> decode(prefix))
+          .isInstanceOfAny(IllegalArgumentException.class, IndexOutOfBoundsException.class);
+    }
+  }
+
+  @Test
+  void theBytesOfAReadAreFixed() {
+    assertThat(encode(new Request.Read(1, KEY, Request.Want.VALUE, true, false, 2)))
+        .asHexString()
+        .isEqualTo("010000000000000001000300FF6B4100000002");
+  }
+
+  @Test
+  void keysAndValuesPastTheLimitsAreMalformed() {
+    decode(encode(write(Limits.MAX_KEY_BYTES, Limits.MAX_VALUE_BYTES)));
+    assertThatThrownBy(() -> decode(encode(write(Limits.MAX_KEY_BYTES + 1, 0))))
+        .hasMessageContaining("length");
+    assertThatThrownBy(() -> decode(encode(write(0, Limits.MAX_VALUE_BYTES + 1))))
+        .hasMessageContaining("length");
+  }
+
+  @Test
+  void mutatedBytesAreMalformedOrAStableMessage() {
+    var random = new SplittableRandom(1);
+    List<byte[]> corpus = messages().stream().map(this::encode).toList();
+    int accepted = 0;
+    for (int round = 0; round < 200_000; round++) {
+      byte[] original = corpus.get(random.nextInt(corpus.size()));
+      byte[] bytes = Arrays.copyOf(original, original.length + random.nextInt(3));
+      for (int changes = 1 + random.nextInt(4); changes > 0; changes--) {
+        bytes[random.nextInt(bytes.length)] =
+            (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(-1, 20));
+      }
+      Message message;
+      try {
+        message = decode(bytes);
+      } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+        continue;
+      }
+      accepted++;
+      assertThat(encode(decode(encode(message)))).isEqualTo(encode(message));
+    }
+    assertThat(accepted).isBetween(20_000, 180_000);
+  }
+
+  private static Message write(int keyBytes, int valueBytes) {
+    return new Request.Write(1, new Item(new byte[keyBytes], VERSION, 0, new byte[valueBytes]), 0);
+  }
+
+  private byte[] encode(Message message) {
+    ByteBuf out = Unpooled.buffer();
+    codec.encode(message, out);
+    return ByteBufUtil.getBytes(out);
+  }
+
+  private Message decode(byte[] bytes) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    return codec.decode(in.readUnsignedByte(), in);
+  }
+}
