@@ -1,0 +1,54 @@
+package io.steadytail.bench.result;
+
+import java.util.List;
+
+/** A run as a whole. It is judged without its disturbed windows, but always shown with them. */
+public record Summary(Window total, Tail all, Tail undisturbed) {
+  public static Summary of(List<Window> windows) {
+    return new Summary(
+        Window.sum(windows),
+        Tail.of(windows),
+        Tail.of(windows.stream().filter(window -> !window.disturbed()).toList()));
+  }
+
+  /** Whether so many windows were disturbed that the run proves nothing about time. */
+  public boolean tooNoisy() {
+    return (all.windows() - undisturbed.windows()) * 10 > all.windows();
+  }
+
+  public boolean meetsReadObjective() {
+    return undisturbed.windows() > 0 && undisturbed.metReadObjective() == undisturbed.windows();
+  }
+
+  public boolean meetsBothObjectives() {
+    return meetsReadObjective() && undisturbed.metWriteObjective() == undisturbed.windows();
+  }
+
+  /** One line, for a part of a run. */
+  public String brief() {
+    return all
+        + "; "
+        + (all.windows() - undisturbed.windows())
+        + " disturbed, "
+        + total.failedReads()
+        + " failed reads";
+  }
+
+  @Override
+  public String toString() {
+    String text =
+        "%,d ops/s; wrong %d, failed reads %d, writes %d; CPU us/op server %.1f client %.1f\nall windows: %s"
+            .formatted(
+                total.goodOperations() / Math.max(1, total.seconds()),
+                total.wrongAnswers(),
+                total.failedReads(),
+                total.of(Kind.WRITE).failed(),
+                total.serverMicrosPerOperation(),
+                total.clientMicrosPerOperation(),
+                all);
+    if (undisturbed.windows() == all.windows()) {
+      return text + " (none disturbed)";
+    }
+    return text + "\nundisturbed: " + undisturbed + (tooNoisy() ? " (too noisy to count)" : "");
+  }
+}

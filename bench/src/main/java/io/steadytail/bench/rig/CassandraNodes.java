@@ -1,0 +1,59 @@
+package io.steadytail.bench.rig;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Three Cassandra nodes on a rig. The script {@code bench/cassandra/node} holds their tuning. */
+public final class CassandraNodes {
+  private final Rig rig;
+  private final String script = Rig.home().resolve("bench/cassandra/node").toString();
+
+  public CassandraNodes(Rig rig) throws IOException, InterruptedException {
+    this.rig = rig;
+    Shell.run(List.of(script, "fetch"));
+    for (int node = 0; node < rig.layout().nodes(); node++) {
+      start(node);
+    }
+    for (int node = 0; node < rig.layout().nodes(); node++) {
+      while (!isUp(node)) {
+        rig.requireAlive();
+        Thread.sleep(500);
+      }
+    }
+  }
+
+  public List<InetSocketAddress> addresses() {
+    return IntStream.range(0, rig.layout().nodes())
+        .mapToObj(node -> new InetSocketAddress("127.0.0." + (node + 1), rig.options().port))
+        .toList();
+  }
+
+  public void start(int node) throws IOException, InterruptedException {
+    Map<String, String> environment = new HashMap<>(Map.of("EXTRA_JVM", rig.options().jvm));
+    rig.options().settings.forEach((k, v) -> environment.put(k.toUpperCase(Locale.ROOT), v));
+    Files.deleteIfExists(rig.log(node));
+    rig.start(node, command("run", node), environment);
+  }
+
+  public String nodetool(int node, String... arguments) throws IOException, InterruptedException {
+    List<String> command = command("tool", node);
+    command.addAll(List.of(arguments));
+    return rig.runTool(command);
+  }
+
+  public boolean isUp(int node) throws IOException {
+    return Files.readString(rig.log(node)).contains("Startup complete");
+  }
+
+  private List<String> command(String verb, int node) {
+    return new ArrayList<>(
+        List.of(script, verb, rig.folder(node).toString(), "" + node, "" + rig.options().port));
+  }
+}

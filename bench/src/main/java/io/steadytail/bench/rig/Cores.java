@@ -1,0 +1,49 @@
+package io.steadytail.bench.rig;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Deals out cores: nodes from the front of the list, the generator from its end. A list that is too
+ * short is shared, which suits a check of answers and spoils a measurement.
+ */
+record Cores(List<Integer> all, int perNode, int forGenerator) {
+  /** Parses a list such as {@code 0-3,8}. */
+  static List<Integer> parse(String list) {
+    return Arrays.stream(list.split(",", -1))
+        .map(range -> range.split("-", 2))
+        .flatMap(
+            ends ->
+                IntStream.rangeClosed(
+                        Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                    .boxed())
+        .toList();
+  }
+
+  static String allowed() throws IOException {
+    return Shell.field(Path.of("/proc/self/status"), "Cpus_allowed_list");
+  }
+
+  String ofNode(int node) {
+    return run(node * perNode, perNode);
+  }
+
+  String ofGenerator() {
+    return run(-forGenerator, forGenerator);
+  }
+
+  boolean sufficeFor(int nodes) {
+    return nodes * perNode + forGenerator <= all.size();
+  }
+
+  private String run(int from, int count) {
+    return IntStream.range(from, from + count)
+        .mapToObj(i -> all.get(Math.floorMod(i, all.size())).toString())
+        .distinct()
+        .collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,52 @@
+package io.steadytail.bench.rig;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs this program again as a rig's generator: pinned before its JVM sizes itself, and for a
+ * capped rig in a network namespace of its own.
+ */
+public final class Relaunch {
+  static final String CORES = "steadytail.bench.cores";
+
+  private Relaunch() {}
+
+  public static boolean isDone() {
+    return System.getProperty(CORES) != null;
+  }
+
+  /** Returns the exit code. */
+  public static int run(RigOptions options, Layout layout, List<String> arguments)
+      throws IOException, InterruptedException {
+    Cores cores = options.cores(layout);
+    if (!cores.sufficeFor(layout.slots())) {
+      System.out.println("note: too few cores, so they are shared and the times mean little");
+    }
+    // Whatever ends this process, the generator gets SIGTERM and takes its rig down.
+    List<String> command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "TERM"));
+    if (layout.capped()) {
+      command.addAll(List.of("unshare", "--net"));
+    }
+    command.addAll(List.of("taskset", "-c", cores.ofGenerator()));
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseZGC",
+            "-Xms" + layout.generatorCores() * 512 + "m",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+PerfDisableSharedMem",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
+            "-Dsteadytail.home=" + Rig.home(),
+            "-D" + CORES + "=" + Cores.allowed(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            "io.steadytail.bench.Bench"));
+    command.addAll(arguments);
+    return new ProcessBuilder(command).inheritIO().start().waitFor();
+  }
+}

@@ -1,0 +1,195 @@
+package io.steadytail.bench.rig;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered places for server processes, each with its cores, folder, address and caps. Closing it,
+ * or the end of this process, removes the processes, the cgroups and the data.
+ */
+public final class Rig implements AutoCloseable {
+  private final RigOptions options;
+  private final Layout layout;
+  private final Cores cores;
+  private final Path data;
+  private final Path logs;
+  private final Children children = new Children();
+  private final Map<Integer, Process> running = new ConcurrentHashMap<>();
+  private final List<ProcessHandle> sidecars = new ArrayList<>();
+  private @Nullable DiskCaps diskCaps;
+  private @Nullable Lan lan;
+
+  public Rig(RigOptions options, Layout layout, String runName)
+      throws IOException, InterruptedException {
+    this.options = options;
+    this.layout = layout;
+    cores = options.cores(layout);
+    logs = Files.createDirectories(options.out.resolve(runName + "-logs")).toAbsolutePath();
+    data = Files.createTempDirectory(Files.createDirectories(options.dir), "data").toAbsolutePath();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    if (layout.capped()) {
+      diskCaps = new DiskCaps(data);
+      for (int node = 0; node < layout.slots(); node++) {
+        diskCaps.add();
+      }
+      lan = new Lan(children, layout.slots());
+    }
+  }
+
+  /** The checkout whose launcher starts the nodes. */
+  static Path home() {
+    return Path.of(System.getProperty("steadytail.home", ".")).toAbsolutePath();
+  }
+
+  public static String launcher() {
+    return home().resolve("bin/steadytail").toString();
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Path data() {
+    return data;
+  }
+
+  public DiskCaps diskCaps() {
+    return Objects.requireNonNull(diskCaps, "this rig has no caps");
+  }
+
+  public Lan lan() {
+    return Objects.requireNonNull(lan, "this rig has no caps");
+  }
+
+  RigOptions options() {
+    return options;
+  }
+
+  Path folder(int node) {
+    return data.resolve("node-" + node);
+  }
+
+  Path log(int node) {
+    return logs.resolve("node-" + node + ".log");
+  }
+
+  void start(int node, List<String> command, Map<String, String> environment)
+      throws IOException, InterruptedException {
+    List<String> words = new ArrayList<>();
+    if (layout.capped()) {
+      words.addAll(diskCaps().enter(node));
+      words.addAll(lan().enter(node));
+    }
+    words.addAll(List.of("taskset", "-c", cores.ofNode(node)));
+    words.addAll(command);
+    running.put(node, startLogged(words, environment, log(node)));
+  }
+
+  /** Starts a process that shares the generator's cores and network, as a sidecar does. */
+  void startSidecar(String name, List<String> command) throws IOException, InterruptedException {
+    sidecars.add(startLogged(command, Map.of(), logs.resolve(name + ".log")).toHandle());
+  }
+
+  /** Runs an operator's tool without taking CPU from the generator. */
+  String runTool(List<String> command) throws IOException, InterruptedException {
+    List<String> words = new ArrayList<>(List.of("chrt", "--idle", "0"));
+    words.addAll(command);
+    return Shell.run(words);
+  }
+
+  public Optional<ProcessHandle> process(int node) {
+    return Optional.ofNullable(running.get(node)).filter(Process::isAlive).map(Process::toHandle);
+  }
+
+  public List<ProcessHandle> processes() {
+    return running.values().stream().map(Process::toHandle).toList();
+  }
+
+  public List<ProcessHandle> sidecars() {
+    return sidecars;
+  }
+
+  public Path logs() {
+    return logs;
+  }
+
+  public static long residentBytes(ProcessHandle process) throws IOException {
+    String kib = Shell.field(Path.of("/proc/" + process.pid() + "/status"), "VmRSS");
+    return 1024 * Long.parseLong(kib.replace(" kB", ""));
+  }
+
+  /** What the process has sent to the disk, by the kernel's count. */
+  public static long writtenBytes(ProcessHandle process) throws IOException {
+    return Long.parseLong(Shell.field(Path.of("/proc/" + process.pid() + "/io"), "write_bytes"));
+  }
+
+  /** Fails if a node has ended without being told to. */
+  public void requireAlive() throws IOException {
+    for (int node : running.keySet()) {
+      Process process = running.get(node);
+      if (process != null && !process.isAlive()) {
+        List<String> lines = Files.readAllLines(log(node));
+        throw new IOException(
+            "node %d exited with %d: %s"
+                .formatted(
+                    node,
+                    process.exitValue(),
+                    String.join(
+                        "\n", lines.subList(Math.max(0, lines.size() - 12), lines.size()))));
+      }
+    }
+  }
+
+  /** Sends SIGKILL, and waits for the end. */
+  public void kill(int node) throws InterruptedException {
+    release(node).destroyForcibly().waitFor();
+  }
+
+  /** Sends SIGTERM, and waits for the end. */
+  public void stop(int node) throws InterruptedException {
+    Process process = release(node);
+    process.destroy();
+    process.waitFor();
+  }
+
+  /** Stops watching a node that is about to end. */
+  public Process release(int node) {
+    return Objects.requireNonNull(running.remove(node));
+  }
+
+  public void freeze(int node, boolean on) throws IOException, InterruptedException {
+    String pid = Long.toString(process(node).orElseThrow().pid());
+    Shell.run(List.of("sh", "-c", "kill " + (on ? "-STOP " : "-CONT ") + pid));
+  }
+
+  @Override
+  public synchronized void close() {
+    children.close();
+    try {
+      if (diskCaps != null) {
+        diskCaps.close();
+      }
+      Shell.run(List.of("rm", "-rf", data.toString()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Process startLogged(List<String> command, Map<String, String> environment, Path log)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    return children.start(builder.redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())));
+  }
+}

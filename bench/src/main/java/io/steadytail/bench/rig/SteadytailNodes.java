@@ -1,0 +1,151 @@
+package io.steadytail.bench.rig;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A Steadytail cluster on a rig, run with the same commands that an operator would use. */
+public final class SteadytailNodes {
+  private static final int HTTP_OFFSET = 300;
+  private static final int GATEWAY_OFFSET = 299;
+
+  private final Rig rig;
+  private final Map<String, String> settings;
+  private final String launcher = Rig.launcher();
+
+  /** Founds the cluster. {@code settings} are lines for each node's configuration. */
+  public SteadytailNodes(Rig rig, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    this.rig = rig;
+    this.settings = settings;
+    for (int node = 0; node < rig.layout().nodes(); node++) {
+      start(node);
+    }
+    for (InetSocketAddress address : addresses()) {
+      awaitListening(address);
+    }
+    command("init");
+    for (int tries = 0; !isHealthy(); tries++) {
+      rig.requireAlive();
+      if (tries == 100) {
+        throw new IOException("the new cluster did not become healthy:\n" + command("status"));
+      }
+      Thread.sleep(500);
+    }
+  }
+
+  public static String name(int node) {
+    return "node-" + node;
+  }
+
+  public List<InetSocketAddress> addresses() {
+    return IntStream.range(0, rig.layout().nodes())
+        .mapToObj(node -> new InetSocketAddress(host(node), port(node)))
+        .toList();
+  }
+
+  public URI http(int node, String path) {
+    return URI.create("http://" + host(node) + ":" + (port(node) + HTTP_OFFSET) + path);
+  }
+
+  public void start(int node) throws IOException, InterruptedException {
+    Map<String, String> lines = new LinkedHashMap<>();
+    lines.put("name", name(node));
+    // A zone each, so that six nodes share a failure's work as evenly as sixty in three zones do.
+    lines.put("zone", "zone-" + node);
+    lines.put("data", rig.folder(node).toString());
+    lines.put("listen", host(node));
+    lines.put("http-listen", host(node));
+    lines.put("port", "" + port(node));
+    lines.put("seeds", seeds());
+    lines.put("shards", "" + rig.layout().coresPerNode());
+    lines.put(
+        "allow-insecure", rig.layout().capped() ? "yes" : "no"); // That network is the rig's alone.
+    lines.putAll(settings);
+    lines.putAll(rig.options().settings);
+    Path config = rig.data().resolve(name(node) + ".conf");
+    Files.write(
+        config, lines.entrySet().stream().map(e -> e.getKey() + " = " + e.getValue()).toList());
+    rig.start(
+        node,
+        List.of(launcher, "server", "--config", config.toString()),
+        Map.of("STEADYTAIL_JAVA_OPTS", rig.options().jvm));
+  }
+
+  /** Starts a gateway beside the generator, and returns its address. */
+  public InetSocketAddress startGateway() throws IOException, InterruptedException {
+    int port = rig.options().port + GATEWAY_OFFSET;
+    rig.startSidecar(
+        "gateway", List.of(launcher, "gateway", "--seeds", seeds(), "--port", "" + port));
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    awaitListening(address);
+    return address;
+  }
+
+  /** Deletes a stopped node's data. */
+  public void wipe(int node) throws IOException, InterruptedException {
+    rig.runTool(List.of("rm", "-rf", rig.folder(node).toString()));
+  }
+
+  /** Runs a {@code steadytail} command against this cluster, and returns what it printed. */
+  public String command(String... words) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(launcher));
+    command.addAll(List.of(words));
+    command.addAll(List.of("--seeds", seeds()));
+    return rig.runTool(command);
+  }
+
+  public JsonNode status() throws IOException, InterruptedException {
+    return JsonMapper.shared().readTree(command("status", "--json"));
+  }
+
+  public boolean isHealthy() throws IOException, InterruptedException {
+    return status().path("healthy").asBoolean();
+  }
+
+  /** Whether no partition is moving or waiting to move. */
+  public boolean isBalanced() throws IOException, InterruptedException {
+    return status().required("balanced").asBoolean();
+  }
+
+  private void awaitListening(InetSocketAddress address) throws IOException, InterruptedException {
+    for (int tries = 0; ; tries++) {
+      try (Socket socket = new Socket()) {
+        socket.connect(address);
+        return;
+      } catch (IOException notYet) {
+        rig.requireAlive();
+        if (tries == 1200) {
+          throw new IOException("nothing listens on " + address, notYet);
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private String seeds() {
+    return IntStream.range(0, rig.layout().nodes())
+        .mapToObj(node -> host(node) + ":" + port(node))
+        .collect(Collectors.joining(","));
+  }
+
+  private String host(int node) {
+    return rig.layout().capped() ? Lan.host(node) : "127.0.0.1";
+  }
+
+  private int port(int node) {
+    return rig.options().port + node;
+  }
+}

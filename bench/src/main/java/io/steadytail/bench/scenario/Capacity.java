@@ -1,0 +1,54 @@
+package io.steadytail.bench.scenario;
+
+import io.steadytail.bench.result.Window;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Finds a rate in short trials, then steps down until one holds through a long trial. */
+@Command(
+    name = "capacity",
+    description = "Searches for the steady capacity of the Side-by-side rig.")
+final class Capacity implements Scenario {
+  private static final double STEP_DOWN = 0.85;
+
+  @Option(names = "--no-search", description = "Begin the long trials at --rate.")
+  boolean noSearch;
+
+  @Option(names = "--trials", description = "The most long trials (default: 6).")
+  int longTrials = 6;
+
+  @Override
+  public Plan plan(Form form) {
+    return Plan.sideBySide(form);
+  }
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    Search search = new Search(stage);
+    int windows = Math.ceilDiv(stage.time(300, 60, 10), Window.SECONDS);
+    double rate = noSearch || stage.options.form == Form.CI ? stage.rate : 0.95 * search.highest();
+    boolean found = false;
+    for (int i = 0; i < longTrials && rate > 0 && !found; i++) {
+      found = search.holds(rate, windows) && debtIsLevel(stage, search);
+      rate *= found ? 1 : STEP_DOWN;
+    }
+    stage.waive(0, search.start());
+    stage.endAt(search.end());
+    stage.verdict.note("trials", search.trials());
+    int cores = stage.nodeCount() * stage.rig.layout().coresPerNode();
+    stage.verdict.atScale(
+        "steady capacity",
+        found,
+        found ? "%.0f ops/s, %.0f a server core".formatted(rate, rate / cores) : "not found");
+  }
+
+  /** Cassandra's debt is not looked at, which can only favour it. */
+  private static boolean debtIsLevel(Stage stage, Search search) throws InterruptedException {
+    if (stage.isCassandra() || Steady.debtIsLevel(stage, search.start(), search.end())) {
+      return true;
+    }
+    stage.verdict.note("debt grew", "in the trial from second " + search.start());
+    return false;
+  }
+}

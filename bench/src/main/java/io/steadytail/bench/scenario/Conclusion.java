@@ -1,0 +1,207 @@
+package io.steadytail.bench.scenario;
+
+import io.steadytail.bench.load.Sweep;
+import io.steadytail.bench.result.Chart;
+import io.steadytail.bench.result.Chart.Line;
+import io.steadytail.bench.result.Chart.Mark;
+import io.steadytail.bench.result.Chart.Panel;
+import io.steadytail.bench.result.Kind;
+import io.steadytail.bench.result.Latency;
+import io.steadytail.bench.result.Summary;
+import io.steadytail.bench.result.Window;
+import io.steadytail.bench.scenario.Verdict.Finding;
+import io.steadytail.bench.watch.History;
+import io.steadytail.bench.watch.Sample;
+import io.steadytail.bench.watch.Stat;
+import io.steadytail.client.Count;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Ends a run: judges what every scenario must hold, and writes the result and the chart. */
+final class Conclusion {
+  static final double MIB = 1 << 20;
+
+  /** What is written as JSON. */
+  record Result(
+      String command,
+      boolean held,
+      Summary summary,
+      List<Finding> findings,
+      List<Mark> marks,
+      Map<String, Long> clientCounters,
+      List<Window> windows) {}
+
+  private final Stage stage;
+  private final String command;
+  private final Verdict verdict;
+  private final History history;
+  private final int end;
+
+  Conclusion(Stage stage, String command) {
+    this.stage = stage;
+    this.command = command;
+    verdict = stage.verdict;
+    history = stage.history;
+    end = stage.finish();
+  }
+
+  /** Returns whether everything held. */
+  boolean publish(String runName) throws IOException, InterruptedException {
+    List<Window> windows = stage.judgedWindows(end);
+    Summary summary = Summary.of(windows);
+    verdict.atScale(
+        "the read objective",
+        summary.meetsReadObjective() && !summary.tooNoisy(),
+        summary.undisturbed().metReadObjective()
+            + " of "
+            + summary.undisturbed().windows()
+            + " undisturbed windows");
+    checkAnswers();
+    if (!stage.isCassandra()) {
+      noteWork();
+    }
+    Path out = stage.options.rig.out;
+    Result result =
+        new Result(
+            command,
+            verdict.held(),
+            summary,
+            verdict.findings(),
+            verdict.marks(),
+            history.at(end).client(),
+            windows);
+    JsonMapper.shared().writeValue(out.resolve(runName + ".json"), result);
+    Files.writeString(
+        out.resolve(runName + ".svg"),
+        Chart.draw(runName, end, windows, panels(), verdict.marks()));
+    System.out.println("results in " + out.resolve(runName) + ".{json,svg}");
+    System.out.println("p99/p999 by window: " + brief(windows));
+    verdict.findings().forEach(System.out::println);
+    System.out.println(summary);
+    System.out.println(verdict.held() ? "PASS" : "FAIL");
+    return verdict.held();
+  }
+
+  private void checkAnswers() throws InterruptedException {
+    long wrong = stage.between(-stage.warmUpSeconds, end).wrongAnswers();
+    // Past a point, reading everything back from capped disks would take longer than the run.
+    Window swept =
+        new Sweep(stage.requests).readBack(Math.ceilDiv(stage.options.workload.keys, 200_000));
+    verdict.always(
+        "right answers",
+        wrong + swept.wrongAnswers() == 0 && swept.goodOperations() > 0,
+        "%d wrong; %d of %,d keys read back"
+            .formatted(wrong, swept.wrongAnswers(), swept.goodOperations()));
+  }
+
+  private void noteWork() throws InterruptedException {
+    double residentMib =
+        Arrays.stream(history.series(0, end, sample -> sample.max(Stat.RESIDENT_BYTES)))
+                .max()
+                .orElse(0)
+            / MIB;
+    int limit = stage.plan.residentMib();
+    if (limit > 0) {
+      verdict.always(
+          "memory <= " + limit + " MiB", residentMib <= limit, "%.0f".formatted(residentMib));
+    }
+    double hits = history.rise(0, end, Stat.CACHE_HITS);
+    verdict.note(
+        "work",
+        "cleaned %.0f MiB, merged %.0f; cache hits %.0f%%; hedges %.1f%%, third replies %.1f%%"
+            .formatted(
+                history.rise(0, end, Stat.CLEANED_BYTES) / MIB,
+                history.rise(0, end, Stat.MERGED_BYTES) / MIB,
+                100 * hits / Math.max(1, hits + history.rise(0, end, Stat.VALUE_READS)),
+                100 * stage.perRead(0, end, Count.HEDGES),
+                100 * stage.perRead(0, end, Count.THIRD_REPLIES)));
+  }
+
+  /** A star marks a disturbed window. Long runs show only their last windows. */
+  private static String brief(List<Window> windows) {
+    return windows.subList(Math.max(0, windows.size() - 36), windows.size()).stream()
+        .map(
+            window ->
+                Latency.show(window.of(Kind.READ).p99Millis())
+                    + "/"
+                    + Latency.show(window.of(Kind.READ).p999Millis())
+                    + (window.disturbed() ? "*" : ""))
+        .collect(Collectors.joining(" "));
+  }
+
+  private List<Panel> panels() throws InterruptedException {
+    List<Window> seconds = stage.load.seconds(0, end);
+    List<Panel> panels = new ArrayList<>();
+    panels.add(
+        new Panel(
+            "Reads in each second, ms (failures at the top)",
+            List.of(
+                line("p99", seconds, second -> second.of(Kind.READ).p99Millis()),
+                line("p999", seconds, second -> second.of(Kind.READ).p999Millis())),
+            List.of(5.0, 20.0)));
+    panels.add(
+        plain(
+            "Thousands of operations a second",
+            line("succeeded", seconds, second -> second.goodOperations() / 1e3),
+            line(
+                "failed",
+                seconds,
+                second -> (second.operations() - second.goodOperations()) / 1e3)));
+    if (stage.isCassandra()) {
+      return panels;
+    }
+    panels.add(
+        plain(
+            "Background work, all nodes, MiB/s",
+            rate("log cleaned", sample -> sample.sum(Stat.CLEANED_BYTES) / MIB),
+            rate("runs merged", sample -> sample.sum(Stat.MERGED_BYTES) / MIB),
+            rate("repaired", sample -> sample.sum(Stat.REPAIR_BYTES) / MIB),
+            rate("moved", sample -> sample.sum(Stat.MOVE_BYTES) / MIB)));
+    panels.add(
+        plain(
+            "Debt of the worst node",
+            new Line(
+                "uncleaned MiB",
+                history.series(1, end, sample -> sample.max(Stat.DEBT_BYTES) / MIB)),
+            new Line("runs", history.series(1, end, sample -> sample.max(Stat.RUNS)))));
+    panels.add(
+        plain(
+            "Extra requests, % of reads",
+            share("hedges", Count.HEDGES),
+            share("third replies", Count.THIRD_REPLIES),
+            share("replacements", Count.REPLACEMENTS),
+            share("redirects", Count.REDIRECTS)));
+    return panels;
+  }
+
+  private static Panel plain(String title, Line... lines) {
+    return new Panel(title, List.of(lines), List.of());
+  }
+
+  private static Line line(String name, List<Window> seconds, ToDoubleFunction<Window> figure) {
+    return new Line(name, seconds.stream().mapToDouble(figure).toArray());
+  }
+
+  private Line rate(String name, ToDoubleFunction<Sample> count) throws InterruptedException {
+    double[] counts = history.series(0, end, count);
+    return new Line(
+        name, IntStream.range(0, end).mapToDouble(i -> counts[i + 1] - counts[i]).toArray());
+  }
+
+  private Line share(String name, Count count) throws InterruptedException {
+    double[] percent = new double[end];
+    for (int second = 0; second < end; second++) {
+      percent[second] = 100 * stage.perRead(second, second + 1, count);
+    }
+    return new Line(name, percent);
+  }
+}

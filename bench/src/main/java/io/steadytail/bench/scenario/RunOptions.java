@@ -1,0 +1,31 @@
+package io.steadytail.bench.scenario;
+
+import io.steadytail.bench.load.Workload;
+import io.steadytail.bench.rig.RigOptions;
+import io.steadytail.bench.target.ClientOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the command line may change about any scenario. */
+public final class RunOptions {
+  @Option(names = "--form", description = "full (default), short or ci.")
+  Form form = Form.FULL;
+
+  @Option(names = "--time-scale", description = "A factor on the form's durations.")
+  double timeScale = 1;
+
+  @Option(
+      names = "--rate",
+      description = "Operations per second, or where a search starts (default: the rig's).")
+  int rate;
+
+  @Option(
+      names = "--name",
+      description = "The name of the result files (default: scenario and seed).")
+  @Nullable String name;
+
+  @Mixin final RigOptions rig = new RigOptions();
+  @Mixin final Workload workload = new Workload();
+  @Mixin final ClientOptions client = new ClientOptions();
+}

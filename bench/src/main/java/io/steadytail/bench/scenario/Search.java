@@ -1,0 +1,100 @@
+package io.steadytail.bench.scenario;
+
+import io.steadytail.bench.result.Kind;
+import io.steadytail.bench.result.Latency;
+import io.steadytail.bench.result.Window;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tries rates on a running load. Only a longer trial shows that a rate is steady. */
+final class Search {
+  private static final double STEP = 1.4;
+  private static final double PRECISION = 1.08;
+  private static final int MOST_TRIALS = 12;
+
+  private final Stage stage;
+  private final List<String> trials = new ArrayList<>();
+  private int start;
+  private int end;
+
+  Search(Stage stage) {
+    this.stage = stage;
+  }
+
+  /** The highest rate at which one window met the objectives, or zero. */
+  double highest() throws IOException, InterruptedException {
+    double good = 0;
+    double bad = Double.POSITIVE_INFINITY;
+    double rate = stage.rate;
+    for (int i = 0; i < MOST_TRIALS && bad > good * PRECISION; i++) {
+      if (holds(rate, 1)) {
+        good = rate;
+      } else {
+        bad = rate;
+      }
+      rate = good == 0 ? bad / STEP : Math.min(good * STEP, Math.sqrt(good * bad));
+    }
+    return good;
+  }
+
+  /**
+   * Offers a rate until so many undisturbed windows have met the objectives, or one has missed. A
+   * trial in which too many are disturbed proves nothing, and so fails.
+   */
+  boolean holds(double rate, int windows) throws IOException, InterruptedException {
+    start = stage.load.changeRate(rate) + 1;
+    stage.mark("%.0fk".formatted(rate / 1e3));
+    end = start;
+    int met = 0;
+    int disturbed = 0;
+    while (met < windows) {
+      Window window = stage.between(end, end + Window.SECONDS);
+      stage.rig.requireAlive();
+      end = window.end();
+      if (window.disturbed() && ++disturbed <= Math.max(2, windows / 9)) {
+        continue;
+      }
+      if (window.disturbed() || !window.meetsReadObjective() || !window.meetsWriteObjective()) {
+        trials.add(
+            "%.0fk missed%s (%s/%s, write %s%s)"
+                .formatted(
+                    rate / 1e3,
+                    windows > 1 ? " after " + met : "",
+                    Latency.show(window.of(Kind.READ).p99Millis()),
+                    Latency.show(window.of(Kind.READ).p999Millis()),
+                    Latency.show(window.of(Kind.WRITE).p99Millis()),
+                    window.disturbed() ? ", noisy" : ""));
+        rest(rate);
+        return false;
+      }
+      met++;
+    }
+    trials.add("%.0fk met%s".formatted(rate / 1e3, windows > 1 ? " " + met : ""));
+    return true;
+  }
+
+  /** When the last trial began. */
+  int start() {
+    return start;
+  }
+
+  int end() {
+    return end;
+  }
+
+  String trials() {
+    return String.join(", ", trials);
+  }
+
+  /** Lets queues drain, so that one trial's backlog does not fail the next. */
+  private void rest(double rate) throws InterruptedException {
+    int second = stage.load.changeRate(rate / 4);
+    for (int last = second + 20; second < last; second++) {
+      Window window = stage.between(second, second + 1);
+      if (window.meetsReadObjective() && window.meetsWriteObjective()) {
+        return;
+      }
+    }
+  }
+}

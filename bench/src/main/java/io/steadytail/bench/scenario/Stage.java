@@ -1,0 +1,275 @@
+package io.steadytail.bench.scenario;
+
+import io.steadytail.bench.load.Load;
+import io.steadytail.bench.load.Requests;
+import io.steadytail.bench.load.Sweep;
+import io.steadytail.bench.result.Window;
+import io.steadytail.bench.rig.CassandraNodes;
+import io.steadytail.bench.rig.Rig;
+import io.steadytail.bench.rig.SteadytailNodes;
+import io.steadytail.bench.target.Alternating;
+import io.steadytail.bench.target.ClientOptions.Via;
+import io.steadytail.bench.watch.History;
+import io.steadytail.bench.watch.Poller;
+import io.steadytail.bench.watch.Sample;
+import io.steadytail.bench.watch.Stat;
+import io.steadytail.client.Count;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster that is filled, warm and under load, with all that a scenario may do to it. */
+public final class Stage implements AutoCloseable {
+  /** Something that a scenario waits for. */
+  interface Condition {
+    boolean holds() throws IOException, InterruptedException;
+  }
+
+  final RunOptions options;
+  final Plan plan;
+  final Rig rig;
+  final double rate;
+  final Verdict verdict;
+  final Alternating target;
+  final Requests requests;
+  final Load load;
+  final History history;
+  final int warmUpSeconds;
+
+  private final @Nullable SteadytailNodes nodes;
+  private final @Nullable CassandraNodes cassandra;
+  private final @Nullable Poller poller;
+  private final BitSet waived = new BitSet();
+  private int end;
+
+  Stage(RunOptions options, Plan plan, Rig rig) throws IOException, InterruptedException {
+    this.options = options;
+    this.plan = plan;
+    this.rig = rig;
+    rate = options.rate > 0 ? options.rate : plan.rate();
+    verdict = new Verdict(options.form);
+    cassandra = isCassandra() ? new CassandraNodes(rig) : null;
+    nodes = isCassandra() ? null : new SteadytailNodes(rig, settings());
+    poller = nodes == null ? null : new Poller(rig, nodes);
+    List<InetSocketAddress> addresses =
+        switch (options.client.via) {
+          case JAVA, REDIS -> nodes().addresses();
+          case GATEWAY -> List.of(nodes().startGateway());
+          case CASSANDRA -> cassandra().addresses();
+        };
+    target = new Alternating(options.client.open(addresses));
+    requests = new Requests(options.workload, target, false);
+    new Sweep(requests).preload();
+    if (!isCassandra() && options.form != Form.CI) {
+      turnLogOver();
+    }
+    warmUpSeconds = isCassandra() ? 60 : options.form.pick(20, 20, 3);
+    long start = Instant.now().getEpochSecond() + 2 + warmUpSeconds;
+    load =
+        new Load(
+            requests,
+            new Load.Setting(
+                start,
+                -warmUpSeconds,
+                options.client.arrivalThreads(),
+                rig.data(),
+                rig::processes,
+                rig::sidecars),
+            rate);
+    load.ramp(-warmUpSeconds, -warmUpSeconds * 3 / 4, rate);
+    history =
+        new History(
+            load,
+            second ->
+                poller == null
+                    ? new Sample(List.of(), List.of(), Map.of())
+                    : poller.poll(second, target.counters()));
+    load.sleepUntil(0);
+  }
+
+  boolean isCassandra() {
+    return options.client.via == Via.CASSANDRA;
+  }
+
+  SteadytailNodes nodes() {
+    return Objects.requireNonNull(nodes, "this scenario is only for Steadytail");
+  }
+
+  CassandraNodes cassandra() {
+    return Objects.requireNonNull(cassandra);
+  }
+
+  Poller poller() {
+    return Objects.requireNonNull(poller, "this scenario is only for Steadytail");
+  }
+
+  int nodeCount() {
+    return rig.layout().nodes();
+  }
+
+  /** The second that is under way. */
+  int now() {
+    return (int) load.now();
+  }
+
+  /** A duration in seconds, for the form that is running. */
+  int time(int full, int brief, int ci) {
+    return (int) Math.max(1, Math.round(options.form.pick(full, brief, ci) * options.timeScale));
+  }
+
+  /** Lets the load run, and returns the second reached. */
+  int pass(int seconds) throws IOException, InterruptedException {
+    int end = now() + seconds;
+    while (now() < end) {
+      load.sleepUntil(now() + 1);
+      rig.requireAlive();
+    }
+    return end;
+  }
+
+  /** Lets calm windows pass before the first event. */
+  int calm() throws IOException, InterruptedException {
+    return pass(time(30, 20, 2));
+  }
+
+  int mark(String label) {
+    verdict.mark(load.now(), label);
+    return now();
+  }
+
+  Sample latest() throws InterruptedException {
+    return history.at(now());
+  }
+
+  /** Returns whether it came to hold in time. */
+  boolean await(int limitSeconds, Condition condition) throws IOException, InterruptedException {
+    int end = now() + limitSeconds;
+    do {
+      pass(1);
+      if (condition.holds()) {
+        return true;
+      }
+    } while (now() < end);
+    return false;
+  }
+
+  /** Requires that something happens at all, and on the real rig that it meets a deadline. */
+  void deadline(String what, int since, int seconds, Condition condition)
+      throws IOException, InterruptedException {
+    boolean happened = await(since + seconds * 3 / 2 + 60 - now(), condition);
+    int took = now() - since;
+    if (happened) {
+      mark(what);
+      verdict.atScale(what + " within " + seconds + " s", took <= seconds, took + " s");
+    } else {
+      verdict.always(what, false, "not after " + took + " s");
+    }
+  }
+
+  /**
+   * Whether the cluster is healthy. The nodes' own figures are cheaper, so they are asked first.
+   */
+  boolean isHealthy() throws IOException, InterruptedException {
+    Sample sample = latest();
+    return IntStream.range(0, sample.nodes().size())
+            .filter(node -> rig.process(node).isPresent())
+            .allMatch(
+                node -> sample.answered().get(node) && sample.of(node, Stat.PARTITIONS_BEHIND) == 0)
+        && nodes().isHealthy();
+  }
+
+  /** Leaves some seconds out of the read objective. */
+  void waive(int from, int to) {
+    waived.set(from, to);
+  }
+
+  /**
+   * The first second, from this one on, at which no window is cut short. The CI form doesn't wait.
+   */
+  int windowEndAfter(int second) {
+    int start = waived.length();
+    return options.form == Form.CI
+        ? second
+        : start + Math.ceilDiv(second - start, Window.SECONDS) * Window.SECONDS;
+  }
+
+  /** Ends the run at a second that has passed. */
+  void endAt(int second) {
+    end = second;
+  }
+
+  /** Stops the load, and returns the second at which the run ends. */
+  int finish() {
+    int soonest = load.changeRate(rate);
+    if (end == 0) {
+      end = windowEndAfter(soonest);
+    }
+    load.setRate(Math.max(end, soonest), 0);
+    return end;
+  }
+
+  double perRead(int from, int to, Count count) throws InterruptedException {
+    return history.rise(from, to, sample -> sample.client(count))
+        / Math.max(1, history.rise(from, to, sample -> sample.client(Count.READS)));
+  }
+
+  /** Each stretch between waivers is cut into windows of its own. */
+  List<Window> judgedWindows(int end) throws InterruptedException {
+    List<Window> windows = new ArrayList<>();
+    for (int from = waived.nextClearBit(0); from < end; ) {
+      int next = waived.nextSetBit(from);
+      int to = next < 0 ? end : Math.min(next, end);
+      windows.addAll(Window.group(load.seconds(from, to)));
+      from = waived.nextClearBit(to);
+    }
+    return windows;
+  }
+
+  Window between(int from, int to) throws InterruptedException {
+    return Window.sum(load.seconds(from, to));
+  }
+
+  @Override
+  public void close() throws IOException {
+    history.close();
+    load.close();
+    target.close();
+    if (poller != null) {
+      poller.close();
+    }
+  }
+
+  private Map<String, String> settings() {
+    double nodeBytes = options.workload.keys * options.workload.meanValueBytes() * 3 / nodeCount();
+    long cacheMib =
+        plan.cacheMib() > 0
+            ? plan.cacheMib()
+            : Math.max(8, (long) (nodeBytes / 4 / Conclusion.MIB));
+    return Map.of("cache", cacheMib + "MiB", "experiments", "true");
+  }
+
+  /** Overwrites at full speed until every node has cleaned a tenth as much as it holds. */
+  private void turnLogOver() throws IOException, InterruptedException {
+    Sweep sweep = new Sweep(requests);
+    long start = System.nanoTime();
+    for (int round = 0; round < 200; round++) {
+      Sample sample = poller().poll(-1000, Map.of());
+      if (IntStream.range(0, nodeCount())
+          .allMatch(n -> sample.of(n, Stat.CLEANED_BYTES) > sample.of(n, Stat.LIVE_BYTES) / 10)) {
+        System.out.printf("the log turned over in %.0f s%n", (System.nanoTime() - start) / 1e9);
+        return;
+      }
+      rig.requireAlive();
+      sweep.overwrite(
+          Math.max(options.workload.keys / 20, (int) (1e7 / options.workload.meanValueBytes())));
+    }
+    verdict.always("cleaning has begun", false, "not after overwriting the data ten times");
+  }
+}

@@ -1,0 +1,98 @@
+package io.steadytail.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.bench.check.Ledger.Change;
+import io.steadytail.bench.check.Ledger.Write;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final int KEY = 7;
+  private long micros = 1_000_000_000_000L;
+  private final Ledger ledger = ledger(true, true);
+
+  private Ledger ledger(boolean writes, boolean erasing) {
+    return new Ledger(new Ledger.Terms(10, _ -> writes, true, erasing, 60_000, true), () -> micros);
+  }
+
+  private byte[] saved(Change change) {
+    Write write = ledger.begin(KEY, change);
+    ledger.acknowledged(write);
+    return ledger.value(write, 100);
+  }
+
+  private static String read(Ledger reader, byte[] answer) {
+    return reader.fault(KEY, reader.floor(KEY), answer);
+  }
+
+  @Test
+  void aReplacedValueIsWrongOnlyForReadsThatBeganAfterTheAcknowledgement() {
+    byte[] old = saved(Change.PUT);
+    long floorBefore = ledger.floor(KEY);
+    byte[] current = saved(Change.PUT);
+    assertThat(ledger.fault(KEY, floorBefore, old)).isNull();
+    assertThat(read(ledger, old)).contains("replaced");
+    assertThat(read(ledger, current)).isNull();
+  }
+
+  @Test
+  void overlappingWritesMayLandInEitherOrder() {
+    Write first = ledger.begin(KEY, Change.PUT);
+    saved(Change.PUT);
+    ledger.acknowledged(first);
+    assertThat(read(ledger, ledger.value(first, 100))).isNull();
+  }
+
+  @Test
+  void anUncertainWriteMayLandLateButARefusedOneMayNot() {
+    Write uncertain = ledger.begin(KEY, Change.PUT);
+    ledger.failed(uncertain, true);
+    Write refused = ledger.begin(KEY, Change.PUT);
+    ledger.failed(refused, false);
+    saved(Change.PUT);
+    assertThat(read(ledger, ledger.value(uncertain, 100))).isNull();
+    assertThat(read(ledger, ledger.value(refused, 100))).isNotNull();
+  }
+
+  @Test
+  void damagedTruncatedAndMisplacedValuesWereNeverWritten() {
+    byte[] value = saved(Change.PUT);
+    assertThat(ledger.fault(KEY + 1, 0, value)).contains("never written");
+    assertThat(read(ledger, Arrays.copyOf(value, 99))).contains("never written");
+    for (int i = 0; i < value.length; i++) {
+      byte[] damaged = value.clone();
+      damaged[i] ^= 1;
+      assertThat(read(ledger, damaged)).contains("never written");
+    }
+  }
+
+  @Test
+  void absenceNeedsADeleteAndADeletedValueStaysGone() {
+    byte[] value = saved(Change.PUT);
+    assertThat(read(ledger, null)).contains("absent");
+    saved(Change.DELETE);
+    assertThat(read(ledger, null)).isNull();
+    assertThat(read(ledger, value)).contains("replaced");
+    assertThat(read(ledger(true, false), null)).contains("absent");
+  }
+
+  @Test
+  void expiryIsNeitherEarlyNorLate() {
+    byte[] value = saved(Change.PUT_EXPIRING);
+    assertThat(read(ledger, null)).contains("absent");
+    micros += 70_000_000;
+    assertThat(read(ledger, null)).isNull();
+    assertThat(read(ledger, value)).contains("expired");
+  }
+
+  @Test
+  void anotherGeneratorNoticesAReadThatGoesBack() {
+    Ledger other = ledger(false, false);
+    byte[] old = saved(Change.PUT);
+    byte[] current = saved(Change.PUT);
+    assertThat(read(other, old)).isNull();
+    assertThat(read(other, current)).isNull();
+    assertThat(read(other, old)).contains("replaced");
+  }
+}
