@@ -20,10 +20,10 @@ public final class Context {
   final CoordinatorSettings settings;
   final Counters counters = new Counters();
   final Patience patience = new Patience();
-  final HotKeys hotKeys = new HotKeys();
+  final Flux flux = new Flux();
   final Routes routes;
   final ReplicaChoice choice;
-  final Budget hedges;
+  final Hedges hedges;
   final Budget retries;
   final Alarms alarms;
 
@@ -37,7 +37,7 @@ public final class Context {
     this.settings = settings;
     routes = new Routes(loop, network, maps, patience, counters);
     choice = new ReplicaChoice(settings);
-    hedges = Budget.forHedges(loop.nowNanos());
+    hedges = new Hedges(settings.hedging(), patience, counters, loop.nowNanos());
     retries = Budget.forRetries(loop.nowNanos());
     alarms = new Alarms(loop);
   }

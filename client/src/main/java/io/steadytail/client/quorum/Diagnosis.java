@@ -1,6 +1,5 @@
 package io.steadytail.client.quorum;
 
-import io.steadytail.client.tail.Route;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class Diagnosis {
   private Diagnosis() {}
 
-  static String of(@Nullable Route route, Seat[] seats, long now) {
-    if (route == null) {
-      return "no replica was asked (the deadline was too near, or there is no cluster map yet)";
+  static String of(@Nullable Seats seats, long now) {
+    if (seats == null) {
+      return "it was too near, or there is no cluster map yet";
     }
     var text = new StringJoiner(", ").setEmptyValue("the key has no replica left");
-    for (Seat seat : seats) {
+    for (Seat seat : seats.all) {
       text.add("node " + seat.peer.nodeId() + " " + of(seat, now));
     }
     return text.toString();

@@ -48,35 +48,27 @@ final class Listing extends Operation<Listing.Page> {
   }
 
   @Override
-  void record(Seat seat, Reply reply, long now) {
+  void record(Seats seats, Seat seat, Reply reply, long now) {
     if (reply instanceof Keys keys) {
       seat.vote(keys.stamp(), keys);
       int quorum = Votes.quorum(seats);
       if (quorum != 0
-          && Votes.first(seats, quorum).answer instanceof Keys one
-          && Votes.last(seats, quorum).answer instanceof Keys other) {
+          && seats.first(quorum).answer instanceof Keys one
+          && seats.last(quorum).answer instanceof Keys other) {
         succeed(merge(one, other));
       }
     }
   }
 
   @Override
-  void plan(long now) {
-    gather(now);
+  void plan(Seats seats, long now) {
+    gather(seats, now);
   }
 
   /** A scan sends nothing that proves a replica dead, so it goes by its own wait. */
   @Override
-  void hedge(long now) {
-    for (Seat late : seats) {
-      if (late.call != null
-          && !late.hedged
-          && !background
-          && now - late.call.sentNanos() >= context.patience.deadNanos()) {
-        Seat third = pick(responsive(now) & ~voted(), Kind.VERSION, now);
-        late.hedged = third != null && askToVote(third, Count.REPLACEMENTS, now);
-      }
-    }
+  void hedge(Seats seats, long now) {
+    askThirdAfter(seats, context.patience.deadNanos(), Count.REPLACEMENTS, now);
   }
 
   @Override

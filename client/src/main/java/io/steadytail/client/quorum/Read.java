@@ -1,18 +1,15 @@
 package io.steadytail.client.quorum;
 
 import io.steadytail.client.CoordinatorSettings.Disagreement;
-import io.steadytail.client.CoordinatorSettings.Hedging;
 import io.steadytail.client.Count;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
-import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
-import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +22,16 @@ import org.jspecify.annotations.Nullable;
  * two values that are not too old: the older of them is held by two replicas.
  */
 public final class Read extends Operation<@Nullable Found> {
-  /** How long a replica that said "busy" gets no hedges. */
-  private static final long NO_HEDGES_NANOS = 100_000_000;
-
-  /** How long it is presumed to be overloaded too, when another replica says so. */
+  /** How long a replica that said "busy" is presumed to be overloaded when another one is. */
   private static final long OVERLOADED_NANOS = 1_000_000_000;
 
   private final byte[] key;
   private final boolean withValue;
 
-  /** A bit for each seat whose awaited call is for the value. */
-  private int askedForValue;
-
   private int valueAsks;
+  private boolean begun;
   private boolean compared;
   private boolean versionsFirst;
-  private boolean deniedHedge;
 
   private Read(
       Context context,
@@ -68,7 +59,7 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   @Override
-  void record(Seat seat, Reply reply, long now) {
+  void record(Seats seats, Seat seat, Reply reply, long now) {
     if (!(reply instanceof Held held)) {
       return;
     }
@@ -79,8 +70,8 @@ public final class Read extends Operation<@Nullable Found> {
     }
     if (!compared) {
       compared = true;
-      boolean disagreed = !agree(quorum);
-      context.hotKeys.record(slot, disagreed);
+      boolean disagreed = !Votes.agree(seats, quorum);
+      context.flux.record(slot, disagreed);
       if (disagreed) {
         context.counters.add(Count.DISAGREEMENTS);
       }
@@ -89,19 +80,26 @@ public final class Read extends Operation<@Nullable Found> {
     if (holder != null
         && holder.answer instanceof Held chosen
         && Votes.newestAllowed(seats, quorum).isAtLeast(chosen.version())) {
-      avoidOutvoted(quorum, now);
+      seats.avoidOutvoted(quorum, now);
       succeed(found(chosen));
     }
   }
 
   @Override
-  void plan(long now) {
-    probeSilent(key, now);
+  void plan(Seats seats, long now) {
+    seats.probeSilent(key, now);
     int quorum = Votes.quorum(seats);
     if (quorum == 0) {
-      seekQuorum(now);
-    } else if (!awaitsThird(quorum, now)) {
-      resolve(quorum, now);
+      seekQuorum(seats, now);
+    } else if (!awaitsThird(seats, quorum, now)) {
+      resolve(seats, quorum, now);
+    }
+  }
+
+  @Override
+  void hedge(Seats seats, long now) {
+    for (Seat seat : seats.all) {
+      context.hedges.consider(this, seats, seat, now);
     }
   }
 
@@ -110,177 +108,7 @@ public final class Read extends Operation<@Nullable Found> {
     return ask(seat, false, why, now);
   }
 
-  private void seekQuorum(long now) {
-    boolean inFlux = isUntouched() && usesMedian() && context.hotKeys.isInFlux(slot);
-    // A value read before the versions are known may be wasted. When disks are short, don't risk
-    // it.
-    versionsFirst |= inFlux && !context.retries.hasSpare();
-    if (withValue && !versionsFirst && !awaitsValue() && !hasAnswer()) {
-      askForValue(free(now), cause, now);
-    }
-    gather(now);
-    Seat third = inFlux ? pick(responsive(now), Kind.VERSION, now) : null;
-    if (third != null) {
-      ask(third, false, Count.THIRD_REPLIES, now);
-    }
-  }
-
-  /** Asks the third replica about a disagreement, and says whether its reply is still timely. */
-  private boolean awaitsThird(int quorum, long now) {
-    if (!usesMedian() || seats.length < 3 || quorum == 0b111 || agree(quorum)) {
-      return false;
-    }
-    Seat third = Votes.first(seats, ~quorum);
-    if (third.asks == 0 && (responsive(now) & third.bit()) != 0) {
-      // Its value is often the median's, which saves a round.
-      boolean value =
-          withValue
-              && !awaitsValue()
-              && context.retries.hasSpare()
-              && context.retries.trySpend(now);
-      ask(third, value, Count.THIRD_REPLIES, now);
-    }
-    return third.call != null && !isLate(third.call, now);
-  }
-
-  /** Gets a value that is new enough, and a second replica that holds it. */
-  private void resolve(int quorum, long now) {
-    Version oldestAllowed = Votes.oldestAllowed(seats, quorum);
-    Seat holder = Votes.candidate(seats, quorum, oldestAllowed);
-    int sources = 0;
-    for (Seat seat : seats) {
-      if ((quorum & seat.bit()) != 0 && seat != holder && seat.highest.isAtLeast(oldestAllowed)) {
-        sources |= seat.bit();
-      }
-    }
-    if (holder != null && holder.answer instanceof Held candidate) {
-      // The median's value needs no sync, unlike a write-back.
-      if (withValue
-          && usesMedian()
-          && quorum == 0b111
-          && valueAsks < 3
-          && !awaitsValue()
-          && context.retries.hasSpare()) {
-        askForValue(sources & responsive(now), Count.VALUE_REFETCHES, now);
-      }
-      if (!awaitsTimelyValue(now)) {
-        writeBack(quorum, candidate.version(), holder, now);
-      }
-      return;
-    }
-    if (!awaitsValue()) {
-      int eligible = (sources & free(now)) != 0 ? sources : ~quorum;
-      Count why =
-          cause != Count.FIRST_REQUESTS
-              ? cause
-              : valueAsks == 0 ? Count.FIRST_REQUESTS : Count.VALUE_REFETCHES;
-      askForValue(eligible & free(now), why, now);
-    }
-    if (Integer.bitCount(sources) == 1) {
-      writeBack(quorum, oldestAllowed, Votes.first(seats, sources), now);
-    }
-  }
-
-  /** Asks the quorum's other seats to catch up with the holder, and outsiders too if they can't. */
-  private void writeBack(int quorum, Version version, Seat holder, long now) {
-    boolean timely = false;
-    for (int set : new int[] {quorum, ~quorum}) {
-      for (Seat seat : seats) {
-        boolean outsider = (quorum & seat.bit()) == 0;
-        if ((set & seat.bit()) == 0 || (outsider ? timely : seat.highest.isAtLeast(version))) {
-          continue;
-        }
-        if (seat.isFree(now)) {
-          var settle = new Request.Settle(seat.peer.nextId(), key, version, holder.peer.nodeId());
-          askedForValue &= ~seat.bit();
-          send(seat, settle, Kind.UNTIMED, Count.WRITE_BACKS, now);
-        }
-        timely |= seat.call != null && !isLate(seat.call, now);
-      }
-    }
-  }
-
-  /** Repeats a late request at another replica, once, if the budget allows. */
-  @Override
-  void hedge(long now) {
-    int quorum = Votes.quorum(seats);
-    if (context.settings.hedging() == Hedging.OFF) {
-      return;
-    }
-    for (Seat late : seats) {
-      Call call = late.call;
-      if (call == null
-          || call.kind() == Kind.UNTIMED
-          || late.hedged
-          || !(isLate(call, now) || isFrozen(late, now))) {
-        continue;
-      }
-      boolean value = call.kind() == Kind.VALUE;
-      int idle = 0;
-      for (Seat seat : seats) {
-        boolean spared =
-            context.settings.hedging() == Hedging.BUDGETED
-                && seat.peer.wasBusyWithin(NO_HEDGES_NANOS, now);
-        idle |= spared || seat.answer != null ? 0 : seat.bit();
-      }
-      idle &= responsive(now);
-      int unheard = idle & ~voted();
-      Seat target = pick(unheard != 0 || !value ? unheard : idle, call.kind(), now);
-      if (target != null && (value || quorum == 0) && affordsHedge(late, now)) {
-        late.hedged = ask(target, value, Count.HEDGES, now);
-        if (late.hedged && target.stamp != null && quorum == 0) {
-          // There is no third voter, but a replica with a slow disk still knows the version.
-          ask(late, false, Count.HEDGE_VOTES, now);
-        }
-      }
-    }
-  }
-
-  /** A freeze strands every read in flight at once. The reserve is kept for that moment. */
-  private boolean affordsHedge(Seat late, long now) {
-    if (context.settings.hedging() == Hedging.UNBUDGETED) {
-      return true;
-    }
-    if ((isFrozen(late, now) || context.hedges.hasSpare()) && context.hedges.trySpend(now)) {
-      return true;
-    }
-    if (!deniedHedge) {
-      deniedHedge = true;
-      context.counters.add(Count.HEDGES_DENIED);
-    }
-    return false;
-  }
-
-  private boolean isFrozen(Seat seat, long now) {
-    return seat.peer.silentNanos(now) >= 2 * context.patience.silentNanos();
-  }
-
-  /** Passing a read from one overloaded replica to another adds load, so that is budgeted. */
-  private void askForValue(int eligible, Count why, long now) {
-    for (Seat seat = pick(eligible, Kind.VALUE, now);
-        seat != null;
-        seat = pick(eligible, Kind.VALUE, now)) {
-      boolean overloaded =
-          why == Count.REDIRECTS
-              && wasDeclinedAsBusy()
-              && seat.peer.wasBusyWithin(OVERLOADED_NANOS, now);
-      if (overloaded || why == Count.VALUE_REFETCHES) {
-        if (!context.retries.trySpend(now) && overloaded) {
-          refuseAsBusy(now);
-          return;
-        }
-      }
-      if (ask(seat, true, why, now)) {
-        return;
-      }
-      eligible &= ~seat.bit();
-    }
-  }
-
-  private boolean ask(Seat seat, boolean value, Count why, long now) {
-    if (seat.call == null) {
-      askedForValue = value ? askedForValue | seat.bit() : askedForValue & ~seat.bit();
-    }
+  boolean ask(Seat seat, boolean value, Count why, long now) {
     Want want = value ? Want.VALUE : Want.VERSION;
     var read =
         new Request.Read(
@@ -293,57 +121,115 @@ public final class Read extends Operation<@Nullable Found> {
     return sent;
   }
 
+  private void seekQuorum(Seats seats, long now) {
+    boolean inFlux = !begun && usesMedian() && context.flux.isInFlux(slot);
+    begun = true;
+    // A value read before the versions are known may be wasted. When disks are short, don't risk
+    // it.
+    versionsFirst |= inFlux && !context.retries.hasSpare();
+    if (withValue
+        && !versionsFirst
+        && seats.awaitedValues() == 0
+        && seats.where(seat -> seat.answer != null) == 0) {
+      askForValue(seats, seats.free(now), cause, now);
+    }
+    gather(seats, now);
+    Seat third = inFlux ? seats.pick(seats.responsive(now), Kind.VERSION, now) : null;
+    if (third != null) {
+      ask(third, false, Count.THIRD_REPLIES, now);
+    }
+  }
+
+  /** Asks the third replica about a disagreement, and says whether its reply is still timely. */
+  private boolean awaitsThird(Seats seats, int quorum, long now) {
+    if (!usesMedian()
+        || seats.all.length < 3
+        || quorum == Votes.ALL_THREE
+        || Votes.agree(seats, quorum)) {
+      return false;
+    }
+    Seat third = seats.first(~quorum);
+    if (third.asks == 0 && (seats.responsive(now) & third.bit()) != 0) {
+      // Its value is often the median's, which saves a round.
+      boolean value =
+          withValue
+              && seats.awaitedValues() == 0
+              && context.retries.hasSpare()
+              && context.retries.trySpend(now);
+      ask(third, value, Count.THIRD_REPLIES, now);
+    }
+    return (seats.timely(now) & third.bit()) != 0;
+  }
+
+  /** Gets a value that is new enough, and a second replica that holds it. */
+  private void resolve(Seats seats, int quorum, long now) {
+    Version oldestAllowed = Votes.oldestAllowed(seats, quorum);
+    Seat holder = Votes.candidate(seats, quorum, oldestAllowed);
+    int sources =
+        quorum & seats.where(seat -> seat != holder && seat.highest.isAtLeast(oldestAllowed));
+    if (holder != null && holder.answer instanceof Held candidate) {
+      // The median's value needs no sync, unlike a write-back.
+      if (withValue
+          && usesMedian()
+          && quorum == Votes.ALL_THREE
+          && valueAsks < 3
+          && seats.awaitedValues() == 0
+          && context.retries.hasSpare()) {
+        askForValue(seats, sources & seats.responsive(now), Count.VALUE_REFETCHES, now);
+      }
+      if ((seats.awaitedValues() & seats.timely(now)) == 0) {
+        writeBack(seats, quorum, candidate.version(), holder, now);
+      }
+      return;
+    }
+    if (seats.awaitedValues() == 0) {
+      int free = seats.free(now);
+      Count why = cause == Count.FIRST_REQUESTS && valueAsks > 0 ? Count.VALUE_REFETCHES : cause;
+      askForValue(seats, free & ((sources & free) != 0 ? sources : ~quorum), why, now);
+    }
+    if (Integer.bitCount(sources) == 1) {
+      writeBack(seats, quorum, oldestAllowed, seats.first(sources), now);
+    }
+  }
+
+  /** Asks the quorum's other seats to catch up with the holder, and the third if they can't. */
+  private void writeBack(Seats seats, int quorum, Version version, Seat holder, long now) {
+    int behind = quorum & seats.where(seat -> !seat.highest.isAtLeast(version));
+    settle(seats, behind, version, holder, now);
+    if ((behind & seats.timely(now)) == 0) {
+      settle(seats, ~quorum, version, holder, now);
+    }
+  }
+
+  private void settle(Seats seats, int set, Version version, Seat holder, long now) {
+    for (Seat seat : seats.all) {
+      if ((set & seat.bit()) != 0 && seat.isFree(now)) {
+        var settle = new Request.Settle(seat.peer.nextId(), key, version, holder.peer.nodeId());
+        send(seat, settle, Kind.UNTIMED, Count.WRITE_BACKS, now);
+      }
+    }
+  }
+
+  /** Passing a read from one overloaded replica to another adds load, so that is budgeted. */
+  private void askForValue(Seats seats, int eligible, Count why, long now) {
+    Seat seat = seats.pick(eligible, Kind.VALUE, now);
+    if (seat == null) {
+      return;
+    }
+    boolean overloaded =
+        why == Count.REDIRECTS
+            && seats.busy() != 0
+            && seat.peer.wasBusyWithin(OVERLOADED_NANOS, now);
+    boolean paid = (overloaded || why == Count.VALUE_REFETCHES) && context.retries.trySpend(now);
+    if (overloaded && !paid) {
+      refuseAsBusy(now);
+    } else if (!ask(seat, true, why, now)) {
+      askForValue(seats, eligible & ~seat.bit(), why, now);
+    }
+  }
+
   private boolean usesMedian() {
     return context.settings.disagreement() == Disagreement.MEDIAN;
-  }
-
-  private boolean agree(int quorum) {
-    return Votes.first(seats, quorum).lowest.equals(Votes.last(seats, quorum).lowest);
-  }
-
-  private boolean isUntouched() {
-    for (Seat seat : seats) {
-      if (seat.asks > 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean hasAnswer() {
-    for (Seat seat : seats) {
-      if (seat.answer != null) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean wasDeclinedAsBusy() {
-    for (Seat seat : seats) {
-      if (seat.declined == Reason.BUSY) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean awaitsValue() {
-    for (Seat seat : seats) {
-      if (seat.call != null && (askedForValue & seat.bit()) != 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean awaitsTimelyValue(long now) {
-    for (Seat seat : seats) {
-      if (seat.call != null && (askedForValue & seat.bit()) != 0 && !isLate(seat.call, now)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static @Nullable Found found(Held held) {

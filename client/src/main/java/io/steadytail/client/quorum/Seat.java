@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * requests sent after the operation began.
  */
 final class Seat implements Call.Caller {
-  final Operation<?> operation;
+  private final Operation<?> operation;
+  private final Seats seats;
   final int index;
   final Peer peer;
 
   /** The call that is waited for. One that was given up on may still be answered. */
   @Nullable Call call;
 
+  boolean askedForValue;
   boolean hedged;
+  boolean deniedHedge;
   int asks;
   long restUntilNanos;
   @Nullable Reason declined;
@@ -35,10 +38,11 @@ final class Seat implements Call.Caller {
   /** Its newest vote that is a whole answer: for a read, one that lacks no value. */
   @Nullable Reply answer;
 
-  Seat(Operation<?> operation, int index, Peer peer, long now) {
+  Seat(Operation<?> operation, Seats seats, int index, long now) {
+    this.seats = seats;
     this.operation = operation;
     this.index = index;
-    this.peer = peer;
+    peer = seats.route.voter(index);
     restUntilNanos = now;
   }
 
@@ -60,6 +64,16 @@ final class Seat implements Call.Caller {
 
   boolean combinesWith(Seat other) {
     return stamp != null && other.stamp != null && stamp.combinesWith(other.stamp);
+  }
+
+  /** A second call beside the awaited one is only listened for. */
+  void asked(Call made, boolean forValue) {
+    asks++;
+    if (call == null) {
+      call = made;
+      askedForValue = forValue;
+      hedged = false;
+    }
   }
 
   void vote(Stamp given, Reply reply) {
@@ -88,7 +102,10 @@ final class Seat implements Call.Caller {
 
   @Override
   public void answered(Call answered, Reply reply, long now) {
-    operation.answered(this, answered, reply, now);
+    if (answered == call) {
+      call = null;
+    }
+    operation.answered(seats, this, reply, now);
   }
 
   @Override

@@ -4,59 +4,50 @@ import io.steadytail.core.Version;
 import io.steadytail.protocol.quorum.Reply.Held;
 import org.jspecify.annotations.Nullable;
 
-/** The arithmetic of quorums. A set of seats is a bit mask of their indexes. */
+/** The arithmetic of quorums, over sets of {@link Seats}. */
 final class Votes {
-  private static final int ALL_THREE = 0b111;
-  private static final int[] PAIRS = {0b011, 0b101, 0b110};
+  static final int ALL_THREE = 0b111;
 
   private Votes() {}
 
   /** The largest set of two or three seats whose votes all combine, or zero. */
-  static int quorum(Seat[] seats) {
-    if (seats.length == 3
-        && seats[0].combinesWith(seats[1])
-        && seats[0].combinesWith(seats[2])
-        && seats[1].combinesWith(seats[2])) {
-      return ALL_THREE;
+  static int quorum(Seats seats) {
+    int voted = seats.voted();
+    if (voted != ALL_THREE) {
+      return Integer.bitCount(voted) == 2 && combine(seats, voted) ? voted : 0;
     }
-    for (int pair : PAIRS) {
-      if (pair < 1 << seats.length && first(seats, pair).combinesWith(last(seats, pair))) {
-        return pair;
-      }
+    if (combine(seats, 0b011)) {
+      return combine(seats, 0b101) && combine(seats, 0b110) ? ALL_THREE : 0b011;
     }
-    return 0;
+    return combine(seats, 0b101) ? 0b101 : combine(seats, 0b110) ? 0b110 : 0;
   }
 
-  static Seat first(Seat[] seats, int set) {
-    return seats[Integer.numberOfTrailingZeros(set)];
-  }
-
-  static Seat last(Seat[] seats, int set) {
-    return seats[31 - Integer.numberOfLeadingZeros(set)];
+  static boolean agree(Seats seats, int pair) {
+    return seats.first(pair).lowest.equals(seats.last(pair).lowest);
   }
 
   /**
    * The oldest version that a read may return. Two replicas held nothing newer after the read
    * began, and one of them holds whatever was acknowledged or returned before that.
    */
-  static Version oldestAllowed(Seat[] seats, int quorum) {
+  static Version oldestAllowed(Seats seats, int quorum) {
     return quorum == ALL_THREE
-        ? median(seats[0].lowest, seats[1].lowest, seats[2].lowest)
-        : newer(first(seats, quorum).lowest, last(seats, quorum).lowest);
+        ? median(seats.all[0].lowest, seats.all[1].lowest, seats.all[2].lowest)
+        : newer(seats.first(quorum).lowest, seats.last(quorum).lowest);
   }
 
   /** The newest one: two replicas hold it or a newer one, so no later read will go back on it. */
-  static Version newestAllowed(Seat[] seats, int quorum) {
+  static Version newestAllowed(Seats seats, int quorum) {
     return quorum == ALL_THREE
-        ? median(seats[0].highest, seats[1].highest, seats[2].highest)
-        : older(first(seats, quorum).highest, last(seats, quorum).highest);
+        ? median(seats.all[0].highest, seats.all[1].highest, seats.all[2].highest)
+        : older(seats.first(quorum).highest, seats.last(quorum).highest);
   }
 
   /** The seat whose whole answer is the oldest that is not too old, and so the first to be safe. */
-  static @Nullable Seat candidate(Seat[] seats, int quorum, Version oldestAllowed) {
+  static @Nullable Seat candidate(Seats seats, int quorum, Version oldestAllowed) {
     Seat best = null;
     Version bestVersion = Version.ABSENT;
-    for (Seat seat : seats) {
+    for (Seat seat : seats.all) {
       if ((quorum & seat.bit()) != 0
           && seat.answer instanceof Held held
           && held.version().isAtLeast(oldestAllowed)
@@ -66,6 +57,10 @@ final class Votes {
       }
     }
     return best;
+  }
+
+  private static boolean combine(Seats seats, int pair) {
+    return seats.first(pair).combinesWith(seats.last(pair));
   }
 
   private static Version median(Version a, Version b, Version c) {

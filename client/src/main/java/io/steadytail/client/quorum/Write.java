@@ -69,15 +69,15 @@ public final class Write extends Operation<Boolean> {
   }
 
   @Override
-  void record(Seat seat, Reply reply, long now) {
+  void record(Seats seats, Seat seat, Reply reply, long now) {
     if (item == null && reply instanceof Held held) {
       seat.vote(held.stamp(), held);
       int quorum = Votes.quorum(seats);
       if (quorum != 0
-          && Votes.first(seats, quorum).answer instanceof Held one
-          && Votes.last(seats, quorum).answer instanceof Held other) {
-        avoidOutvoted(quorum, now);
-        chooseVersion(one, other, now);
+          && seats.first(quorum).answer instanceof Held one
+          && seats.last(quorum).answer instanceof Held other) {
+        seats.avoidOutvoted(quorum, now);
+        chooseVersion(one, other);
       }
     } else if (item != null && reply instanceof Reply.Stored stored) {
       seat.vote(stored.stamp(), stored);
@@ -88,15 +88,15 @@ public final class Write extends Operation<Boolean> {
   }
 
   @Override
-  void plan(long now) {
-    probeSilent(key, now);
+  void plan(Seats seats, long now) {
+    seats.probeSilent(key, now);
     if (item == null) {
-      gather(now);
+      gather(seats, now);
 
-    } else if (Integer.bitCount(voted()) >= 2) {
-      retryStamps(now);
+    } else if (Integer.bitCount(seats.voted()) >= 2) {
+      retryStamps(seats, now);
     } else {
-      for (Seat seat : seats) {
+      for (Seat seat : seats.all) {
         if (seat.stamp == null && seat.isFree(now)) {
           askToVote(seat, seat.asks == 0 ? Count.FIRST_REQUESTS : cause, now);
         }
@@ -121,7 +121,7 @@ public final class Write extends Operation<Boolean> {
     return taken;
   }
 
-  private void chooseVersion(Held one, Held other, long now) {
+  private void chooseVersion(Held one, Held other) {
     Held newer = one.version().isAtLeast(other.version()) ? one : other;
     existed = newer.valueBytes() >= 0;
     if (value == null && !existed && one.version().equals(other.version())) {
@@ -139,7 +139,7 @@ public final class Write extends Operation<Boolean> {
         new Item(
             key, version, expiresAtMillis(Math.max(one.nowMillis(), other.nowMillis())), value);
     era = Math.min(one.stamp().era(), other.stamp().era());
-    reseat(now);
+    forgetVotes();
   }
 
   /** Never zero, which would mean "never". */
@@ -154,18 +154,9 @@ public final class Write extends Operation<Boolean> {
 
   /** It needs no budget: the request is served from memory, and there is only one more to ask. */
   @Override
-  void hedge(long now) {
-    if (item != null || background || context.settings.hedging() == Hedging.OFF) {
-      return;
-    }
-    for (Seat late : seats) {
-      if (late.call != null
-          && !late.hedged
-          && now - late.call.sentNanos() >= 2 * context.patience.silentNanos()) {
-        Seat third = pick(responsive(now) & ~voted(), Kind.VERSION, now);
-        late.hedged =
-            third != null && third.declined == null && askToVote(third, Count.WRITE_HEDGES, now);
-      }
+  void hedge(Seats seats, long now) {
+    if (item == null && context.settings.hedging() != Hedging.OFF) {
+      askThirdAfter(seats, context.patience.frozenNanos(), Count.WRITE_HEDGES, now);
     }
   }
 }

@@ -35,9 +35,18 @@ public final class Patience {
     return Math.min((long) (kind == Kind.VERSION ? versionNanos : valueNanos), MOST_LATE_NANOS);
   }
 
+  public boolean isLate(Call call, long now) {
+    return now - call.sentNanos >= lateNanos(call.kind);
+  }
+
   /** A replica that owes a reply and sends nothing for this long is passed over. */
   public long silentNanos() {
     return lateNanos(Kind.VERSION);
+  }
+
+  /** After this much silence, all the reads that wait for it are worth hedging. */
+  public long frozenNanos() {
+    return 2 * silentNanos();
   }
 
   /** A replica that answers nothing for this long, not even from memory, is taken for dead. */

@@ -128,7 +128,9 @@ public final class Peer {
   }
 
   public void noteLate(Call call, long now) {
-    latency(call.kind).raise(now - call.sentNanos, now);
+    if (call.kind != Kind.UNTIMED) {
+      latency(call.kind).raise(now - call.sentNanos, now);
+    }
   }
 
   LatencyEstimate latency(Kind kind) {

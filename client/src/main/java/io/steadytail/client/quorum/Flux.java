@@ -3,7 +3,7 @@ package io.steadytail.client.quorum;
 import io.steadytail.protocol.map.Slots;
 
 /** Remembers the slots whose reads often find replicas disagreeing. A mistake costs a request. */
-final class HotKeys {
+final class Flux {
   private static final int IN_FLUX = 6;
   private static final int MOST = 12;
 
