@@ -1,0 +1,325 @@
+package io.steadytail.engine;
+
+import io.steadytail.core.Invariant;
+import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
+import io.steadytail.core.Loop;
+import io.steadytail.core.Version;
+import io.steadytail.core.disk.Completion;
+import io.steadytail.core.disk.Disk;
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.format.Change;
+import io.steadytail.engine.format.ChangeCodec;
+import io.steadytail.engine.format.Location;
+import io.steadytail.engine.index.Entries;
+import io.steadytail.engine.index.Index;
+import io.steadytail.engine.log.LogWriter;
+import io.steadytail.engine.log.StoredValue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An LSM tree whose values stay in the log and whose keys all stay in memory. A version is never
+ * read from the disk, and a value costs at most one read, however much compaction is owed.
+ *
+ * <p>Puts, moves and states reach memory once the log has them; removals reach it at once.
+ */
+public final class LsmStore implements Store, AutoCloseable {
+  private final Parts parts;
+  private final Index index;
+  private final Entries entries;
+  private final LogWriter log;
+  private final Upkeep upkeep;
+  private final PendingPuts pending = new PendingPuts();
+  private Map<Integer, byte[]> recoveredStates = Map.of();
+  private DamageListener damageListener = (_, _) -> {};
+  private long lastSequence;
+  private boolean lostKeys;
+
+  private LsmStore(Loop loop, Disk disk, Pacer pacer, EngineSettings settings, UUID clusterId) {
+    parts = new Parts(loop, disk, pacer, settings, clusterId, this::applyDurable, this::damaged);
+    index = parts.index;
+    entries = index.entries;
+    log = parts.log;
+    upkeep = new Upkeep(parts);
+  }
+
+  /** Call it on the loop. Damage doesn't fail it; another cluster's or format's files do. */
+  public static void open(
+      Loop loop,
+      Disk disk,
+      Pacer pacer,
+      EngineSettings settings,
+      UUID clusterId,
+      Completion<LsmStore> done) {
+    var store = new LsmStore(loop, disk, pacer, settings, clusterId);
+    new Recovery(
+            store.parts,
+            () -> {
+              store.start();
+              done.succeeded(store);
+            },
+            cause -> {
+              store.close();
+              done.failed(cause);
+            })
+        .start();
+  }
+
+  @Override
+  public @Nullable Entry get(int partition, byte[] key) {
+    int ref = index.find(partition, key);
+    return ref == Index.NONE ? null : entries.entry(ref, key);
+  }
+
+  @Override
+  public Version newestAccepted(int partition, byte[] key) {
+    long hash = KeyOrder.hash(key);
+    Change.Put put = pending.get(partition, hash, key);
+    if (put != null) {
+      return put.item().version();
+    }
+    int ref = index.find(partition, key, hash);
+    return ref == Index.NONE ? Version.ABSENT : entries.version(ref);
+  }
+
+  @Override
+  public byte @Nullable [] cachedValue(int partition, byte[] key) {
+    int ref = index.find(partition, key);
+    return ref == Index.NONE ? null : cached(ref);
+  }
+
+  @Override
+  public void readValue(
+      int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done) {
+    int ref = index.find(partition, key);
+    byte[] value = ref == Index.NONE ? null : cached(ref);
+    if (value != null || ref == Index.NONE || entries.valueBytes(ref) == Entry.TOMBSTONE) {
+      done.accept(value);
+    } else {
+      parts.reads.read(StoredValue.of(partition, entries, ref), work, deadlineNanos, done);
+    }
+  }
+
+  @Override
+  public Put put(int partition, Item item, Work work) {
+    byte[] key = item.key();
+    byte[] value = item.value();
+    int valueBytes = value == null ? 0 : value.length;
+    Invariant.check(
+        key.length <= Limits.MAX_KEY_BYTES
+            && valueBytes <= Limits.MAX_VALUE_BYTES
+            && partition < ChangeCodec.MAX_PARTITIONS,
+        "items are within the limits");
+    long hash = KeyOrder.hash(key);
+    Change.Put earlier = pending.get(partition, hash, key);
+    int ref = earlier == null ? index.find(partition, key, hash) : Index.NONE;
+    if (earlier != null ? earlier.item().version().isAtLeast(item.version()) : holds(ref, item)) {
+      return Put.ACCEPTED;
+    }
+    Put room = room(earlier == null && ref == Index.NONE, value == null, work);
+    if (room == Put.ACCEPTED) {
+      var put = new Change.Put(partition, ++lastSequence, item, hash, work == Work.FOREGROUND);
+      pending.add(put);
+      log.append(put, work);
+      parts.device.counters.ingestedBytes += key.length + valueBytes;
+    }
+    return room;
+  }
+
+  @Override
+  public Put room(boolean newKey, boolean tombstone) {
+    return room(newKey, tombstone, Work.FOREGROUND);
+  }
+
+  @Override
+  public void whenDurable(Runnable task) {
+    log.whenDurable(task);
+  }
+
+  @Override
+  public Position head() {
+    return new Position(parts.catalog.opening(), parts.memtable.sequence());
+  }
+
+  @Override
+  public boolean hasReached(Position position) {
+    return parts.catalog.hasReached(position, parts.memtable.sequence());
+  }
+
+  @Override
+  public Changes changesAfter(int partition, long sequence, int limit) {
+    var found = new ArrayList<Entry>();
+    long[] reached = {sequence};
+    boolean last =
+        index.walk(
+            partition,
+            sequence,
+            ref -> {
+              if (found.size() >= limit) {
+                return false;
+              }
+              reached[0] = entries.sequence(ref);
+              return found.add(entryAt(ref));
+            });
+    return new Changes(
+        found, last ? head() : new Position(parts.catalog.opening(), reached[0]), last);
+  }
+
+  @Override
+  public Page scan(int partition, long fromPlace, int limit) {
+    return index.scan(partition, fromPlace, limit);
+  }
+
+  @Override
+  public List<Entry> expired(int partition, long nowMillis, int limit) {
+    var found = new ArrayList<Entry>();
+    index.walkExpired(partition, nowMillis, ref -> found.size() < limit && found.add(entryAt(ref)));
+    return found;
+  }
+
+  @Override
+  public PartitionSize size(int partition) {
+    return index.size(partition);
+  }
+
+  @Override
+  public int purgeTombstones(int partition, long upToSequence, int limit) {
+    var removals = new ArrayList<Change>();
+    index.walkTombstones(
+        partition,
+        upToSequence,
+        ref -> removals.size() < limit && removals.add(removal(partition, ref)));
+    removals.forEach(this::removeNow);
+    return removals.size();
+  }
+
+  @Override
+  public void forget(int partition, byte[] key) {
+    int ref = index.find(partition, key);
+    if (ref != Index.NONE) {
+      removeNow(removal(partition, ref));
+    }
+  }
+
+  @Override
+  public void drop(int partition) {
+    pending.drop(partition, lastSequence);
+    removeNow(new Change.Drop(partition));
+    upkeep.sweepDropped();
+  }
+
+  @Override
+  public void putState(int partition, byte @Nullable [] state) {
+    Invariant.check(state == null || state.length <= ChangeCodec.MAX_STATE_BYTES, "small states");
+    log.append(new Change.State(partition, state), Work.FOREGROUND);
+  }
+
+  @Override
+  public Map<Integer, byte[]> recoveredStates() {
+    return recoveredStates;
+  }
+
+  @Override
+  public boolean hasLostKeys() {
+    return lostKeys;
+  }
+
+  @Override
+  public void acknowledgeLostKeys() {
+    if (lostKeys) {
+      lostKeys = false;
+      log.append(new Change.LossAcknowledged(), Work.FOREGROUND);
+    }
+  }
+
+  @Override
+  public void onDamage(DamageListener listener) {
+    damageListener = listener;
+  }
+
+  /** Call it on the loop. */
+  public EngineStats stats() {
+    return parts.stats();
+  }
+
+  /** Call it on the loop. What is not yet durable may be lost, as in a crash. */
+  @Override
+  public void close() {
+    parts.device.shutDown();
+    index.close();
+  }
+
+  private void start() {
+    lastSequence = parts.memtable.sequence();
+    lostKeys = parts.catalog.lostKeys;
+    recoveredStates = Collections.unmodifiableMap(parts.memtable.copyOfStates());
+    upkeep.start();
+  }
+
+  private boolean holds(int ref, Item item) {
+    if (ref == Index.NONE) {
+      return false;
+    }
+    int order = entries.version(ref).compareTo(item.version());
+    return order > 0 || (order == 0 && !(entries.isDamaged(ref) && item.value() != null));
+  }
+
+  private Put room(boolean newKey, boolean tombstone, Work work) {
+    if (!tombstone && parts.space.isFull()) {
+      return Put.DISK_FULL;
+    }
+    if (newKey && index.isFull()) {
+      return Put.INDEX_FULL;
+    }
+    return log.isBackedUp(work) ? Put.BUSY : Put.ACCEPTED;
+  }
+
+  private byte @Nullable [] cached(int ref) {
+    byte[] value = index.cachedValue(ref);
+    parts.device.counters.cacheHits += value == null ? 0 : 1;
+    return value;
+  }
+
+  private Entry entryAt(int ref) {
+    return entries.entry(ref, entries.key(ref));
+  }
+
+  private Change removal(int partition, int ref) {
+    return new Change.Remove(partition, entries.key(ref), entries.sequence(ref));
+  }
+
+  private void removeNow(Change removal) {
+    parts.memtable.apply(removal);
+    log.append(removal, Work.COMPACTION);
+  }
+
+  private void applyDurable(Change change, long endLocation) {
+    if (change instanceof Change.Put put) {
+      byte[] value = put.item().value();
+      if (pending.settle(put)) {
+        long location = value == null ? 0 : endLocation - value.length - Location.MARK_BYTES;
+        index.put(put.at(location), put.hash(), put.cache() ? value : null);
+      }
+      parts.memtable.advanceTo(put.sequence());
+    } else if (!(change instanceof Change.Remove || change instanceof Change.Drop)) {
+      parts.memtable.apply(change);
+    }
+    upkeep.changed();
+  }
+
+  private void damaged(StoredValue value) {
+    int ref = index.find(value.partition(), value.tag(), value.sequence());
+    if (ref != Index.NONE && entries.location(ref) == value.location()) {
+      parts.device.counters.damagedValues += entries.isDamaged(ref) ? 0 : 1;
+      entries.markDamaged(ref);
+      damageListener.valueDamaged(value.partition(), entries.key(ref));
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.steadytail.engine;
+
+import io.steadytail.core.disk.DiskFile;
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Change;
+import io.steadytail.engine.format.Label;
+import io.steadytail.engine.format.Location;
+import io.steadytail.engine.format.Manifest;
+import io.steadytail.engine.format.Manifest.SegmentInfo;
+import io.steadytail.engine.format.ManifestFiles;
+import io.steadytail.engine.index.Index;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.SectorFile;
+import io.steadytail.engine.io.Sectors;
+import io.steadytail.engine.log.LogReplay;
+import io.steadytail.engine.log.Segment;
+import io.steadytail.engine.runs.RunLoader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a folder: checks whose its files are, loads the runs, replays the log, and records the new
+ * opening. Nothing is changed before the first step has passed, or deleted before the last.
+ */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final Pattern DATA_FILE = Pattern.compile("(?:log|run)-([0-9]{1,10})");
+
+  private record Found(DiskFile file, @Nullable Label label) {}
+
+  private final Map<String, Found> unclaimed = new LinkedHashMap<>();
+  private final Parts parts;
+  private final Device device;
+  private final Catalog catalog;
+  private final Runnable done;
+  private final Consumer<IOException> failed;
+  private @Nullable String damagedFile;
+
+  Recovery(Parts parts, Runnable done, Consumer<IOException> failed) {
+    this.parts = parts;
+    this.done = done;
+    this.failed = failed;
+    device = parts.device;
+    catalog = parts.catalog;
+  }
+
+  void start() {
+    device.disk.list(device.then(names -> checkLabels(new ArrayDeque<>(names), names), failed));
+  }
+
+  private void checkLabels(ArrayDeque<String> left, List<String> names) {
+    left.removeIf(name -> !ManifestFiles.isCopy(name) && !DATA_FILE.matcher(name).matches());
+    checkNextLabel(left, () -> catalog.files.load(names, this::claimFiles, failed));
+  }
+
+  private void checkNextLabel(ArrayDeque<String> left, Runnable then) {
+    String name = left.poll();
+    if (name == null) {
+      then.run();
+      return;
+    }
+    device.open(
+        name,
+        file ->
+            Label.read(
+                device,
+                file,
+                label -> {
+                  IOException refusal =
+                      label == null ? null : label.refusal(name, catalog.label().clusterId());
+                  if (refusal != null) {
+                    failed.accept(refusal);
+                    return;
+                  }
+                  if (ManifestFiles.isCopy(name)) {
+                    device.close(file);
+                  } else {
+                    unclaimed.put(name, new Found(file, label));
+                  }
+                  checkNextLabel(left, then);
+                }),
+        failed);
+  }
+
+  private void claimFiles(@Nullable Manifest manifest) {
+    if (manifest == null) {
+      catalog.create(device.loop.random().nextLong());
+      damagedFile = unclaimed.isEmpty() ? null : "the manifest";
+    } else {
+      catalog.restore(manifest);
+    }
+    for (String name : unclaimed.keySet()) {
+      Matcher matcher = DATA_FILE.matcher(name);
+      if (matcher.matches()) {
+        catalog.skipNumber((int) Math.min(Long.parseLong(matcher.group(1)), 1 << 30));
+      }
+    }
+    if (manifest != null) {
+      manifest.segments().forEach(this::claimSegment);
+    }
+    unclaimed.values().forEach(found -> device.close(found.file));
+    catalog.runs.forEach(run -> unclaimed.remove(run.name()));
+    var loader = new RunLoader(device, parts.index, parts.memtable, catalog.runs);
+    loader.run(() -> replayLog(loader.damagedFile()), failed);
+  }
+
+  private void claimSegment(SegmentInfo info) {
+    Found found = unclaimed.remove(SegmentInfo.name(info.fileId()));
+    Label expected = catalog.label().forFile(info.fileId());
+    if (found != null && found.label != null && !found.label.equals(expected)) {
+      // Its sectors would pass for stale ones, and so for an unused segment.
+      device.close(found.file);
+      found = null;
+    }
+    var file = found == null ? null : new SectorFile(device, found.file, info.stamp());
+    var segment = new Segment(info, file);
+    segment.suspect =
+        found == null
+            || found.label == null
+            || found.file.sizeBytes() < (long) info.sectors() * Sectors.BYTES;
+    parts.segments.add(segment);
+  }
+
+  private void replayLog(@Nullable String damagedRun) {
+    noteDamage(damagedRun);
+    parts.memtable.advanceTo(catalog.checkpoint.sequence());
+    parts.runs.loaded();
+    var replay = new LogReplay(device, parts.segments, catalog.checkpoint, this::applyFromLog);
+    replay.run(
+        () -> {
+          noteDamage(replay.damagedFile());
+          parts.log.resume(catalog, replay.nextBatch());
+          parts.runs.replayed(replay.replayedBytes());
+          parts.space.measure(this::recordOpening);
+        });
+  }
+
+  private boolean applyFromLog(Change change) {
+    boolean tooOld =
+        change instanceof Change.Indexed entry && entry.sequence() <= parts.memtable.sequence();
+    return !tooOld && parts.memtable.apply(change);
+  }
+
+  private void recordOpening() {
+    if (damagedFile != null) {
+      LOG.warn("Keys are lost: {} is damaged or missing. Peers will restore them.", damagedFile);
+      catalog.lostKeys = true;
+      catalog.forgetOpenings();
+      removeEntriesWithoutSegment();
+    }
+    catalog.beginOpening(device.loop.random().nextLong() | 1, parts.memtable.sequence());
+    if (damagedFile == null) {
+      catalog.save(this::finish);
+    } else {
+      parts.runs.startOver(this::finish);
+    }
+  }
+
+  /** Whatever replaced or moved these values was lost, and their segments were since recycled. */
+  private void removeEntriesWithoutSegment() {
+    Index index = parts.index;
+    for (int p = index.nextPartition(0); p != Index.NONE; p = index.nextPartition(p + 1)) {
+      var keys = new ArrayList<byte[]>();
+      index.walk(p, 0, ref -> hasSegment(ref) || keys.add(index.entries.key(ref)));
+      for (byte[] key : keys) {
+        index.remove(p, key, Long.MAX_VALUE);
+      }
+    }
+  }
+
+  private boolean hasSegment(int ref) {
+    return parts.index.entries.valueBytes(ref) == Entry.TOMBSTONE
+        || parts.segments.get(Location.segment(parts.index.entries.location(ref))) != null;
+  }
+
+  private void noteDamage(@Nullable String file) {
+    damagedFile = damagedFile == null ? file : damagedFile;
+  }
+
+  private void finish() {
+    unclaimed.keySet().forEach(device::delete);
+    done.run();
+  }
+}

@@ -1,0 +1,115 @@
+package io.steadytail.engine;
+
+import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.log.Segment;
+
+/** Starts background work when it is due, and tells the pacer how much is owed. */
+final class Upkeep {
+  /** A tail that holds a finished segment is flushed soon, and any other eventually. */
+  private static final int SOON_TICKS = 4;
+
+  private static final int EVENTUALLY_TICKS = 60;
+  private static final double NORMAL_URGENCY = 0.3;
+
+  /** Higher would refuse every write. A full store refuses only values, and does so itself. */
+  private static final double MAX_URGENCY = 0.9;
+
+  private final Parts parts;
+  private int ticksSinceFlush;
+  private long diskErrors;
+  private long polledAtCommit;
+  private boolean sweeping;
+
+  Upkeep(Parts parts) {
+    this.parts = parts;
+  }
+
+  void start() {
+    parts.scrub.start();
+    tick();
+  }
+
+  /** Call it while changes are applied. The check comes after the batch, between log writes. */
+  void changed() {
+    if (polledAtCommit != parts.device.counters.commits + 1) {
+      polledAtCommit = parts.device.counters.commits + 1;
+      parts.device.soon(
+          () -> {
+            if (parts.runs.isFlushDue()) {
+              flush();
+            }
+          });
+    }
+  }
+
+  void sweepDropped() {
+    if (sweeping || !parts.index.hasDropped()) {
+      return;
+    }
+    sweeping = true;
+    parts
+        .device
+        .paced(Work.COMPACTION)
+        .step(
+            Cost.CPU_ONLY,
+            () -> {
+              sweeping = false;
+              parts.index.sweepDropped();
+              sweepDropped();
+            });
+  }
+
+  private void tick() {
+    long errors = parts.device.counters.diskErrors;
+    parts.space.tick();
+    parts.space.measure(() -> {});
+    parts.index.trim();
+    parts.supply.tick(parts.space.isFull() && errors > diskErrors);
+    diskErrors = errors;
+    parts.log.tick();
+    parts.cleaner.tick();
+    ticksSinceFlush++;
+    if (((parts.space.isFull() || ticksSinceFlush >= SOON_TICKS) && tailHoldsFinishedSegment())
+        || (ticksSinceFlush >= EVENTUALLY_TICKS && parts.runs.tailBytes() > 0)) {
+      flush();
+    }
+    sweepDropped();
+    compact();
+    parts.device.after(parts.settings.tickNanos(), this::tick);
+  }
+
+  private void flush() {
+    ticksSinceFlush = 0;
+    parts.runs.flush(this::compact);
+  }
+
+  private void compact() {
+    parts.runs.mergeIfDue();
+    parts.cleaner.poll();
+    parts.device.reportDebt(urgency());
+  }
+
+  private boolean tailHoldsFinishedSegment() {
+    for (Segment segment : parts.segments.all()) {
+      if (parts.segments.isInTail(segment) && parts.log.isPast(segment)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** It reaches its top as the files near twice the live data. */
+  private double urgency() {
+    if (parts.space.isNearlyFull()) {
+      return MAX_URGENCY;
+    }
+    double headroom = 0.25 * parts.index.tally.liveBytes() + 4.0 * parts.space.segmentBytes();
+    double behind =
+        Math.max(parts.cleaner.excessBytes() / headroom, (parts.runs.mergePressure() - 1) / 2);
+    if (behind <= 0 && !parts.cleaner.isCleaning()) {
+      return 0;
+    }
+    return NORMAL_URGENCY + (MAX_URGENCY - NORMAL_URGENCY) * Math.min(1, behind);
+  }
+}

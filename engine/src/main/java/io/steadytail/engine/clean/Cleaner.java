@@ -1,0 +1,182 @@
+package io.steadytail.engine.clean;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.index.Index;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.log.LogWriter;
+import io.steadytail.engine.log.Segment;
+import io.steadytail.engine.log.SegmentSupply;
+import io.steadytail.engine.log.Segments;
+import io.steadytail.engine.log.Space;
+import io.steadytail.engine.log.StoredValue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Frees log space in rounds: picks segments by garbage and age, finds their live values, and moves
+ * those to cold segments. A damaged value stays where it is until a peer's copy replaces it.
+ */
+public final class Cleaner {
+  /** Above this share of live bytes, cleaning a segment isn't worth its writes. */
+  private static final double MAX_UTILISATION = 0.85;
+
+  /** A round frees at least this share of the log, which pays for its walk over the index. */
+  private static final double ROUND_SHARE = 0.04;
+
+  /** A small value's key and header are not live, but moving it just for them would be waste. */
+  private static final int ALLOWANCE_PER_VALUE = 48;
+
+  private static final int REST_TICKS = 10;
+
+  private final Device device;
+  private final EngineSettings settings;
+  private final Index index;
+  private final Segments segments;
+  private final SegmentSupply supply;
+  private final LogWriter log;
+  private final Space space;
+  private final ColdWriter cold;
+  private final Consumer<StoredValue> onDamage;
+  private boolean cleaning;
+  private long ticks;
+
+  public Cleaner(
+      Device device,
+      EngineSettings settings,
+      Index index,
+      Segments segments,
+      SegmentSupply supply,
+      LogWriter log,
+      Space space,
+      Consumer<StoredValue> onDamage) {
+    this.device = device;
+    this.settings = settings;
+    this.index = index;
+    this.segments = segments;
+    this.supply = supply;
+    this.log = log;
+    this.space = space;
+    this.onDamage = onDamage;
+    cold = new ColdWriter(device, supply, log, settings.sliceBytes());
+  }
+
+  /** How far the settled segments are over the size at which cleaning rests. */
+  public long excessBytes() {
+    double excess = 0;
+    for (Segment segment : segments.all()) {
+      if (segments.isSettled(segment)) {
+        excess += segment.sizeBytes() - settings.spaceRatio() * segment.liveBytes();
+        excess -= (double) ALLOWANCE_PER_VALUE * segment.liveValues();
+      }
+    }
+    return Math.max(0, (long) excess);
+  }
+
+  public boolean isCleaning() {
+    return cleaning;
+  }
+
+  public void tick() {
+    ticks++;
+    if (!cleaning) {
+      cold.tidy();
+    }
+  }
+
+  /** Recycles empty segments, and starts a round if one is due. */
+  public void poll() {
+    supply.retireEmpty(log);
+    if (cleaning) {
+      return;
+    }
+    List<Segment> victims = pick();
+    if (!victims.isEmpty()) {
+      cleaning = true;
+      new Survey(index, victims, device.paced(Work.COMPACTION), settings.sliceBytes())
+          .run(windows -> clean(victims, windows));
+    }
+  }
+
+  private List<Segment> pick() {
+    long excess = excessBytes();
+    boolean due = excess > 0 || space.isNearlyFull();
+    var candidates = new ArrayList<Segment>();
+    int newest = 0;
+    for (Segment segment : segments.all()) {
+      newest = segment.number;
+      boolean worthIt = segment.suspect || (due && utilisation(segment) <= MAX_UTILISATION);
+      if (worthIt
+          && segment.liveValues() > 0
+          && segment.restsUntilTick <= ticks
+          && segments.isSettled(segment)) {
+        candidates.add(segment);
+      }
+    }
+    int now = newest + 1;
+    candidates.sort(Comparator.comparingDouble(segment -> -merit(segment, now)));
+    double share = ROUND_SHARE * segments.sizeBytes();
+    double wantedBytes = due ? share + Math.min((double) excess, share) : Double.MAX_VALUE;
+    var victims = new ArrayList<Segment>();
+    int values = 0;
+    for (Segment segment : candidates) {
+      if (wantedBytes <= 0 || values >= Survey.MAX_VALUES) {
+        break;
+      }
+      victims.add(segment);
+      wantedBytes -= (double) (segment.sizeBytes() - segment.liveBytes());
+      values += segment.liveValues();
+    }
+    return victims;
+  }
+
+  /** Space freed over bytes moved, times age: a young segment's values may yet die unaided. */
+  private double merit(Segment segment, int now) {
+    if (segment.suspect) {
+      return Double.MAX_VALUE;
+    }
+    double live = utilisation(segment);
+    return (1 - live) / (live + 0.05) * (space.isFull() ? 1 : Math.sqrt(now - segment.number));
+  }
+
+  private static double utilisation(Segment segment) {
+    return (double) segment.liveBytes() / segment.sizeBytes();
+  }
+
+  private void clean(List<Segment> victims, ArrayDeque<Window> windows) {
+    Window window = windows.poll();
+    if (window == null) {
+      cold.drain(true, () -> log.whenDurable(() -> finish(victims)));
+      return;
+    }
+    // Each victim is freed as soon as it can be, since the next may need its file.
+    boolean endsSegment = windows.isEmpty() || windows.getFirst().segment != window.segment;
+    Runnable next =
+        () -> {
+          if (endsSegment) {
+            log.whenDurable(() -> supply.retireEmpty(log));
+          }
+          device.soon(() -> clean(victims, windows));
+        };
+    window.read(
+        index,
+        device.paced(Work.COMPACTION),
+        (value, stored) -> {
+          if (stored == null) {
+            onDamage.accept(value);
+          } else {
+            cold.add(value, stored);
+          }
+        },
+        _ -> cold.drain(endsSegment, next));
+  }
+
+  private void finish(List<Segment> victims) {
+    victims.forEach(segment -> segment.restsUntilTick = ticks + REST_TICKS);
+    cleaning = false;
+    poll();
+  }
+}

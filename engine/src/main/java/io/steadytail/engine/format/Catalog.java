@@ -1,0 +1,100 @@
+package io.steadytail.engine.format;
+
+import io.steadytail.engine.Position;
+import io.steadytail.engine.format.Manifest.Checkpoint;
+import io.steadytail.engine.format.Manifest.Run;
+import io.steadytail.engine.format.Manifest.SegmentInfo;
+import io.steadytail.engine.io.Device;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** The store's shape as it is now. Change it, then {@link #save} before relying on the change. */
+public final class Catalog {
+  private static final int OPENINGS_KEPT = 64;
+
+  public final ManifestFiles files;
+  public final List<Run> runs = new ArrayList<>();
+  public Checkpoint checkpoint = Checkpoint.START;
+  public boolean lostKeys;
+
+  private final List<Position> openings = new ArrayList<>();
+  private Supplier<List<SegmentInfo>> segments = List::of;
+  private Label label;
+  private int nextNumber = 1;
+
+  public Catalog(Device device, UUID clusterId) {
+    label = new Label(Label.FORMAT, clusterId, 0, 0);
+    files = new ManifestFiles(device, this::describe);
+  }
+
+  public void listSegmentsWith(Supplier<List<SegmentInfo>> lister) {
+    segments = lister;
+  }
+
+  public void create(long storeId) {
+    label = new Label(Label.FORMAT, label.clusterId(), storeId, 0);
+  }
+
+  public void restore(Manifest manifest) {
+    label = manifest.label();
+    nextNumber = manifest.nextNumber();
+    lostKeys = manifest.lostKeys();
+    checkpoint = manifest.checkpoint();
+    openings.addAll(manifest.openings());
+    runs.addAll(manifest.runs());
+  }
+
+  public Label label() {
+    return label;
+  }
+
+  public int takeNumber() {
+    return nextNumber++;
+  }
+
+  public void skipNumber(int taken) {
+    nextNumber = Math.max(nextNumber, taken + 1);
+  }
+
+  public void forgetOpenings() {
+    openings.clear();
+  }
+
+  /** Ends the last opening at the sequence number that recovery reached, and starts another. */
+  public void beginOpening(long opening, long sequence) {
+    if (!openings.isEmpty()) {
+      openings.add(new Position(openings.removeLast().opening(), sequence));
+    }
+    if (openings.size() >= OPENINGS_KEPT) {
+      openings.removeFirst();
+    }
+    openings.add(new Position(opening, sequence));
+  }
+
+  public long opening() {
+    return openings.getLast().opening();
+  }
+
+  public boolean hasReached(Position position, long headSequence) {
+    if (position.opening() == opening()) {
+      return position.sequence() <= headSequence;
+    }
+    for (Position end : openings) {
+      if (end.opening() == position.opening()) {
+        return position.sequence() <= end.sequence();
+      }
+    }
+    return position.equals(Position.START);
+  }
+
+  public void save(Runnable done) {
+    files.save(done);
+  }
+
+  private Manifest describe(long generation) {
+    return new Manifest(
+        label, generation, nextNumber, lostKeys, checkpoint, openings, runs, segments.get());
+  }
+}

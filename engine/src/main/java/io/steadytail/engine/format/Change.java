@@ -1,0 +1,62 @@
+package io.steadytail.engine.format;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import org.jspecify.annotations.Nullable;
+
+/** One record of the log or of a run. Replaying one whose effect is already there is harmless. */
+public sealed interface Change {
+  int partition();
+
+  /**
+   * An item on its way into the log. It is read back as {@link Indexed}.
+   *
+   * @param cache whether its value should be cached
+   */
+  record Put(int partition, long sequence, Item item, long hash, boolean cache) implements Change {
+    public Indexed at(long location) {
+      byte[] value = item.value();
+      return new Indexed(
+          partition,
+          sequence,
+          item.key(),
+          item.version(),
+          item.expiresAtMillis(),
+          value == null ? -1 : value.length,
+          location);
+    }
+  }
+
+  /**
+   * An item without its value.
+   *
+   * @param valueBytes -1 for a tombstone
+   */
+  record Indexed(
+      int partition,
+      long sequence,
+      byte[] key,
+      Version version,
+      long expiresAtMillis,
+      int valueBytes,
+      long location)
+      implements Change {}
+
+  /** Removes a key's entry, unless it is newer than a sequence number. */
+  record Remove(int partition, byte[] key, long sequence) implements Change {}
+
+  /** Gives a value's new location. It does nothing if that very entry is gone. */
+  record Move(int partition, int tag, long sequence, long location) implements Change {}
+
+  record Drop(int partition) implements Change {}
+
+  record State(int partition, byte @Nullable [] state) implements Change {}
+
+  /** The store's user has heard that keys were lost. */
+  record LossAcknowledged() implements Change {
+    @Override
+    public int partition() {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.steadytail.engine.format;
+
+import static io.steadytail.engine.format.MalformedException.require;
+
+import io.steadytail.engine.Position;
+import io.steadytail.engine.io.Sectors;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Which files make up a store.
+ *
+ * @param nextNumber above every segment's and file's number
+ * @param openings oldest first, each with the last sequence number that it is known to have reached
+ * @param runs oldest first
+ * @param segments by number
+ */
+public record Manifest(
+    Label label,
+    long generation,
+    int nextNumber,
+    boolean lostKeys,
+    Checkpoint checkpoint,
+    List<Position> openings,
+    List<Run> runs,
+    List<SegmentInfo> segments) {
+  public static final int MAX_SEGMENT_BYTES = 64 << 20;
+  public static final int MAX_BYTES = 64 << 20;
+
+  private static final int MAX_BLOCK_SECTORS = 2048;
+  private static final int MAX_RUN_SECTORS = Integer.MAX_VALUE / Sectors.BYTES;
+  private static final int MAX_ROW_BYTES = 32;
+
+  /**
+   * The runs hold everything before this point in the log.
+   *
+   * @param batch the number of the batch that comes next
+   * @param sequence the last sequence number before it
+   */
+  public record Checkpoint(int segment, int sector, long batch, long sequence) {
+    public static final Checkpoint START = new Checkpoint(0, Label.SECTORS, 1, 0);
+  }
+
+  /**
+   * @param sequence no entry in the run is newer
+   */
+  public record Run(int fileId, long stamp, int blockSectors, int endSector, long sequence) {
+    public String name() {
+      return "run-" + fileId;
+    }
+
+    public long sizeBytes() {
+      return (long) endSector * Sectors.BYTES;
+    }
+  }
+
+  /**
+   * @param hot whether it takes batches, not the survivors of cleaning
+   * @param sealedAt where its batches end, once a recovery has decided that, or 0
+   */
+  public record SegmentInfo(
+      int number, int fileId, long stamp, int sectors, boolean hot, int sealedAt) {
+    public static String name(int fileId) {
+      return "log-" + fileId;
+    }
+  }
+
+  public ByteBuffer encode() {
+    int rows = openings.size() + runs.size() + segments.size();
+    var out = ByteBuffer.allocate(128 + rows * MAX_ROW_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    label.encode(out);
+    out.putLong(generation).putInt(nextNumber).put((byte) (lostKeys ? 1 : 0));
+    out.putInt(checkpoint.segment).putInt(checkpoint.sector);
+    out.putLong(checkpoint.batch).putLong(checkpoint.sequence);
+    out.putInt(openings.size());
+    for (Position opening : openings) {
+      out.putLong(opening.opening()).putLong(opening.sequence());
+    }
+    out.putInt(runs.size());
+    for (Run run : runs) {
+      out.putInt(run.fileId).putLong(run.stamp).putInt(run.blockSectors);
+      out.putInt(run.endSector).putLong(run.sequence);
+    }
+    out.putInt(segments.size());
+    for (SegmentInfo segment : segments) {
+      out.putInt(segment.number).putInt(segment.fileId).putLong(segment.stamp);
+      out.putInt(segment.sectors).put((byte) (segment.hot ? 1 : 0)).putInt(segment.sealedAt);
+    }
+    return out.putInt(checksum(out)).flip();
+  }
+
+  /** Reads a manifest from position 0. Whatever follows it is ignored. */
+  public static Manifest decode(ByteBuffer in) throws MalformedException {
+    try {
+      Label label = Label.decode(in);
+      long generation = in.getLong();
+      int nextNumber = intIn(in, 1, Integer.MAX_VALUE);
+      boolean lostKeys = in.get() != 0;
+      var checkpoint =
+          new Checkpoint(
+              intIn(in, 0, nextNumber),
+              intIn(in, Label.SECTORS, MAX_SEGMENT_BYTES / Sectors.BYTES),
+              in.getLong(),
+              sequence(in));
+      var openings = new ArrayList<Position>();
+      for (int left = in.getInt(); left > 0; left--) {
+        openings.add(new Position(in.getLong(), in.getLong()));
+      }
+      var runs = new ArrayList<Run>();
+      for (int left = in.getInt(); left > 0; left--) {
+        runs.add(
+            new Run(
+                intIn(in, 1, nextNumber - 1),
+                in.getLong(),
+                intIn(in, 1, MAX_BLOCK_SECTORS),
+                intIn(in, Label.SECTORS, MAX_RUN_SECTORS),
+                sequence(in)));
+        require(runs.getLast().sequence <= checkpoint.sequence, "a run is past the checkpoint");
+      }
+      List<SegmentInfo> segments = decodeSegments(in, nextNumber);
+      require(checksum(in) == in.getInt(), "torn manifest");
+      return new Manifest(
+          label, generation, nextNumber, lostKeys, checkpoint, openings, runs, segments);
+    } catch (BufferUnderflowException _) {
+      throw new MalformedException("the manifest is cut short");
+    }
+  }
+
+  private static List<SegmentInfo> decodeSegments(ByteBuffer in, int nextNumber)
+      throws MalformedException {
+    var segments = new ArrayList<SegmentInfo>();
+    int number = 0;
+    for (int left = in.getInt(); left > 0; left--) {
+      number = intIn(in, number + 1, nextNumber - 1);
+      int fileId = intIn(in, 1, nextNumber - 1);
+      long stamp = in.getLong();
+      int sectors = intIn(in, Label.SECTORS + 1, MAX_SEGMENT_BYTES / Sectors.BYTES);
+      boolean hot = in.get() != 0;
+      segments.add(new SegmentInfo(number, fileId, stamp, sectors, hot, intIn(in, 0, sectors)));
+    }
+    return segments;
+  }
+
+  private static long sequence(ByteBuffer in) throws MalformedException {
+    long sequence = in.getLong();
+    require(sequence >= 0 && sequence <= ChangeCodec.MAX_SEQUENCE, "sequence number");
+    return sequence;
+  }
+
+  private static int intIn(ByteBuffer in, int min, int max) throws MalformedException {
+    int number = in.getInt();
+    require(number >= min && number <= max, "number out of range");
+    return number;
+  }
+
+  private static int checksum(ByteBuffer upToPosition) {
+    var crc = new CRC32C();
+    crc.update(upToPosition.slice(0, upToPosition.position()));
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,170 @@
+package io.steadytail.engine.io;
+
+import io.steadytail.core.disk.DiskFile;
+import io.steadytail.core.pace.Cost;
+import io.steadytail.engine.io.Buffers.Buffer;
+import io.steadytail.engine.io.Sectors.Verdict;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * One use of a file, read and written a slice at a time so that other requests get in between.
+ * Sector n carries {@code stamp + n}, which ties it to this use and to its place.
+ */
+public record SectorFile(Device device, DiskFile file, long stamp) {
+  private static final int READ_ATTEMPTS = 4;
+
+  /** Reads payload. Errors end up in the span's verdicts. */
+  public void read(int offset, int length, Pace pace, Consumer<Span> done) {
+    var span = new Span(offset, length);
+    int block = device.sectorsPerBlock;
+    new Read(span, pace, done, span.firstSector / block * block).next();
+  }
+
+  /**
+   * Writes a buffer, from 0 to its limit, at the start of a sector. It must not change meanwhile.
+   */
+  public void write(
+      int sector,
+      ByteBuffer payload,
+      boolean sync,
+      Pace pace,
+      Runnable done,
+      Consumer<IOException> failed) {
+    int end = sector + device.sectorsFor(payload.limit());
+    new Write(payload, sector, end, sync, pace, done, failed).next();
+  }
+
+  /** Writes empty sectors, and syncs. */
+  public void fill(int sector, int end, Pace pace, Runnable done, Consumer<IOException> failed) {
+    new Write(ByteBuffer.allocate(0), sector, end, true, pace, done, failed).next();
+  }
+
+  private final class Read {
+    private final Span span;
+    private final Pace pace;
+    private final Consumer<Span> done;
+    private int sector;
+    private int attempts;
+
+    Read(Span span, Pace pace, Consumer<Span> done, int sector) {
+      this.span = span;
+      this.pace = pace;
+      this.done = done;
+      this.sector = sector;
+    }
+
+    void next() {
+      int block = device.sectorsPerBlock;
+      int left = Math.ceilDiv(span.endSector() - sector, block) * block;
+      if (left <= 0) {
+        done.accept(span);
+        return;
+      }
+      int bytes = Math.min(left, device.sectorsPerSlice) * Sectors.BYTES;
+      pace.step(new Cost(1, bytes, 0, 0), () -> start(bytes));
+    }
+
+    private void start(int bytes) {
+      Buffer buffer = device.buffers.take(bytes);
+      span.diskReads++;
+      file.read(
+          (long) sector * Sectors.BYTES,
+          buffer.memory().asSlice(0, bytes),
+          pace.work(),
+          device.then(
+              got -> take(buffer, bytes, got, Verdict.DAMAGED),
+              _ -> {
+                if (++attempts < READ_ATTEMPTS) {
+                  device.buffers.give(buffer);
+                  next();
+                } else {
+                  take(buffer, bytes, 0, Verdict.UNREADABLE);
+                }
+              }));
+    }
+
+    private void take(Buffer buffer, int bytes, int got, Verdict ofTheRest) {
+      int end = Math.min(sector + bytes / Sectors.BYTES, span.endSector());
+      for (int s = Math.max(sector, span.firstSector); s < end; s++) {
+        int at = (s - sector) * Sectors.BYTES;
+        span.verdicts[s - span.firstSector] =
+            at + Sectors.BYTES > got
+                ? ofTheRest
+                : device.sectors.judge(buffer.bytes(), at, stamp + s);
+        int start = s * Sectors.PAYLOAD;
+        int from = Math.max(start, span.offset);
+        int to = Math.min(start + Sectors.PAYLOAD, span.offset + span.bytes.length);
+        buffer.bytes().get(at + from - start, span.bytes, from - span.offset, to - from);
+      }
+      device.buffers.give(buffer);
+      sector += bytes / Sectors.BYTES;
+      attempts = 0;
+      next();
+    }
+  }
+
+  private final class Write {
+    private final ByteBuffer payload;
+    private final int end;
+    private final boolean sync;
+    private final Pace pace;
+    private final Runnable done;
+    private final Consumer<IOException> failed;
+    private int sector;
+    private int taken;
+
+    Write(
+        ByteBuffer payload,
+        int sector,
+        int end,
+        boolean sync,
+        Pace pace,
+        Runnable done,
+        Consumer<IOException> failed) {
+      this.payload = payload;
+
+      this.sector = sector;
+      this.end = end;
+      this.sync = sync;
+      this.pace = pace;
+      this.done = done;
+      this.failed = failed;
+    }
+
+    void next() {
+      if (sector == end) {
+        done.run();
+        return;
+      }
+      int bytes = Math.min(end - sector, device.sectorsPerSlice) * Sectors.BYTES;
+      pace.step(new Cost(0, 0, bytes, 0), () -> start(bytes));
+    }
+
+    private void start(int bytes) {
+      Buffer buffer = device.buffers.take(bytes);
+      long offset = (long) sector * Sectors.BYTES;
+      for (int at = 0; at < bytes; at += Sectors.BYTES) {
+        int part = Math.min(payload.limit() - taken, Sectors.PAYLOAD);
+        device.sectors.frame(buffer.bytes(), at, payload, taken, part, stamp + sector++);
+        taken += part;
+      }
+      device.counters.writtenBytes += bytes;
+      file.write(
+          offset,
+          buffer.memory().asSlice(0, bytes),
+          sync && sector == end,
+          pace.work(),
+          device.then(
+              _ -> {
+                device.buffers.give(buffer);
+                next();
+              },
+              cause -> {
+                device.buffers.give(buffer);
+                failed.accept(cause);
+              }));
+    }
+  }
+}

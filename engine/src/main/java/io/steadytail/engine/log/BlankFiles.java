@@ -1,0 +1,128 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.core.disk.DiskFile;
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Label;
+import io.steadytail.engine.format.Manifest.SegmentInfo;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.SectorFile;
+import io.steadytail.engine.io.Sectors;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Log files that hold nothing: recycled ones, or new ones written out in full. A write into one
+ * changes no metadata, so its sync is quick and it can't run out of space.
+ */
+final class BlankFiles {
+  record Blank(int fileId, DiskFile file, int sizeBytes) {}
+
+  private final List<Blank> blanks = new ArrayList<>();
+  private final Device device;
+  private final Catalog catalog;
+  private final Space space;
+  private boolean making;
+
+  BlankFiles(Device device, Catalog catalog, Space space) {
+    this.device = device;
+    this.catalog = catalog;
+    this.space = space;
+  }
+
+  boolean isEmpty() {
+    return blanks.isEmpty();
+  }
+
+  void add(Blank blank) {
+    blanks.add(blank);
+    space.blankBytes += blank.sizeBytes;
+  }
+
+  @Nullable Blank take(int minBytes) {
+    for (int i = 0; i < blanks.size(); i++) {
+      int size = blanks.get(i).sizeBytes;
+      if (size >= minBytes && (space.isFull() || fits(size))) {
+        return removeAt(i);
+      }
+    }
+    return null;
+  }
+
+  /** Deletes the files of the wrong size, and those beyond what will soon be needed. */
+  void trim() {
+    for (int i = blanks.size() - 1; i >= 0; i--) {
+      int size = blanks.get(i).sizeBytes;
+      boolean surplus = blanks.size() > 1 && space.blankBytes > space.maxBlankBytes();
+      if (surplus || space.isTooLarge(size) || (!space.isFull() && !fits(size))) {
+        delete(removeAt(i));
+      }
+    }
+  }
+
+  void deleteOne() {
+    if (!blanks.isEmpty()) {
+      delete(removeAt(0));
+    }
+  }
+
+  /** Makes one more, unless that is under way. The task runs after success or failure. */
+  void make(int minBytes, Runnable then) {
+    if (making) {
+      return;
+    }
+    making = true;
+    int smallest = space.smallestSegmentBytes(minBytes);
+    int size = space.isFull() ? smallest : Math.max(smallest, space.segmentBytes());
+    int fileId = catalog.takeNumber();
+    Runnable finish =
+        () ->
+            space.measure(
+                () -> {
+                  making = false;
+                  then.run();
+                });
+    device.open(
+        SegmentInfo.name(fileId),
+        file -> prewrite(new Blank(fileId, file, size), finish),
+        _ -> device.retry(finish));
+  }
+
+  private void prewrite(Blank blank, Runnable finish) {
+    Consumer<IOException> failed =
+        _ -> {
+          delete(blank);
+          device.retry(finish);
+        };
+    Consumer<Boolean> ready =
+        _ -> {
+          add(blank);
+          finish.run();
+        };
+    Pace pace = device.pressing();
+    Runnable syncName = () -> device.disk.syncFolder(device.then(ready, failed));
+    Runnable fill =
+        () ->
+            new SectorFile(device, blank.file, 0)
+                .fill(Label.SECTORS, blank.sizeBytes / Sectors.BYTES, pace, syncName, failed);
+    catalog.label().forFile(blank.fileId).write(device, blank.file, pace, fill, failed);
+  }
+
+  void delete(Blank blank) {
+    device.close(blank.file);
+    device.delete(SegmentInfo.name(blank.fileId));
+  }
+
+  private boolean fits(int sizeBytes) {
+    return !space.isTooSmall(sizeBytes) && !space.isTooLarge(sizeBytes);
+  }
+
+  private Blank removeAt(int index) {
+    Blank blank = blanks.remove(index);
+    space.blankBytes -= blank.sizeBytes;
+    return blank;
+  }
+}

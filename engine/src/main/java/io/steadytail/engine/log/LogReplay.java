@@ -1,0 +1,226 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.format.Change;
+import io.steadytail.engine.format.ChangeCodec;
+import io.steadytail.engine.format.Label;
+import io.steadytail.engine.format.Location;
+import io.steadytail.engine.format.MalformedException;
+import io.steadytail.engine.format.Manifest.Checkpoint;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.SectorFile;
+import io.steadytail.engine.io.Sectors;
+import io.steadytail.engine.io.Sectors.Verdict;
+import io.steadytail.engine.io.Span;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the log from a checkpoint, and seals its segments where the replay ended.
+ *
+ * <p>It stops at the first damage, which leaves the store as it once was. Skipping ahead could skip
+ * a tombstone. Each batch is held back until the next is seen, because one whose write failed may
+ * be followed by its replacement.
+ */
+public final class LogReplay {
+  private static final Pace PACE = Pace.atOnce(Work.FOREGROUND);
+  private static final int PROBE_SECTORS = 256;
+
+  private record Held(Segment segment, int sector, Batch batch, Span span, boolean wasSealed) {
+    int offset() {
+      return sector * Sectors.PAYLOAD;
+    }
+  }
+
+  private final ArrayDeque<Segment> tail = new ArrayDeque<>();
+  private final Device device;
+  private final Checkpoint checkpoint;
+  private final Predicate<Change> apply;
+  private @Nullable Held held;
+  private long nextBatch;
+  private long replayedBytes;
+  private @Nullable String damagedFile;
+
+  /**
+   * @param apply says whether the change made sense
+   */
+  public LogReplay(
+      Device device, Segments segments, Checkpoint checkpoint, Predicate<Change> apply) {
+    this.device = device;
+    this.checkpoint = checkpoint;
+    this.apply = apply;
+    nextBatch = checkpoint.batch();
+    segments.all().stream().filter(segments::isInTail).forEach(tail::add);
+  }
+
+  public long nextBatch() {
+    return nextBatch;
+  }
+
+  public long replayedBytes() {
+    return replayedBytes;
+  }
+
+  public @Nullable String damagedFile() {
+    return damagedFile;
+  }
+
+  public void run(Runnable done) {
+    Segment segment = tail.poll();
+    if (segment == null || damagedFile != null) {
+      finish(done);
+      return;
+    }
+    int start = segment.number == checkpoint.segment() ? checkpoint.sector() : Label.SECTORS;
+    int end = segment.sealedAt == 0 ? segment.sectors : segment.sealedAt;
+    SectorFile file = segment.file;
+    if (file == null || start > end) {
+      markDamaged(segment);
+      run(done);
+      return;
+    }
+    int probed = Math.min(end - start, PROBE_SECTORS);
+    file.read(
+        start * Sectors.PAYLOAD,
+        probed * Sectors.PAYLOAD,
+        PACE,
+        probe -> {
+          if (probed == end - start || (segment.sealedAt == 0 && isUnused(probe, start))) {
+            parse(segment, probe, start, done);
+          } else {
+            file.read(
+                start * Sectors.PAYLOAD,
+                (end - start) * Sectors.PAYLOAD,
+                PACE,
+                whole -> parse(segment, whole, start, done));
+          }
+        });
+  }
+
+  private static boolean isUnused(Span span, int start) {
+    for (int sector = start; sector < span.endSector(); sector++) {
+      if (span.verdict(sector) == Verdict.INTACT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void parse(Segment segment, Span span, int start, Runnable done) {
+    boolean wasSealed = segment.sealedAt != 0;
+    int sector = start;
+    Verdict verdict = Verdict.INTACT;
+    while (sector < span.endSector() && verdict == Verdict.INTACT && damagedFile == null) {
+      verdict = span.verdict(sector);
+      Batch batch = header(segment, span, sector);
+      if (batch == null) {
+        verdict = verdict == Verdict.INTACT ? Verdict.DAMAGED : verdict;
+      } else {
+        verdict = span.worst(sector * Sectors.PAYLOAD, batch.length());
+        if (verdict == Verdict.INTACT) {
+          accept(new Held(segment, sector, batch, span, wasSealed));
+          sector += batch.sectors();
+        }
+      }
+    }
+    boolean torn = verdict == Verdict.STALE && !wasSealed && !hasBatchAfter(segment, span, sector);
+    if (verdict != Verdict.INTACT && !torn) {
+      markDamaged(segment);
+    }
+    segment.suspect |= span.worst().compareTo(Verdict.STALE) > 0;
+    segment.sealedAt = sector;
+    device.soon(() -> run(done));
+  }
+
+  /** A hole with a batch behind it was synced once, so it is a lost write and not a torn one. */
+  private static boolean hasBatchAfter(Segment segment, Span span, int hole) {
+    for (int sector = hole + 1; sector < span.endSector(); sector++) {
+      if (header(segment, span, sector) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Batch header(Segment segment, Span span, int sector) {
+    if (span.verdict(sector) != Verdict.INTACT) {
+      return null;
+    }
+    Batch batch = Batch.read(span.view(sector * Sectors.PAYLOAD, Batch.HEADER_BYTES));
+    boolean sound =
+        batch.stamp() == segment.stamp
+            && batch.sectors() > 0
+            && batch.sectors() <= span.endSector() - sector
+            && batch.length() >= Batch.HEADER_BYTES
+            && batch.length() <= batch.sectors() * Sectors.PAYLOAD;
+    return sound ? batch : null;
+  }
+
+  private void accept(Held next) {
+    if (held != null
+        && held.segment != next.segment
+        && held.batch.number() == next.batch.number()) {
+      held.segment.sealedAt = held.sector;
+      held.segment.suspect = true;
+      held = next;
+    } else if (next.batch.number() == nextBatch) {
+      applyHeld();
+      held = damagedFile == null ? next : null;
+      nextBatch++;
+    } else {
+      markDamaged(next.segment);
+    }
+  }
+
+  private void applyHeld() {
+    if (held == null) {
+      return;
+    }
+    int offset = held.offset() + Batch.HEADER_BYTES;
+    var bytes = held.span.view(offset, held.batch.length() - Batch.HEADER_BYTES);
+    replayedBytes += (long) held.batch.sectors() * Sectors.BYTES;
+    try {
+      for (Change change : ChangeCodec.readAll(bytes, Location.of(held.segment.number, offset))) {
+        if (!apply.test(change)) {
+          markDamaged(held.segment);
+          return;
+        }
+      }
+    } catch (MalformedException _) {
+      markDamaged(held.segment);
+    }
+  }
+
+  private void markDamaged(Segment segment) {
+    segment.suspect = true;
+    damagedFile = damagedFile == null ? segment.fileName() : damagedFile;
+  }
+
+  private void finish(Runnable done) {
+    applyHeld();
+    if (held == null || held.wasSealed || held.sector % device.sectorsFor(1) != 0) {
+      done.run();
+    } else {
+      ByteBuffer bytes = held.span.view(held.offset(), held.batch.length());
+      rewrite(Objects.requireNonNull(held.segment.file), held.sector, bytes, done);
+    }
+  }
+
+  /**
+   * The last batch may be in the page cache only. A sync is not enough: after a failed one, Linux
+   * calls those pages clean. Writing the same bytes again can't tear anything.
+   */
+  private void rewrite(SectorFile file, int sector, ByteBuffer bytes, Runnable done) {
+    file.write(
+        sector,
+        bytes,
+        true,
+        PACE,
+        done,
+        _ -> device.retry(() -> rewrite(file, sector, bytes, done)));
+  }
+}

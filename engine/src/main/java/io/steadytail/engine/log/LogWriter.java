@@ -1,0 +1,253 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Change;
+import io.steadytail.engine.format.ChangeCodec;
+import io.steadytail.engine.format.Label;
+import io.steadytail.engine.format.Location;
+import io.steadytail.engine.format.Manifest.Checkpoint;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.Sectors;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit. One batch is in flight at a time, so changes become durable in order and only the
+ * last batch can be torn. Each starts on a fresh block, so a synced block is never rewritten.
+ *
+ * <p>After a failed write or sync, nothing more goes to that segment, and the batch is written
+ * again from memory into the next (R9).
+ */
+public final class LogWriter {
+  private static final int MAX_BATCH_CHANGES = 2048;
+
+  private record Waiter(long changes, Runnable task) {}
+
+  private final ArrayDeque<Change> pending = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Device device;
+  private final EngineSettings settings;
+  private final SegmentSupply supply;
+  private final Space space;
+  private final ObjLongConsumer<Change> onDurable;
+  private final int maxBatchBytes;
+  private ByteBuffer scratch = ByteBuffer.allocate(0);
+  private int[] ends = new int[16];
+
+  private @Nullable Segment active;
+  private int segmentNumber;
+  private int sector;
+  private long batchNumber;
+  private boolean busy;
+  private long nextStartNanos;
+  private long loggedBytes;
+  private long pendingBytes;
+  private Work backgroundWork = Work.COMPACTION;
+
+  // Counts of changes.
+  private long accepted;
+  private long durable;
+  private long lastForeground;
+  private long lastRemoval;
+
+  /**
+   * @param onDurable hears of each change in order, with the location at which its bytes end
+   */
+  public LogWriter(
+      Device device,
+      EngineSettings settings,
+      SegmentSupply supply,
+      Space space,
+      ObjLongConsumer<Change> onDurable) {
+    this.device = device;
+    this.settings = settings;
+    this.supply = supply;
+    this.space = space;
+    this.onDurable = onDurable;
+    maxBatchBytes = 4 * settings.sliceBytes();
+  }
+
+  /** Continues after a recovered log, in a segment that is yet to be listed. */
+  public void resume(Catalog catalog, long nextBatch) {
+    segmentNumber = catalog.takeNumber();
+    sector = Label.SECTORS;
+    batchNumber = nextBatch;
+    nextStartNanos = device.loop.nowNanos();
+  }
+
+  public void append(Change change, Work work) {
+    pending.add(change);
+    pendingBytes += ChangeCodec.maxBytes(change);
+    accepted++;
+    if (work == Work.FOREGROUND) {
+      lastForeground = accepted;
+    } else {
+      backgroundWork = work;
+    }
+    if (change instanceof Change.Remove || change instanceof Change.Drop) {
+      lastRemoval = accepted;
+    }
+    schedule();
+  }
+
+  public void whenDurable(Runnable task) {
+    if (durable == accepted && waiters.isEmpty()) {
+      task.run();
+    } else {
+      waiters.add(new Waiter(accepted, task));
+    }
+  }
+
+  public void whenRemovalsDurable(Runnable task) {
+    if (durable >= lastRemoval) {
+      task.run();
+    } else {
+      whenDurable(task);
+    }
+  }
+
+  /** Background work backs off first, so that it never takes the room of a client's write. */
+  public boolean isBackedUp(Work work) {
+    return pendingBytes >= settings.maxPendingBytes() / (work == Work.FOREGROUND ? 1 : 2);
+  }
+
+  public long loggedBytes() {
+    return loggedBytes;
+  }
+
+  /** The end of the durable log. */
+  public Checkpoint checkpoint(long sequence) {
+    return new Checkpoint(segmentNumber, sector, batchNumber, sequence);
+  }
+
+  /** Whether a checkpoint now would let go of a segment. */
+  public boolean isPast(Segment segment) {
+    return segment.number < segmentNumber;
+  }
+
+  /** Moves on from a segment that has become suspect, or too large for what the store holds. */
+  public void tick() {
+    if (!busy && (active == null || supply.isUnfit(active))) {
+      leaveSegment();
+      busy = true;
+      write();
+    }
+  }
+
+  private void schedule() {
+    if (busy || pending.isEmpty()) {
+      return;
+    }
+    busy = true;
+    long waitNanos = nextStartNanos - device.loop.nowNanos();
+    if (waitNanos <= 0 || pendingBytes >= settings.sliceBytes()) {
+      device.soon(this::write);
+    } else {
+      device.after(waitNanos, this::write);
+    }
+  }
+
+  private void write() {
+    int firstBytes = pending.isEmpty() ? 0 : ChangeCodec.maxBytes(pending.getFirst());
+    Segment segment = segmentWithRoom(device.sectorsFor(Batch.HEADER_BYTES + firstBytes));
+    if (segment == null) {
+      return;
+    }
+    if (pending.isEmpty()) {
+      busy = false;
+      return;
+    }
+    int room = Math.min(maxBatchBytes, (segment.sectors - sector) * Sectors.PAYLOAD);
+    ByteBuffer out = buffer(Math.max(room, Batch.HEADER_BYTES + firstBytes));
+    int count = encode(out);
+    int sectors = device.sectorsFor(out.position());
+    new Batch(segment.stamp, batchNumber, out.position(), sectors).writeAtStart(out);
+    nextStartNanos = device.loop.nowNanos() + settings.commitIntervalNanos();
+    Objects.requireNonNull(segment.file)
+        .write(
+            sector,
+            out.flip(),
+            true,
+            Pace.atOnce(lastForeground > durable ? Work.FOREGROUND : backgroundWork),
+            () -> committed(count, sectors),
+            _ -> {
+              segment.suspect = true;
+              leaveSegment();
+              write();
+            });
+  }
+
+  private @Nullable Segment segmentWithRoom(int sectors) {
+    if (active == null || sector + sectors > active.sectors) {
+      leaveSegment();
+      active = supply.takeHot((Label.SECTORS + sectors) * Sectors.BYTES, this::write);
+      if (active != null) {
+        segmentNumber = active.number;
+      }
+    }
+    return active;
+  }
+
+  private void leaveSegment() {
+    if (active != null) {
+      active.open = false;
+      active = null;
+      segmentNumber++;
+      sector = Label.SECTORS;
+    }
+  }
+
+  private ByteBuffer buffer(int maxBytes) {
+    int bytes = (int) Math.min(maxBytes, Batch.HEADER_BYTES + pendingBytes);
+    ByteBuffer out = scratch;
+    if (out.capacity() < bytes) {
+      out = ByteBuffer.allocate(Math.max(bytes, Math.min(2 * bytes, maxBatchBytes)));
+      out.order(ByteOrder.LITTLE_ENDIAN);
+      scratch = bytes <= maxBatchBytes ? out : scratch;
+    }
+    return out.limit(bytes).position(Batch.HEADER_BYTES);
+  }
+
+  private int encode(ByteBuffer out) {
+    int count = 0;
+    for (Change change : pending) {
+      if (count == MAX_BATCH_CHANGES || ChangeCodec.maxBytes(change) > out.remaining()) {
+        break;
+      }
+      ChangeCodec.write(change, out);
+      if (count == ends.length) {
+        ends = Arrays.copyOf(ends, 2 * count);
+      }
+      ends[count++] = out.position();
+    }
+    return count;
+  }
+
+  private void committed(int count, int sectors) {
+    long start = Location.of(segmentNumber, sector * Sectors.PAYLOAD);
+    for (int i = 0; i < count; i++) {
+      Change change = pending.removeFirst();
+      pendingBytes -= ChangeCodec.maxBytes(change);
+      onDurable.accept(change, start + ends[i]);
+    }
+    durable += count;
+    sector += sectors;
+    batchNumber++;
+    loggedBytes += (long) sectors * Sectors.BYTES;
+    space.logged(sectors * Sectors.BYTES);
+    device.counters.commits++;
+    busy = false;
+    schedule();
+    while (!waiters.isEmpty() && waiters.getFirst().changes <= durable && !device.isClosed()) {
+      waiters.removeFirst().task.run();
+    }
+  }
+}

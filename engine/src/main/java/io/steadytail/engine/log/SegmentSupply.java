@@ -1,0 +1,165 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Manifest.SegmentInfo;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.SectorFile;
+import io.steadytail.engine.io.Sectors;
+import io.steadytail.engine.log.BlankFiles.Blank;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns blank files into segments and back.
+ *
+ * <p>A segment is in the manifest before its first write, so a missing one is always noticed. Hot
+ * ones are listed ahead of need and used in order of number, so the log doesn't wait for that.
+ */
+public final class SegmentSupply {
+  private static final int SPARES = 2;
+
+  private final ArrayDeque<Segment> spares = new ArrayDeque<>();
+  private final Device device;
+  private final Catalog catalog;
+  private final Segments segments;
+  private final Space space;
+  private final BlankFiles blanks;
+  private int sparesComing;
+  private int hotNeedBytes;
+  private int coldNeedBytes;
+  private @Nullable Runnable hotWaiter;
+  private @Nullable Consumer<Segment> coldWaiter;
+
+  public SegmentSupply(Device device, Catalog catalog, Segments segments, Space space) {
+    this.device = device;
+    this.catalog = catalog;
+    this.segments = segments;
+    this.space = space;
+    blanks = new BlankFiles(device, catalog, space);
+  }
+
+  /** The next hot segment of at least this size. If there is none yet, the task runs later. */
+  @Nullable Segment takeHot(int minBytes, Runnable tryAgain) {
+    space.needed(minBytes);
+    Segment segment = spares.poll();
+    while (segment != null && segment.sizeBytes() < minBytes) {
+      segment.open = false;
+      segment = spares.poll();
+    }
+    hotNeedBytes = segment == null ? minBytes : 0;
+    hotWaiter = segment == null ? tryAgain : null;
+    replenish();
+    return segment;
+  }
+
+  /** Only one request at a time. */
+  public void takeCold(int minBytes, Consumer<Segment> done) {
+    coldNeedBytes = minBytes;
+    coldWaiter = done;
+    replenish();
+  }
+
+  /** Recycles the segments that nothing needs. */
+  public void retireEmpty(LogWriter log) {
+    for (Segment segment : segments.all().stream().filter(this::isEmpty).toList()) {
+      segment.retiring = true;
+      // A removal shows at once. Until it is durable, a crash would bring its values back.
+      log.whenRemovalsDurable(
+          () -> {
+            segments.remove(segment);
+            catalog.save(() -> recycle(segment));
+          });
+    }
+  }
+
+  /**
+   * @param starved whether a write has failed for lack of space
+   */
+  public void tick(boolean starved) {
+    while (!spares.isEmpty() && isUnfit(spares.getFirst())) {
+      spares.removeFirst().open = false;
+    }
+    if (starved) {
+      blanks.deleteOne();
+    }
+    blanks.trim();
+    replenish();
+  }
+
+  public boolean isUnfit(Segment segment) {
+    return segment.suspect || (space.isTooLarge(segment.sizeBytes()) && !space.isFull());
+  }
+
+  private boolean isEmpty(Segment segment) {
+    return segment.liveValues == 0 && segment.pins == 0 && segments.isSettled(segment);
+  }
+
+  private void recycle(Segment segment) {
+    device.counters.cleanedBytes += segment.sizeBytes();
+    if (segment.file == null) {
+      device.delete(segment.fileName());
+      return;
+    }
+    var blank = new Blank(segment.fileId, segment.file.file(), segment.sizeBytes());
+    if (segment.suspect) {
+      blanks.delete(blank);
+    } else {
+      blanks.add(blank);
+      replenish();
+    }
+  }
+
+  private void replenish() {
+    if (hotWaiter != null) {
+      addSpares(1);
+    }
+    Consumer<Segment> waiter = coldWaiter;
+    Blank cold = waiter == null ? null : blanks.take(coldNeedBytes);
+    if (waiter != null && cold != null) {
+      coldWaiter = null;
+      list(cold, false, waiter);
+    }
+    int wanted = space.isFull() ? 1 : SPARES;
+    addSpares(wanted);
+    if (spares.size() + sparesComing < wanted) {
+      blanks.make(hotNeedBytes, this::replenish);
+    } else if (coldWaiter != null) {
+      blanks.make(coldNeedBytes, this::replenish);
+    } else if (blanks.isEmpty() && !space.isFull()) {
+      // Ballast: if something else fills the disk, cleaning still has a file to start with.
+      blanks.make(0, this::replenish);
+    }
+  }
+
+  private void addSpares(int wanted) {
+    while (spares.size() + sparesComing < wanted) {
+      Blank blank = blanks.take(hotNeedBytes);
+      if (blank == null) {
+        return;
+      }
+      sparesComing++;
+      list(blank, true, this::spareReady);
+    }
+  }
+
+  private void spareReady(Segment segment) {
+    sparesComing--;
+    spares.add(segment);
+    Runnable waiter = hotWaiter;
+    if (waiter != null) {
+      hotWaiter = null;
+      waiter.run();
+    }
+  }
+
+  private void list(Blank blank, boolean hot, Consumer<Segment> done) {
+    long stamp = device.loop.random().nextLong();
+    int sectors = blank.sizeBytes() / Sectors.BYTES;
+    var info = new SegmentInfo(catalog.takeNumber(), blank.fileId(), stamp, sectors, hot, 0);
+    var segment = new Segment(info, new SectorFile(device, blank.file(), stamp));
+    segment.open = true;
+    segments.add(segment);
+    catalog.save(() -> done.accept(segment));
+  }
+}

@@ -1,0 +1,65 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Label;
+import io.steadytail.engine.format.Location;
+import io.steadytail.engine.index.Index;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The segments that the manifest lists, in order of number, and how much of each is live. */
+public final class Segments implements Index.Usage {
+  private final Map<Integer, Segment> byNumber = new LinkedHashMap<>();
+  private final Catalog catalog;
+  private long sizeBytes;
+
+  public Segments(Catalog catalog) {
+    this.catalog = catalog;
+    catalog.listSegmentsWith(() -> all().stream().map(Segment::info).toList());
+  }
+
+  public @Nullable Segment get(int number) {
+    return byNumber.get(number);
+  }
+
+  public Collection<Segment> all() {
+    return byNumber.values();
+  }
+
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  public void add(Segment segment) {
+    byNumber.put(segment.number, segment);
+    sizeBytes += segment.sizeBytes();
+  }
+
+  /** Whether a restart would replay it. */
+  public boolean isInTail(Segment segment) {
+    return segment.hot
+        && segment.number >= catalog.checkpoint.segment()
+        && segment.sealedAt != Label.SECTORS;
+  }
+
+  /** Whether only its live values keep it. */
+  public boolean isSettled(Segment segment) {
+    return !segment.open && !segment.retiring && !isInTail(segment);
+  }
+
+  @Override
+  public void count(int sign, long location, int valueBytes) {
+    Segment segment = get(Location.segment(location));
+    if (segment != null) {
+      segment.liveValues += sign;
+      segment.liveBytes += (long) sign * (Location.MARK_BYTES + valueBytes);
+    }
+  }
+
+  void remove(Segment segment) {
+    byNumber.remove(segment.number);
+    sizeBytes -= segment.sizeBytes();
+  }
+}

@@ -1,0 +1,111 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.index.Tally;
+import io.steadytail.engine.io.Device;
+
+/** How large segments should be, and whether the disk has room to spare. */
+public final class Space {
+  private static final int BLOCK_BYTES = 4096;
+  private static final int RUN_BYTES_PER_ENTRY = 36;
+
+  private final Device device;
+  private final EngineSettings settings;
+  private final Tally live;
+  private long freeBytes = Long.MAX_VALUE / 2;
+  private long recentBytes;
+  private int largestWriteBytes;
+  private boolean measuring;
+
+  /** Prewritten files that hold nothing. */
+  long blankBytes;
+
+  public Space(Device device, EngineSettings settings, Tally live) {
+    this.device = device;
+    this.settings = settings;
+    this.live = live;
+  }
+
+  /** Small for a small, idle store; large enough to make changing segments rare in a busy one. */
+  public int segmentBytes() {
+    long wanted = Math.max(live.liveBytes() / 64, recentBytes / 2);
+    int usual = Math.clamp(wanted, settings.minSegmentBytes(), settings.maxSegmentBytes());
+    return wholeBlocks(Math.max(usual, 2 * largestWriteBytes));
+  }
+
+  public long blankBytes() {
+    return blankBytes;
+  }
+
+  /** About the size of a run that holds every entry. */
+  public long imageBytes() {
+    return live.keyBytes() + RUN_BYTES_PER_ENTRY * live.entries();
+  }
+
+  /** What is left is kept for tombstones, states, cleaning and merging. */
+  public boolean isFull() {
+    return freeBytes + blankBytes < reserveBytes();
+  }
+
+  public boolean isNearlyFull() {
+    return freeBytes + blankBytes < 2 * reserveBytes();
+  }
+
+  /** Nothing is latched: the store is full only for as long as this finds it so. */
+  public void measure(Runnable done) {
+    if (measuring) {
+      done.run();
+      return;
+    }
+    measuring = true;
+    device.disk.freeBytes(
+        device.then(
+            bytes -> {
+              measuring = false;
+              freeBytes = Math.min(bytes, Long.MAX_VALUE / 2);
+              done.run();
+            },
+            _ -> {
+              measuring = false;
+              done.run();
+            }));
+  }
+
+  public void tick() {
+    recentBytes /= 2;
+    largestWriteBytes -= Math.ceilDiv(largestWriteBytes, 64);
+  }
+
+  void logged(int bytes) {
+    recentBytes += bytes;
+  }
+
+  /** A segment of this size was needed for a single write, and probably will be again. */
+  void needed(int bytes) {
+    largestWriteBytes = Math.max(largestWriteBytes, bytes);
+  }
+
+  int smallestSegmentBytes(int neededBytes) {
+    return wholeBlocks(Math.max(settings.minSegmentBytes(), neededBytes));
+  }
+
+  boolean isTooSmall(int sizeBytes) {
+    return sizeBytes < Math.max(segmentBytes() / 4, largestWriteBytes);
+  }
+
+  public boolean isTooLarge(int sizeBytes) {
+    return sizeBytes > 4L * segmentBytes();
+  }
+
+  long maxBlankBytes() {
+    return Math.max(2L * segmentBytes() + 2 * recentBytes, live.liveBytes() / 10);
+  }
+
+  private long reserveBytes() {
+    return 6L * segmentBytes() + 2 * imageBytes();
+  }
+
+  private static int wholeBlocks(int bytes) {
+    return Math.ceilDiv(bytes, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+}

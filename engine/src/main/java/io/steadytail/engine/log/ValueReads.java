@@ -1,0 +1,122 @@
+package io.steadytail.engine.log;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.format.Location;
+import io.steadytail.engine.index.Index;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.Span;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads values from the log. Clients' reads never wait behind large values or background work. */
+public final class ValueReads {
+  private static final int MAX_WAITING = 16_384;
+
+  private record Read(
+      StoredValue value,
+      Segment segment,
+      Work work,
+      long deadlineNanos,
+      Consumer<byte @Nullable []> done) {}
+
+  private final Device device;
+  private final Segments segments;
+  private final Index index;
+  private final Consumer<StoredValue> onDamage;
+  private final int sliceBytes;
+  private final Queue small = new Queue(64);
+  private final Queue large = new Queue(2);
+  private final Queue background = new Queue(8);
+
+  public ValueReads(
+      Device device,
+      Segments segments,
+      Index index,
+      int sliceBytes,
+      Consumer<StoredValue> onDamage) {
+    this.device = device;
+    this.segments = segments;
+    this.index = index;
+    this.sliceBytes = sliceBytes;
+    this.onDamage = onDamage;
+  }
+
+  public void read(
+      StoredValue value, Work work, long deadlineNanos, Consumer<byte @Nullable []> done) {
+    Segment segment = segments.get(Location.segment(value.location()));
+    if (segment == null || segment.file == null) {
+      onDamage.accept(value);
+      done.accept(null);
+      return;
+    }
+    Queue queue =
+        work != Work.FOREGROUND ? background : value.valueBytes() > sliceBytes ? large : small;
+    if (queue.waiting.size() >= MAX_WAITING) {
+      done.accept(null);
+      return;
+    }
+    segment.pins++;
+    queue.waiting.add(new Read(value, segment, work, deadlineNanos, done));
+    queue.startMore();
+  }
+
+  private byte @Nullable [] valueIn(Span span, Read read) {
+    StoredValue value = read.value;
+    ByteBuffer stored =
+        read.segment.storedValue(span, value.offset(), value.valueBytes(), value.sequence());
+    if (stored == null) {
+      onDamage.accept(value);
+      return null;
+    }
+    byte[] bytes = new byte[value.valueBytes()];
+    stored.get(Location.MARK_BYTES, bytes);
+    if (read.work == Work.FOREGROUND) {
+      int ref = index.find(value.partition(), value.tag(), value.sequence());
+      if (ref != Index.NONE) {
+        index.cacheValue(value.partition(), ref, value.tag(), bytes);
+      }
+    }
+    return bytes;
+  }
+
+  private final class Queue {
+    final ArrayDeque<Read> waiting = new ArrayDeque<>();
+    private int freeSlots;
+
+    Queue(int maxInFlight) {
+      freeSlots = maxInFlight;
+    }
+
+    void startMore() {
+      while (freeSlots > 0 && !waiting.isEmpty() && !device.isClosed()) {
+        Read read = waiting.removeFirst();
+        if (read.deadlineNanos != Long.MAX_VALUE
+            && device.loop.nowNanos() - read.deadlineNanos > 0) {
+          read.segment.pins--;
+          read.done.accept(null);
+        } else {
+          freeSlots--;
+          device.counters.valueReads++;
+          Objects.requireNonNull(read.segment.file)
+              .read(
+                  read.value.offset(),
+                  read.value.storedBytes(),
+                  Pace.atOnce(read.work),
+                  span -> finish(read, span));
+        }
+      }
+    }
+
+    private void finish(Read read, Span span) {
+      freeSlots++;
+      read.segment.pins--;
+      device.counters.valueDiskReads += span.diskReads();
+      read.done.accept(valueIn(span, read));
+      startMore();
+    }
+  }
+}

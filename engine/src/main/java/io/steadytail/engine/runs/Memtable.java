@@ -1,0 +1,105 @@
+package io.steadytail.engine.runs;
+
+import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Change;
+import io.steadytail.engine.format.Change.Drop;
+import io.steadytail.engine.format.Change.Indexed;
+import io.steadytail.engine.format.Change.LossAcknowledged;
+import io.steadytail.engine.format.Change.Move;
+import io.steadytail.engine.format.Change.Put;
+import io.steadytail.engine.format.Change.Remove;
+import io.steadytail.engine.format.Change.State;
+import io.steadytail.engine.index.Index;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Applies changes to memory, and knows which of them the runs lack.
+ *
+ * <p>New entries need no copy here: they are the end of each partition's list in the index. Only
+ * edits to older entries, and states, are kept aside until the next flush.
+ */
+public final class Memtable {
+  private final Index index;
+  private final Catalog catalog;
+  private final NavigableMap<Integer, byte[]> states = new TreeMap<>();
+  private final NavigableMap<Integer, State> changedStates = new TreeMap<>();
+  private NavigableMap<Integer, List<Change>> edits = new TreeMap<>();
+  private int editCount;
+  private long sequence;
+
+  public Memtable(Index index, Catalog catalog) {
+    this.index = index;
+    this.catalog = catalog;
+  }
+
+  /** The last durable sequence number. */
+  public long sequence() {
+    return sequence;
+  }
+
+  public void advanceTo(long durableSequence) {
+    sequence = Math.max(sequence, durableSequence);
+  }
+
+  public NavigableMap<Integer, byte[]> copyOfStates() {
+    return new TreeMap<>(states);
+  }
+
+  /**
+   * Says whether the change could follow what is there. Only a forged file holds one that can't.
+   */
+  public boolean apply(Change change) {
+    switch (change) {
+      case Indexed entry -> {
+        if (entry.sequence() <= index.lastSequence(entry.partition())) {
+          return false;
+        }
+        index.put(entry, KeyOrder.hash(entry.key()), null);
+        advanceTo(entry.sequence());
+      }
+      case Remove remove -> {
+        index.remove(remove.partition(), remove.key(), remove.sequence());
+        record(change);
+      }
+      case Move move -> {
+        if (index.move(move)) {
+          record(change);
+        }
+      }
+      case Drop drop -> {
+        index.drop(drop.partition());
+        record(change);
+      }
+      case State state -> {
+        states.compute(state.partition(), (_, _) -> state.state());
+        changedStates.put(state.partition(), state);
+      }
+      case LossAcknowledged _ -> catalog.lostKeys = false;
+      case Put _ -> throw new IllegalArgumentException("a put is indexed with its location");
+    }
+    return true;
+  }
+
+  int editCount() {
+    return editCount;
+  }
+
+  /** Hands over the edits and states since the last call, by partition. */
+  public NavigableMap<Integer, List<Change>> takeEdits() {
+    changedStates.values().forEach(this::record);
+    changedStates.clear();
+    NavigableMap<Integer, List<Change>> taken = edits;
+    edits = new TreeMap<>();
+    editCount = 0;
+    return taken;
+  }
+
+  private void record(Change change) {
+    edits.computeIfAbsent(change.partition(), _ -> new ArrayList<>()).add(change);
+    editCount++;
+  }
+}

@@ -1,0 +1,98 @@
+package io.steadytail.engine.runs;
+
+import io.steadytail.engine.format.Change;
+import io.steadytail.engine.format.Change.State;
+import io.steadytail.engine.format.ChangeCodec;
+import io.steadytail.engine.index.Index;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Feeds a run from memory, a block at a time: for each partition its edits, then its entries in a
+ * range of sequence numbers.
+ *
+ * <p>The index goes on changing meanwhile. An entry that is replaced or removed before its turn is
+ * left out, which is safe because the change that did so is later in the log.
+ */
+final class RunContents {
+  final long upToSequence;
+
+  private final Index index;
+  private final NavigableMap<Integer, List<Change>> edits;
+  private final long afterSequence;
+  private final TreeSet<Integer> partitionsLeft;
+  private int editsDone;
+  private long sequenceDone;
+  private boolean blockIsFull;
+
+  RunContents(
+      Index index,
+      NavigableMap<Integer, List<Change>> edits,
+      long afterSequence,
+      long upToSequence) {
+    this.index = index;
+    this.edits = edits;
+    this.afterSequence = afterSequence;
+    this.upToSequence = upToSequence;
+    sequenceDone = afterSequence;
+    partitionsLeft = new TreeSet<>(edits.navigableKeySet());
+    for (int p = index.nextPartition(0); p != Index.NONE; p = index.nextPartition(p + 1)) {
+      if (index.lastSequence(p) > afterSequence) {
+        partitionsLeft.add(p);
+      }
+    }
+  }
+
+  /** Everything up to a sequence number, which makes all earlier runs needless. */
+  static RunContents image(Index index, Map<Integer, byte[]> states, long upToSequence) {
+    var edits = new TreeMap<Integer, List<Change>>();
+    states.forEach(
+        (partition, state) -> edits.put(partition, List.of(new State(partition, state))));
+    return new RunContents(index, edits, 0, upToSequence);
+  }
+
+  boolean isDone() {
+    return partitionsLeft.isEmpty();
+  }
+
+  void fill(ByteBuffer block) {
+    blockIsFull = false;
+    while (!isDone()) {
+      int partition = partitionsLeft.first();
+      List<Change> ofPartition = edits.getOrDefault(partition, List.of());
+      while (editsDone < ofPartition.size() && add(ofPartition.get(editsDone), block)) {
+        editsDone++;
+      }
+      if (!blockIsFull && partition >= 0) {
+        index.walk(partition, sequenceDone, ref -> addEntry(partition, ref, block));
+      }
+      if (blockIsFull) {
+        return;
+      }
+      partitionsLeft.removeFirst();
+      editsDone = 0;
+      sequenceDone = afterSequence;
+    }
+  }
+
+  private boolean addEntry(int partition, int ref, ByteBuffer block) {
+    long sequence = index.entries.sequence(ref);
+    if (sequence > upToSequence || !add(index.entries.indexed(partition, ref), block)) {
+      return false;
+    }
+    sequenceDone = sequence;
+    return true;
+  }
+
+  private boolean add(Change change, ByteBuffer block) {
+    blockIsFull = ChangeCodec.maxBytes(change) > block.remaining();
+    if (!blockIsFull) {
+      ChangeCodec.write(change, block);
+    }
+    return !blockIsFull;
+  }
+}

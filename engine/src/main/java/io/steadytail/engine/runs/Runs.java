@@ -1,0 +1,183 @@
+package io.steadytail.engine.runs;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Manifest.Checkpoint;
+import io.steadytail.engine.format.Manifest.Run;
+import io.steadytail.engine.index.Index;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.Sectors;
+import io.steadytail.engine.log.LogWriter;
+import io.steadytail.engine.log.Space;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Flushes the memtable to a new run, and merges all runs into one.
+ *
+ * <p>Only a restart reads runs, so their number never slows a lookup. A merge reads none either:
+ * the index already is their merged form. Flushes go on while a merge is held back.
+ */
+public final class Runs {
+  private static final int MAX_RUNS = 256;
+  private static final int MAX_EDITS = 65_536;
+  private static final double MAX_SIZE_OVER_IMAGE = 1.5;
+
+  private final Device device;
+  private final EngineSettings settings;
+  private final Catalog catalog;
+  private final Index index;
+  private final Memtable memtable;
+  private final LogWriter log;
+  private final Space space;
+  private Map<Integer, byte[]> flushedStates = Map.of();
+  private long flushedLogBytes;
+  private boolean flushing;
+  private boolean merging;
+  private boolean damaged;
+
+  public Runs(
+      Device device,
+      EngineSettings settings,
+      Catalog catalog,
+      Index index,
+      Memtable memtable,
+      LogWriter log,
+      Space space) {
+    this.device = device;
+    this.settings = settings;
+    this.catalog = catalog;
+    this.index = index;
+    this.memtable = memtable;
+    this.log = log;
+    this.space = space;
+  }
+
+  /** Memory now holds exactly what the runs do. */
+  public void loaded() {
+    flushedStates = memtable.copyOfStates();
+  }
+
+  public void replayed(long bytes) {
+    flushedLogBytes = -bytes;
+  }
+
+  public long tailBytes() {
+    return log.loggedBytes() - flushedLogBytes;
+  }
+
+  public long sizeBytes() {
+    long bytes = 0;
+    for (Run run : catalog.runs) {
+      bytes += run.sizeBytes();
+    }
+    return bytes;
+  }
+
+  public boolean isFlushDue() {
+    long share = Math.max(index.tally.liveBytes() / 8, 2L * space.segmentBytes());
+    return tailBytes() >= Math.min(settings.maxTailBytes(), share)
+        || memtable.editCount() >= MAX_EDITS;
+  }
+
+  /** The size of the runs over that at which they are merged. */
+  public double mergePressure() {
+    double limit = MAX_SIZE_OVER_IMAGE * space.imageBytes() + settings.minSegmentBytes();
+    return Math.max(sizeBytes() / limit, (double) catalog.runs.size() / MAX_RUNS);
+  }
+
+  /** Memory has all that the runs held, so a merge heals them. */
+  public void foundDamaged() {
+    damaged = true;
+  }
+
+  public void flush(Runnable done) {
+    if (flushing) {
+      return;
+    }
+    flushing = true;
+    Checkpoint next = log.checkpoint(memtable.sequence());
+    long after = catalog.checkpoint.sequence();
+    long logBytes = log.loggedBytes();
+    var edits = memtable.takeEdits();
+    var states = memtable.copyOfStates();
+    write(
+        () -> new RunContents(index, edits, after, next.sequence()),
+        device.pressing(),
+        run -> {
+          device.counters.flushedBytes += run.sizeBytes();
+          catalog.runs.add(run);
+          catalog.checkpoint = next;
+          flushedStates = states;
+          flushedLogBytes = logBytes;
+          catalog.save(
+              () -> {
+                flushing = false;
+                done.run();
+              });
+        });
+  }
+
+  public void mergeIfDue() {
+    boolean due = damaged || (catalog.runs.size() > 1 && mergePressure() >= 1);
+    if (merging || !due || catalog.runs.isEmpty()) {
+      return;
+    }
+    merging = true;
+    damaged = false;
+    replaceAll(device.paced(Work.COMPACTION), () -> merging = false);
+  }
+
+  /** Makes what recovery could read the whole of the store, so that no later one reads more. */
+  public void startOver(Runnable done) {
+    catalog.checkpoint = log.checkpoint(memtable.sequence());
+    memtable.takeEdits();
+    loaded();
+    flushedLogBytes = 0;
+    replaceAll(Pace.atOnce(Work.FOREGROUND), done);
+  }
+
+  private void replaceAll(Pace pace, Runnable done) {
+    List<Run> replaced = List.copyOf(catalog.runs);
+    Map<Integer, byte[]> states = flushedStates;
+    long sequence = catalog.checkpoint.sequence();
+    write(
+        () -> RunContents.image(index, states, sequence),
+        pace,
+        run -> {
+          device.counters.mergedBytes += run.sizeBytes();
+          catalog.runs.subList(0, replaced.size()).clear();
+          catalog.runs.addFirst(run);
+          catalog.save(
+              () -> {
+                replaced.forEach(old -> device.delete(old.name()));
+                done.run();
+              });
+        });
+  }
+
+  /**
+   * Tries until it succeeds. A run shows removals early, so it counts only once they are durable.
+   */
+  private void write(Supplier<RunContents> contents, Pace pace, Consumer<Run> done) {
+    int blockSectors = Math.max(4096, settings.sliceBytes() / 2) / Sectors.BYTES;
+    new RunWriter(
+            device,
+            catalog,
+            blockSectors,
+            contents.get(),
+            pace,
+            run -> {
+              if (run == null) {
+                device.after(settings.tickNanos() / 2, () -> write(contents, pace, done));
+              } else {
+                log.whenRemovalsDurable(() -> done.accept(run));
+              }
+            })
+        .start();
+  }
+}

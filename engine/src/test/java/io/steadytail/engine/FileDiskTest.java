@@ -1,0 +1,105 @@
+package io.steadytail.engine;
+
+import static io.steadytail.engine.StoreRig.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Limits;
+import io.steadytail.core.Version;
+import io.steadytail.core.disk.Disk;
+import io.steadytail.core.disk.DiskFile;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.files.FileDisk;
+import io.steadytail.testkit.UnlimitedPacer;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileDiskTest {
+  private static final int KEYS = 3000;
+
+  @TempDir Path folder;
+  @AutoClose final ThreadLoop loop = new ThreadLoop();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readsStopAtTheEndOfAFileOfAnyLength(boolean direct) throws IOException {
+    Files.write(folder.resolve("short"), StoreRig.value(1, 5000));
+    try (var disk = new FileDisk(loop, folder, direct)) {
+      DiskFile file = loop.await(done -> disk.open("short", done));
+      MemorySegment buffer = Arena.ofAuto().allocate(16_384, disk.alignmentBytes());
+      int first = loop.await(done -> file.read(0, buffer, Work.FOREGROUND, done));
+      int past = loop.await(done -> file.read(8192, buffer, Work.SCRUB, done));
+      assertThat(List.of(first, past)).containsExactly(5000, 0);
+      assertThatThrownBy(() -> loop.<Boolean>await(done -> disk.rename("none", "other", done)))
+          .hasCauseInstanceOf(NoSuchFileException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoreInANewFolderKeepsItsValuesOverARestart(boolean direct) {
+    try (var disk = new FileDisk(loop, folder.resolve("node/shard-0"), direct)) {
+      LsmStore writer = open(disk);
+      for (int round = 0; round < 8 * KEYS; round += 100) {
+        int first = round;
+        loop.await(
+            done -> {
+              for (int i = first; i < first + 100; i++) {
+                var item = new Item(key(i), new Version(i + 1, 1, 0), Item.NEVER, value(i));
+                assertThat(writer.put(i % KEYS % 5, item, Work.FOREGROUND))
+                    .isEqualTo(Store.Put.ACCEPTED);
+              }
+              writer.whenDurable(() -> done.succeeded(true));
+            });
+      }
+      close(writer);
+    }
+    try (var disk = new FileDisk(loop, folder.resolve("node/shard-0"), direct)) {
+      LsmStore reader = open(disk);
+      assertThat(loop.call(reader::hasLostKeys)).isFalse();
+      for (int last = 7 * KEYS; last < 8 * KEYS; last++) {
+        int i = last;
+        byte[] read =
+            loop.await(
+                done ->
+                    reader.readValue(
+                        i % KEYS % 5, key(i), Work.FOREGROUND, Long.MAX_VALUE, done::succeeded));
+        assertThat(read).isEqualTo(value(i));
+      }
+      close(reader);
+    }
+  }
+
+  private static byte[] key(int write) {
+    return bytes("key" + write % KEYS);
+  }
+
+  private static byte[] value(int write) {
+    return StoreRig.value(write, write % KEYS == 17 ? Limits.MAX_VALUE_BYTES : 1000);
+  }
+
+  private LsmStore open(Disk disk) {
+    var settings = EngineSettings.defaults(1 << 20, 64 << 20);
+    return loop.await(
+        done ->
+            LsmStore.open(loop, disk, new UnlimitedPacer(loop), settings, StoreRig.CLUSTER, done));
+  }
+
+  private void close(LsmStore store) {
+    loop.await(
+        done -> {
+          store.close();
+          done.succeeded(true);
+        });
+  }
+}

@@ -1,0 +1,152 @@
+package io.steadytail.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Work;
+import java.time.Duration;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Seeded runs against a model. {@code -Dengine.seeds=N} runs more of them. */
+class RandomFaultsTest {
+  private static final int SEEDS = Integer.getInteger("engine.seeds", 150);
+  private static final long FIRST_SEED = Long.getLong("engine.firstSeed", 0);
+  private static final int ROUNDS = 8;
+
+  @Test
+  void crashKeepsAPrefixThatHoldsEveryDurableChange() {
+    eachRound(
+        work -> {
+          work.run(work.random.nextInt(600));
+          crashAndCheck(work);
+        });
+  }
+
+  @Test
+  void failedWritesAndSyncsOnlyDelayDurability() {
+    eachRound(
+        work -> {
+          work.rig.disk.failSyncs(work.random.nextInt(4) * 0.1);
+          work.rig.disk.failWrites(work.random.nextInt(3) * 0.03);
+          work.run(work.random.nextInt(400));
+          crashAndCheck(work);
+        });
+  }
+
+  @Test
+  void fullDiskLosesNothingAndNeedsNoRestart() {
+    eachRound(
+        work -> {
+          work.rig.disk.capacity(work.rig.disk.usedBytes() + work.random.nextInt(150_000));
+          work.run(work.random.nextInt(600));
+          if (work.random.nextBoolean()) {
+            work.rig.disk.heal();
+            work.rig.rest(2);
+            work.checkEverything();
+            assertThat(work.rig.store.room(true, false)).isEqualTo(Store.Put.ACCEPTED);
+          } else {
+            work.rig.kill();
+            work.rig.disk.heal();
+            work.rig.disk.powerLoss();
+            reopenAndCheck(work);
+          }
+        });
+  }
+
+  @Test
+  void damageIsNeverSilentAndNeverGivesAWrongValue() {
+    eachRound(
+        work -> {
+          work.run(work.random.nextInt(600));
+          work.rig.sync();
+          work.valuesMayBeDamaged = true;
+          String harm = work.rig.disk.damageSomething();
+          if (work.random.nextBoolean()) {
+            work.run(work.random.nextInt(200));
+            work.rig.sync();
+          }
+          Position head = work.rig.store.head();
+          work.rig.powerCycle();
+          if (work.rig.store.hasLostKeys()) {
+            assertThat(work.rig.store.hasReached(head)).isFalse();
+            adoptWhatIsLeft(work);
+          } else {
+            assertThat(work.model.recover(work.entries(), work.rig.store.recoveredStates()))
+                .as(harm)
+                .isTrue();
+          }
+          refetchDamagedValues(work);
+        });
+  }
+
+  private static void crashAndCheck(Workload work) {
+    Position head = work.rig.store.head();
+    do {
+      work.rig.kill();
+      if (work.random.nextBoolean()) {
+        work.rig.disk.powerLoss();
+      }
+      work.rig.beginOpening();
+      work.rig.world.runFor(Duration.ofNanos(work.random.nextInt(15_000_000)));
+    } while (work.random.nextInt(3) == 0);
+    reopenAndCheck(work);
+    assertThat(work.rig.store.hasReached(head)).isTrue();
+  }
+
+  private static void reopenAndCheck(Workload work) {
+    work.rig.open();
+    assertThat(work.rig.store.hasLostKeys()).as("lost keys").isFalse();
+    assertThat(work.model.recover(work.entries(), work.rig.store.recoveredStates()))
+        .as("a prefix")
+        .isTrue();
+    work.checkEverything();
+    assertThat(work.rig.reportedDamage).isEmpty();
+  }
+
+  private static void adoptWhatIsLeft(Workload work) {
+    var left = new Model.Contents(new TreeMap<>(), new TreeMap<>(work.rig.store.recoveredStates()));
+    work.entries()
+        .forEach(
+            (name, entry) -> {
+              Item written = work.everWritten.get(entry.version());
+              assertThat(written.key()).isEqualTo(entry.key());
+              left.items().put(name, written);
+            });
+    work.model.restart(left);
+    work.rig.store.acknowledgeLostKeys();
+  }
+
+  /** Plays the peer: whatever the scrub reports is stored again, and then all must be readable. */
+  private static void refetchDamagedValues(Workload work) {
+    work.rig.rest(10);
+    for (String name : work.model.accepted.items().keySet()) {
+      if (work.rig.reportedDamage.contains(name)) {
+        Item item = work.model.accepted.items().get(name);
+        int partition = name.charAt(0) - '0';
+        assertThat(work.rig.store.put(partition, item, Work.REPAIR)).isEqualTo(Store.Put.ACCEPTED);
+        work.rig.sync();
+        work.inSequenceOrder = false;
+      }
+    }
+    work.valuesMayBeDamaged = false;
+    work.checkEverything();
+  }
+
+  private static void eachRound(Consumer<Workload> round) {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        .forEach(
+            seed -> {
+              try {
+                var work = new Workload(seed);
+                for (int i = 0; i < ROUNDS; i++) {
+                  round.accept(work);
+                }
+              } catch (RuntimeException | AssertionError failure) {
+                throw new AssertionError("seed " + seed, failure);
+              }
+            });
+  }
+}
