@@ -1,0 +1,42 @@
+package io.steadytail.replica;
+
+import static io.steadytail.replica.Rig.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.Item;
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
+import org.junit.jupiter.api.Test;
+
+class VotesTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void readerCanSettleAVersionButNotWrite() {
+    Item fare = item("fare", 1, "12");
+    rig.a.write(fare);
+    rig.network.setRights("probe", Rights.READ);
+
+    var settled =
+        (Reply.Held) rig.b.ask(new Request.Settle(1, fare.key(), fare.version(), rig.a.id));
+    assertThat(settled.version()).isEqualTo(fare.version());
+    assertThat(rig.b.write(item("fare", 2, "0"), 0))
+        .isEqualTo(new Reply.Declined(1, Reply.Reason.FORBIDDEN));
+  }
+
+  @Test
+  void absurdVersionIsRefused() {
+    assertThat(rig.a.write(item("fare", Long.MAX_VALUE, "0"), 0))
+        .isEqualTo(new Reply.Declined(1, Reply.Reason.BAD_VERSION));
+    assertThat(rig.a.value("fare")).isNull();
+  }
+
+  @Test
+  void lateWriteIsAcknowledgedButChangesNothing() {
+    rig.a.write(item("fare", 2, "new"));
+    rig.a.write(item("fare", 1, "old"));
+
+    assertThat(rig.a.value("fare")).isEqualTo("new");
+  }
+}
