@@ -11,6 +11,7 @@
 
   <properties>
     <skip.lib>false</skip.lib>
+    <excludeGroupIds>com.fasterxml.jackson.core</excludeGroupIds>
   </properties>
 
   <dependencies>
@@ -43,13 +44,6 @@
       <groupId>org.apache.cassandra</groupId>
       <artifactId>java-driver-core</artifactId>
       <version>4.19.4</version>
-      <exclusions>
-        <!-- Jackson 2 serves only the driver's cloud features, and its jars share Jackson 3's names. -->
-        <exclusion>
-          <groupId>com.fasterxml.jackson.core</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.steadytail</groupId>
@@ -57,4 +51,28 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Cassandra's driver needs Jackson 2, whose jars would take the names of Jackson 3's. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>jackson-2</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>com.fasterxml.jackson.core</includeGroupIds>
+              <excludeGroupIds>none</excludeGroupIds>
+              <prependGroupId>true</prependGroupId>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -70,7 +70,7 @@ public final class Stage implements AutoCloseable {
     if (!isCassandra() && options.form != Form.CI) {
       turnLogOver();
     }
-    warmUpSeconds = isCassandra() ? 60 : options.form.pick(20, 20, 3);
+    warmUpSeconds = options.form == Form.CI ? 3 : isCassandra() ? 60 : 20;
     long start = Instant.now().getEpochSecond() + 2 + warmUpSeconds;
     load =
         new Load(
