@@ -2,6 +2,7 @@ package io.steadytail.client.quorum;
 
 import io.steadytail.core.Loop;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Alarms {
   private static final int TICK_SHIFT = 17; // 131 microseconds
-  private static final int SLOTS = 1024;
+  private static final int SLOTS = 4096;
   private static final long STALL_TICKS = 8;
+
+  /** Then the sockets get their turn, since their replies end operations and wakes rarely do. */
+  private static final int MOST_WAKES_AT_ONCE = 256;
 
   private final Loop loop;
   private final @Nullable Operation<?>[] heads = new Operation<?>[SLOTS];
@@ -34,7 +38,7 @@ final class Alarms {
     if (timer == null && !ringing) {
       firstTick = (now >> TICK_SHIFT) + 1;
     }
-    long tick = Math.clamp((atNanos >> TICK_SHIFT) + 1, firstTick, firstTick + SLOTS - 2);
+    long tick = Math.clamp((atNanos >> TICK_SHIFT) + 1, firstTick, firstTick + SLOTS - 1);
     int slot = slotOf(tick);
     if (operation.alarmSlot == slot) {
       return;
@@ -93,22 +97,24 @@ final class Alarms {
     }
     ringing = true;
     try {
-      for (long tick = nextTick(); tick <= nowTick; tick = nextTick()) {
-        firstTick = tick + 1;
-        wakeAll(tick, now);
-      }
-      firstTick = Math.max(firstTick, nowTick + 1);
+      wakeDue(nowTick, now);
     } finally {
       ringing = false;
       if (!occupied.isEmpty()) {
-        arm(nextTick(), now);
+        arm(Math.max(nextTick(), nowTick + 1), now);
       }
     }
   }
 
-  /** Nothing can be set in the slot meanwhile: it is the one that {@link #set} stops short of. */
-  private void wakeAll(long tick, long now) {
-    for (Operation<?> due = heads[slotOf(tick)]; due != null; due = heads[slotOf(tick)]) {
+  private void wakeDue(long nowTick, long now) {
+    for (int woken = 0; woken < MOST_WAKES_AT_ONCE; woken++) {
+      long tick = nextTick();
+      if (tick > nowTick) {
+        firstTick = nowTick + 1;
+        return;
+      }
+      firstTick = tick;
+      Operation<?> due = Objects.requireNonNull(heads[slotOf(tick)]);
       cancel(due);
       due.wake(now);
     }

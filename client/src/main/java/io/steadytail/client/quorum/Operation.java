@@ -222,7 +222,7 @@ abstract class Operation<T extends @Nullable Object> {
       wait = seats.nanosUntilLate(now);
     }
     if (wait == Long.MAX_VALUE) {
-      wait = Math.clamp((now - startNanos) / 2, MILLI / 4, 25 * MILLI);
+      wait = Math.clamp((now - startNanos) / 2, MILLI / 4, 50 * MILLI);
     }
     if (!done) {
       context.alarms.set(this, now + Math.min(wait, deadlineNanos - now), now);

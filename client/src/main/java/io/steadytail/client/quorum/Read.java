@@ -126,7 +126,7 @@ public final class Read extends Operation<@Nullable Found> {
     begun = true;
     // A value read before the versions are known may be wasted. When disks are short, don't risk
     // it.
-    versionsFirst |= inFlux && !context.retries.hasSpare();
+    versionsFirst |= inFlux && context.patience.disksAreShort(now);
     if (withValue
         && !versionsFirst
         && seats.awaitedValues() == 0
@@ -152,10 +152,7 @@ public final class Read extends Operation<@Nullable Found> {
     if (third.asks == 0 && (seats.responsive(now) & third.bit()) != 0) {
       // Its value is often the median's, which saves a round.
       boolean value =
-          withValue
-              && seats.awaitedValues() == 0
-              && context.retries.hasSpare()
-              && context.retries.trySpend(now);
+          withValue && seats.awaitedValues() == 0 && !context.patience.disksAreShort(now);
       ask(third, value, Count.THIRD_REPLIES, now);
     }
     return (seats.timely(now) & third.bit()) != 0;
@@ -174,7 +171,7 @@ public final class Read extends Operation<@Nullable Found> {
           && quorum == Votes.ALL_THREE
           && valueAsks < 3
           && seats.awaitedValues() == 0
-          && context.retries.hasSpare()) {
+          && !context.patience.disksAreShort(now)) {
         askForValue(seats, sources & seats.responsive(now), Count.VALUE_REFETCHES, now);
       }
       if ((seats.awaitedValues() & seats.timely(now)) == 0) {
@@ -220,8 +217,7 @@ public final class Read extends Operation<@Nullable Found> {
         why == Count.REDIRECTS
             && seats.busy() != 0
             && seat.peer.wasBusyWithin(OVERLOADED_NANOS, now);
-    boolean paid = (overloaded || why == Count.VALUE_REFETCHES) && context.retries.trySpend(now);
-    if (overloaded && !paid) {
+    if (overloaded && !context.retries.trySpend(now)) {
       refuseAsBusy(now);
     } else if (!ask(seat, true, why, now)) {
       askForValue(seats, eligible & ~seat.bit(), why, now);

@@ -122,7 +122,12 @@ final class Seats {
       Call call = seat.call;
       if (call != null && !context.patience.isLate(call, now)) {
         long lateIn = call.sentNanos() + context.patience.lateNanos(call.kind()) - now;
-        wait = Math.min(wait, Math.min(lateIn, context.patience.frozenNanos()));
+        wait =
+            Math.min(
+                wait,
+                call.kind() == Kind.UNTIMED
+                    ? lateIn
+                    : Math.min(lateIn, context.patience.frozenNanos()));
       }
     }
     return wait;

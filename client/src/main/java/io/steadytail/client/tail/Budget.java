@@ -34,7 +34,7 @@ public final class Budget {
 
   /** The allowance lets a quiet client get through a lossy network. */
   public static Budget forRetries(long now) {
-    return new Budget(0.035, 64, 32, now);
+    return new Budget(0.03, 64, 32, now);
   }
 
   public void earn(long now) {

@@ -21,18 +21,30 @@ public final class Patience {
 
   private double valueNanos = LEAST_LATE_NANOS;
   private double versionNanos = LEAST_LATE_NANOS;
+  private boolean refusedValue;
+  private long refusedValueAtNanos;
 
   void record(Kind kind, long latencyNanos) {
     if (kind == Kind.VALUE) {
       valueNanos = stepTowards(VALUE_QUANTILE, valueNanos, latencyNanos);
     } else {
       versionNanos = stepTowards(VERSION_QUANTILE, versionNanos, latencyNanos);
+      if (8.0 * latencyNanos < versionNanos) {
+        // The congestion is over, and until the estimate follows a freeze would be found late.
+        versionNanos = Math.max(LEAST_LATE_NANOS, versionNanos * (1 - STEP));
+      }
     }
   }
 
-  /** After this, a request is worth hedging. */
+  /**
+   * After this, a request is worth hedging. Slow disks raise it only so far. Slow versions mean
+   * that loops are congested, maybe this one, and then looking at each request often makes that
+   * worse.
+   */
   public long lateNanos(Kind kind) {
-    return Math.min((long) (kind == Kind.VERSION ? versionNanos : valueNanos), MOST_LATE_NANOS);
+    long version = Math.min((long) versionNanos, 100 * MILLI);
+    long value = Math.max(version, Math.min((long) valueNanos, MOST_LATE_NANOS));
+    return kind == Kind.VERSION ? version : kind == Kind.VALUE ? value : 3 * value;
   }
 
   public boolean isLate(Call call, long now) {
@@ -51,12 +63,25 @@ public final class Patience {
 
   /** A replica that answers nothing for this long, not even from memory, is taken for dead. */
   public long deadNanos() {
-    return Math.clamp(4 * (long) versionNanos, 8 * MILLI, 100 * MILLI);
+    return Math.clamp(4 * (long) versionNanos, 8 * MILLI, 200 * MILLI);
   }
 
   /** After this, a request to a live replica is taken for lost. */
   public long lostNanos() {
     return Math.max(50 * MILLI, 2 * (long) Math.max(valueNanos, versionNanos));
+  }
+
+  /**
+   * Whether values wait for disks so long, or are refused, that no request for one may be wasted.
+   */
+  public boolean disksAreShort(long now) {
+    return (valueNanos > MOST_LATE_NANOS && valueNanos > 2 * versionNanos)
+        || (refusedValue && now - refusedValueAtNanos < 1000 * MILLI);
+  }
+
+  void noteRefusedValue(long now) {
+    refusedValue = true;
+    refusedValueAtNanos = now;
   }
 
   /** The steps up and down cancel out where the estimate is the quantile. */

@@ -180,6 +180,9 @@ public final class Peer {
     } else if (reply instanceof Reply.Declined declined) {
       if (declined.reason() == Reason.BUSY) {
         busyAtNanos = now;
+        if (kind == Kind.VALUE) {
+          patience.noteRefusedValue(now);
+        }
         latency(kind).raise(2 * patience.deadNanos(), now);
       } else if (declined.reason() == Reason.CATCHING_UP) {
         ramp.setBack(now);
