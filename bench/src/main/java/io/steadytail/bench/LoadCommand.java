@@ -1,13 +1,13 @@
 package io.steadytail.bench;
 
+import io.steadytail.bench.driver.ClientOptions;
+import io.steadytail.bench.driver.Target;
 import io.steadytail.bench.load.Load;
 import io.steadytail.bench.load.Requests;
 import io.steadytail.bench.load.Sweep;
 import io.steadytail.bench.load.Workload;
 import io.steadytail.bench.result.LoadReport;
 import io.steadytail.bench.result.Window;
-import io.steadytail.bench.target.ClientOptions;
-import io.steadytail.bench.target.Target;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.steadytail.bench.load;
 
 import io.steadytail.bench.check.Ledger;
 import io.steadytail.bench.check.Ledger.Change;
+import io.steadytail.bench.driver.Target;
+import io.steadytail.bench.driver.Target.Answer;
 import io.steadytail.bench.result.Kind;
-import io.steadytail.bench.target.Target;
-import io.steadytail.bench.target.Target.Answer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

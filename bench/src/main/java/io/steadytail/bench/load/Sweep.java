@@ -1,9 +1,9 @@
 package io.steadytail.bench.load;
 
 import io.steadytail.bench.check.Ledger.Change;
+import io.steadytail.bench.driver.Target.Answer;
 import io.steadytail.bench.result.Kind;
 import io.steadytail.bench.result.Window;
-import io.steadytail.bench.target.Target.Answer;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;

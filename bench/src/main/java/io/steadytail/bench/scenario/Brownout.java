@@ -1,10 +1,10 @@
 package io.steadytail.bench.scenario;
 
+import io.steadytail.bench.driver.ClientOptions.Via;
+import io.steadytail.bench.driver.Target;
 import io.steadytail.bench.result.Kind;
 import io.steadytail.bench.result.Latency;
 import io.steadytail.bench.result.Window;
-import io.steadytail.bench.target.ClientOptions.Via;
-import io.steadytail.bench.target.Target;
 import io.steadytail.client.Count;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.steadytail.bench.scenario;
 
+import io.steadytail.bench.driver.ClientOptions;
 import io.steadytail.bench.load.Workload;
 import io.steadytail.bench.rig.RigOptions;
-import io.steadytail.bench.target.ClientOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,5 +1,7 @@
 package io.steadytail.bench.scenario;
 
+import io.steadytail.bench.driver.Alternating;
+import io.steadytail.bench.driver.ClientOptions.Via;
 import io.steadytail.bench.load.Load;
 import io.steadytail.bench.load.Requests;
 import io.steadytail.bench.load.Sweep;
@@ -7,8 +9,6 @@ import io.steadytail.bench.result.Window;
 import io.steadytail.bench.rig.CassandraNodes;
 import io.steadytail.bench.rig.Rig;
 import io.steadytail.bench.rig.SteadytailNodes;
-import io.steadytail.bench.target.Alternating;
-import io.steadytail.bench.target.ClientOptions.Via;
 import io.steadytail.bench.watch.History;
 import io.steadytail.bench.watch.Poller;
 import io.steadytail.bench.watch.Sample;

@@ -10,8 +10,8 @@ public enum Stat {
   DISK_BYTES(false, engine("diskBytes")),
   DEBT_BYTES(false, engine("garbageBytes")),
   RUNS(false, engine("runs")),
-  PARTITIONS_WHOLE(false, shards(shard -> shard.requiredAt("/replicas/whole").asDouble())),
-  PARTITIONS_BEHIND(false, shards(shard -> shard.requiredAt("/replicas/behind").size())),
+  PARTITIONS_WHOLE(false, shards(shard -> shard.requiredAt("/status/whole").asDouble())),
+  PARTITIONS_BEHIND(false, shards(shard -> shard.requiredAt("/status/behind").size())),
   PARTITIONS_NOT_VOTING(false, shards(Stat::notVoting)),
   RESIDENT_BYTES(false, kernel("residentBytes")),
 
@@ -51,7 +51,7 @@ public enum Stat {
   }
 
   private static ToDoubleFunction<JsonNode> replica(String name) {
-    return shards(shard -> shard.requiredAt("/replicas/counters/" + name).asDouble());
+    return shards(shard -> shard.requiredAt("/status/counters/" + name).asDouble());
   }
 
   private static ToDoubleFunction<JsonNode> scheduler(String event) {
@@ -64,7 +64,7 @@ public enum Stat {
 
   private static double notVoting(JsonNode shard) {
     return shard
-        .requiredAt("/replicas/behind")
+        .requiredAt("/status/behind")
         .valueStream()
         .filter(partition -> !partition.required("voting").asBoolean())
         .count();

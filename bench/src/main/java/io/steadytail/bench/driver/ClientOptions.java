@@ -1,0 +1,113 @@
+package io.steadytail.bench.driver;
+
+import io.steadytail.client.ClientSettings;
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.CoordinatorSettings.Choice;
+import io.steadytail.client.CoordinatorSettings.Disagreement;
+import io.steadytail.client.CoordinatorSettings.Hedging;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * Which client carries the load, and how it is set. What is not given keeps the client's default.
+ */
+public final class ClientOptions {
+  /** An interface to a store. */
+  public enum Via {
+    JAVA,
+    REDIS,
+    /** The Redis protocol too; a rig starts a gateway for it. */
+    GATEWAY,
+    CASSANDRA
+  }
+
+  @Option(names = "--via", description = "java (default), redis, gateway or cassandra.")
+  public Via via = Via.JAVA;
+
+  @Option(
+      names = "--threads",
+      description = "The client's threads (default: half the cores, at most 4).")
+  int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  @Option(names = "--timeout-millis", description = "When a request fails (default: 1000).")
+  int timeoutMillis = 1000;
+
+  @Option(names = "--choice", description = "Java: peak_ewma, c3 or fixed replica order.")
+  @Nullable Choice choice;
+
+  @Option(names = "--affinity", arity = "1", description = "Java: key affinity, true or false.")
+  @Nullable Boolean affinity;
+
+  @Option(names = "--hedging", description = "Java: budgeted, off or unbudgeted.")
+  @Nullable Hedging hedging;
+
+  @Option(names = "--disagreement", description = "Java: median or write_back.")
+  @Nullable Disagreement disagreement;
+
+  @Option(names = "--connections", description = "Redis: connections in all (default: 24).")
+  int connections = 24;
+
+  @Option(
+      names = "--pipeline",
+      description = "Redis: unanswered commands a connection (default: 256).")
+  int pipeline = 256;
+
+  @Option(names = "--driver-hedge-millis", description = "Cassandra: delay of the driver's hedge.")
+  int driverHedgeMillis;
+
+  @Option(names = "--speculative-retry", description = "Cassandra: for a new table (default: 99p).")
+  String speculativeRetry = "99p";
+
+  @Option(
+      names = "--blocking-repair",
+      description = "Cassandra: blocking read repair, for a new table.")
+  boolean blockingRepair;
+
+  public int arrivalThreads() {
+    return Math.ceilDiv(threads, 3);
+  }
+
+  public Target open(List<InetSocketAddress> seeds) {
+    Duration timeout = Duration.ofMillis(timeoutMillis);
+    return switch (via) {
+      case JAVA -> openJava(seeds, coordinator());
+      case REDIS, GATEWAY -> new RedisTarget(seeds, threads, connections, pipeline, timeout);
+      case CASSANDRA ->
+          new CassandraTarget(
+              seeds,
+              threads,
+              timeout,
+              new CassandraTarget.Tuning(driverHedgeMillis, speculativeRetry, blockingRepair));
+    };
+  }
+
+  public Target openWithoutHedges(List<InetSocketAddress> seeds) {
+    return openJava(seeds, coordinator().withHedging(Hedging.OFF));
+  }
+
+  /** For a machine so busy that only an answer that never comes is a failure. */
+  public void bePatient() {
+    timeoutMillis = 10_000;
+  }
+
+  private Target openJava(List<InetSocketAddress> seeds, CoordinatorSettings coordinator) {
+    String[] addresses =
+        seeds.stream()
+            .map(seed -> seed.getHostString() + ":" + seed.getPort())
+            .toArray(String[]::new);
+    return new JavaTarget(
+        ClientSettings.of(addresses).withLoops(threads).withCoordinator(coordinator),
+        Duration.ofMillis(timeoutMillis));
+  }
+
+  private CoordinatorSettings coordinator() {
+    CoordinatorSettings settings = CoordinatorSettings.defaults();
+    settings = choice == null ? settings : settings.withChoice(choice);
+    settings = affinity == null ? settings : settings.withKeyAffinity(affinity);
+    settings = hedging == null ? settings : settings.withHedging(hedging);
+    return disagreement == null ? settings : settings.withDisagreement(disagreement);
+  }
+}

@@ -1,0 +1,178 @@
+package io.steadytail.bench.driver;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.redis.ErrorRedisMessage;
+import io.netty.handler.codec.redis.RedisArrayAggregator;
+import io.netty.handler.codec.redis.RedisBulkStringAggregator;
+import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.handler.codec.redis.RedisMessage;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's Redis connections. A command waits for one with room in its pipeline. The generator
+ * bounds how many can wait.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures close the channel, which is watched.
+final class RedisPool {
+  private static final long SWEEP_MILLIS = 100;
+
+  record Call<T extends @Nullable Object>(
+      List<byte[]> words, Function<RedisMessage, T> parse, Target.Answer<T> answer, long nanos) {
+    void complete(RedisMessage reply) {
+      if (reply instanceof ErrorRedisMessage error) {
+        answer.failed(error.content(), !error.content().startsWith("TRYAGAIN"));
+      } else {
+        answer.succeeded(parse.apply(reply));
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final int pipeline;
+  private final long timeoutNanos;
+  private final Queue<Call<?>> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final List<Connection> open = new ArrayList<>();
+  private final ArrayDeque<Connection> withRoom = new ArrayDeque<>();
+
+  RedisPool(EventLoop loop, List<InetSocketAddress> addresses, int pipeline, long timeoutNanos) {
+    this.loop = loop;
+    this.pipeline = pipeline;
+    this.timeoutNanos = timeoutNanos;
+    addresses.forEach(this::connect);
+    loop.scheduleAtFixedRate(this::expire, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void submit(Call<?> call) {
+    waiting.add(call);
+    scheduleDrain();
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+      loop.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    drainScheduled.set(false);
+    while (!waiting.isEmpty() && !withRoom.isEmpty()) {
+      withRoom.remove().fill();
+    }
+  }
+
+  private void expire() {
+    long oldest = System.nanoTime() - timeoutNanos;
+    while (!waiting.isEmpty() && waiting.element().nanos() < oldest) {
+      waiting.remove().answer().failed("timed out waiting for a connection", false);
+    }
+    for (Connection connection : List.copyOf(open)) {
+      if (!connection.sent.isEmpty() && connection.sent.element().nanos() < oldest) {
+        connection.channel.close();
+      }
+    }
+  }
+
+  private void connect(InetSocketAddress address) {
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new RedisDecoder(),
+                            new RedisBulkStringAggregator(),
+                            new RedisArrayAggregator(),
+                            new Connection(channel));
+                  }
+                })
+            .connect(address);
+    connecting
+        .channel()
+        .closeFuture()
+        .addListener(
+            _ -> {
+              if (!loop.isShuttingDown()) {
+                loop.schedule(() -> connect(address), SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+              }
+            });
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
+    private final Channel channel;
+    private final ArrayDeque<Call<?>> sent = new ArrayDeque<>();
+
+    Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    void fill() {
+      ByteBuf out = channel.alloc().ioBuffer(4096);
+      while (sent.size() < pipeline && !waiting.isEmpty()) {
+        Call<?> call = waiting.remove();
+        sent.add(call);
+        ByteBufUtil.writeAscii(out, "*" + call.words().size() + "\r\n");
+        for (byte[] word : call.words()) {
+          ByteBufUtil.writeAscii(out, "$" + word.length + "\r\n");
+          out.writeBytes(word).writeByte('\r').writeByte('\n');
+        }
+      }
+      if (sent.size() < pipeline) {
+        withRoom.add(this);
+      }
+      channel.writeAndFlush(out);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      open.add(this);
+      withRoom.add(this);
+      scheduleDrain();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, RedisMessage reply) {
+      if (sent.size() == pipeline) {
+        withRoom.add(this);
+        scheduleDrain();
+      }
+      sent.remove().complete(reply);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      open.remove(this);
+      withRoom.remove(this);
+      sent.forEach(call -> call.answer().failed("the connection closed or timed out", true));
+      sent.clear();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      channel.close();
+    }
+  }
+}
