@@ -35,7 +35,7 @@ final class Grow implements Scenario {
     double leaversShare = stage.latest().of(LEAVER, Stat.LIVE_BYTES);
     int left = stage.mark("one leaves");
     Process leaver = stage.rig.release(LEAVER);
-    stage.nodes().command("node", "leave", SteadytailNodes.name(LEAVER));
+    stage.nodes().command("node", "remove", "--no-wait", SteadytailNodes.name(LEAVER));
     settle(stage, "leaving", left, leaversShare, () -> !leaver.isAlive());
   }
 

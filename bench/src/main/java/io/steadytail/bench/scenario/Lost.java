@@ -17,7 +17,7 @@ final class Lost implements Scenario {
     stage.mark("kill -9");
     stage.pass(stage.time(20, 10, 4));
     int decided = stage.mark("removed");
-    stage.nodes().command("node", "remove", SteadytailNodes.name(VICTIM));
+    stage.nodes().command("node", "remove", "--no-wait", SteadytailNodes.name(VICTIM));
     stage.deadline("three copies", decided, 180, stage::isHealthy);
     int end = stage.pass(stage.time(20, 10, 1));
     double copied =

@@ -10,12 +10,13 @@ public enum Stat {
   DISK_BYTES(false, engine("diskBytes")),
   DEBT_BYTES(false, engine("garbageBytes")),
   RUNS(false, engine("runs")),
-  PARTITIONS_WHOLE(false, shards(shard -> shard.requiredAt("/status/whole").asDouble())),
-  PARTITIONS_BEHIND(false, shards(shard -> shard.requiredAt("/status/behind").size())),
-  PARTITIONS_NOT_VOTING(false, shards(Stat::notVoting)),
-  RESIDENT_BYTES(false, kernel("residentBytes")),
+  PARTITIONS_WHOLE(false, at("/whole")),
+  PARTITIONS_BEHIND(
+      false, stats -> stats.required("behind").valueStream().mapToDouble(JsonNode::asDouble).sum()),
+  PARTITIONS_NOT_VOTING(false, at("/notVoting")),
+  RESIDENT_BYTES(false, at("/kernel/residentBytes")),
 
-  KERNEL_WRITTEN_BYTES(true, kernel("writtenBytes")),
+  KERNEL_WRITTEN_BYTES(true, at("/kernel/writtenBytes")),
   INGESTED_BYTES(true, engine("ingestedBytes")),
   MERGED_BYTES(true, engine("mergedBytes")),
   CLEANED_BYTES(true, engine("cleanedBytes")),
@@ -42,31 +43,19 @@ public enum Stat {
     this.reader = reader;
   }
 
-  private static ToDoubleFunction<JsonNode> shards(ToDoubleFunction<JsonNode> figure) {
-    return stats -> stats.required("shards").valueStream().mapToDouble(figure).sum();
+  private static ToDoubleFunction<JsonNode> at(String pointer) {
+    return stats -> stats.requiredAt(pointer).asDouble();
   }
 
   private static ToDoubleFunction<JsonNode> engine(String name) {
-    return shards(shard -> shard.requiredAt("/engine/" + name).asDouble());
+    return stats -> stats.required("engines").valueStream().mapToDouble(at("/" + name)).sum();
   }
 
-  private static ToDoubleFunction<JsonNode> replica(String name) {
-    return shards(shard -> shard.requiredAt("/status/counters/" + name).asDouble());
+  private static ToDoubleFunction<JsonNode> replica(String event) {
+    return stats -> stats.required("replica").path(event).asDouble(0);
   }
 
   private static ToDoubleFunction<JsonNode> scheduler(String event) {
     return stats -> stats.requiredAt("/scheduler/events").path(event).asDouble(0);
-  }
-
-  private static ToDoubleFunction<JsonNode> kernel(String name) {
-    return stats -> stats.requiredAt("/kernel/" + name).asDouble();
-  }
-
-  private static double notVoting(JsonNode shard) {
-    return shard
-        .requiredAt("/status/behind")
-        .valueStream()
-        .filter(partition -> !partition.required("voting").asBoolean())
-        .count();
   }
 }
