@@ -1,6 +1,7 @@
 package io.steadytail.replica;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
@@ -40,6 +41,8 @@ final class Pull {
   private final BooleanSupplier wanted;
   private final Consumer<@Nullable Standing> done;
 
+  private boolean rescanning;
+
   /** One listing, and the entries of it that have not been looked at yet. */
   private record Page(Standing standing, Body.Listing listing, Queue<Entry> left) {}
 
@@ -71,6 +74,15 @@ final class Pull {
     list(partition.state.cursorInto(source).position());
   }
 
+  /**
+   * Compares everything, and leaves the cursor alone, since purging rests on it. It takes no
+   * tombstone for a key that is absent here, or purged ones would be handed back and forth.
+   */
+  void rescan() {
+    rescanning = true;
+    list(Position.START);
+  }
+
   private void list(Position after) {
     partition.call(source, new Body.ListChanges(after, work, listOnly != null), this::onListing);
   }
@@ -97,7 +109,9 @@ final class Pull {
   }
 
   private boolean lacks(Entry listed) {
-    return !store.newestAccepted(partition.id, listed.key()).isAtLeast(listed.version());
+    Version held = store.newestAccepted(partition.id, listed.key());
+    return !held.isAtLeast(listed.version())
+        && !(rescanning && listed.isTombstone() && held.equals(Version.ABSENT));
   }
 
   private void fetchNext(Page page) {
@@ -187,7 +201,7 @@ final class Pull {
             return;
           }
           Position next = page.listing().next();
-          if (listOnly == null) {
+          if (listOnly == null && !rescanning) {
             partition.state.cursors.put(source, new Cursor(next, page.standing().fence().rank()));
           }
           if (page.listing().last()) {

@@ -16,6 +16,7 @@ final class Repair {
   private long rescanDueNanos;
   private int life;
   private boolean busy;
+  private boolean rescanning;
   private int rounds;
   private Map<Integer, Cursor> savedCursors = Map.of();
 
@@ -32,10 +33,10 @@ final class Repair {
       return;
     }
     busy = true;
-    if (shard.now() - rescanDueNanos >= 0) {
+    rescanning = shard.now() - rescanDueNanos >= 0;
+    if (rescanning) {
       // Comparing every version again finds whatever a bug may have hidden behind a cursor.
       rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
-      partition.state.cursors.clear();
     }
     int mine = life;
     shard.repairTurns().take(release -> pullFrom(partition.sources(), mine, release));
@@ -46,13 +47,19 @@ final class Repair {
   }
 
   private void pullFrom(List<Integer> sources, int mine, Runnable release) {
+    if (sources.isEmpty() && rescanning) {
+      rescanning = false;
+      pullFrom(partition.sources(), mine, release);
+      return;
+    }
     if (sources.isEmpty() || mine != life) {
       release.run();
       endRound();
       return;
     }
     int source = sources.getFirst();
-    new Pull(
+    Pull pull =
+        new Pull(
             partition,
             source,
             Work.REPAIR,
@@ -60,12 +67,16 @@ final class Repair {
             false,
             () -> mine == life,
             last -> {
-              if (last != null && mine == life) {
+              if (last != null && mine == life && !rescanning) {
                 seal.onPulled(source, last);
               }
               pullFrom(sources.subList(1, sources.size()), mine, release);
-            })
-        .start();
+            });
+    if (rescanning) {
+      pull.rescan();
+    } else {
+      pull.start();
+    }
   }
 
   private void endRound() {
