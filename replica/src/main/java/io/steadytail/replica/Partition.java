@@ -13,6 +13,7 @@ import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,10 +91,16 @@ final class Partition {
 
   /** The median of the members' wall clocks, so that one wrong clock expires nothing. */
   long agreedMillis() {
-    List<Integer> members = state.placement.members();
-    long a = clockOf(members.get(0));
-    long b = clockOf(members.get(1));
-    return Math.max(Math.min(a, b), Math.min(Math.max(a, b), clockOf(members.get(2))));
+    return median(earliestClockOf(0), earliestClockOf(1), earliestClockOf(2));
+  }
+
+  /**
+   * When a life that is given as a duration starts. Doubt rounds up here and down in {@link
+   * #agreedMillis}, so neither one wrong clock nor a late reading cuts a life short.
+   */
+  long lifeStartMillis() {
+    long median = median(latestClockOf(0), latestClockOf(1), latestClockOf(2));
+    return median == Long.MAX_VALUE ? shard.loop().wallMillis() : median;
   }
 
   /** Whether a peer's copy may hold values whose tombstones are gone, so nobody pulls from it. */
@@ -231,12 +238,25 @@ final class Partition {
     shard.store().drop(id);
   }
 
-  private long clockOf(int node) {
+  private long earliestClockOf(int member) {
+    return clockOf(member, Peer::earliestWallMillis, Long.MIN_VALUE);
+  }
+
+  private long latestClockOf(int member) {
+    return clockOf(member, Peer::latestWallMillis, Long.MAX_VALUE);
+  }
+
+  private long clockOf(int member, ToLongFunction<Peer> reading, long unknown) {
+    int node = state.placement.members().get(member);
     if (node == shard.self()) {
       return shard.loop().wallMillis();
     }
     Peer peer = peer(node);
-    return peer == null ? Long.MIN_VALUE : peer.wallMillis();
+    return peer == null ? unknown : reading.applyAsLong(peer);
+  }
+
+  private static long median(long a, long b, long c) {
+    return Math.max(Math.min(a, b), Math.min(Math.max(a, b), c));
   }
 
   private void derive() {

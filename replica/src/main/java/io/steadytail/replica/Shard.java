@@ -182,7 +182,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
   private void onPeerMessage(Link link, Holdings held, PeerMessage message) {
     if (message instanceof PeerMessage.Ping ping && !shard.peers().isRemoved(ping.from())) {
-      link.send(shard.peers().pong());
+      link.send(shard.peers().pong(ping));
     } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
       Replica replica = held.learn(call);
       if (replica != null) {

@@ -152,7 +152,7 @@ final class Votes {
       return;
     }
     boolean toWrite = read.want() == Want.TO_WRITE || read.want() == Want.TO_DELETE;
-    long now = toWrite || (entry != null && entry.hasExpiry()) ? partition.agreedMillis() : 0;
+    long now = entry != null && entry.hasExpiry() ? partition.agreedMillis() : 0;
     if (entry != null && hasExpired(entry, now)) {
       if (ExpirySweep.expire(partition, entry, Work.FOREGROUND)) {
         await(link, read.id(), store::whenDurable, () -> lookUp(link, replica, read, deadline));
@@ -167,7 +167,13 @@ final class Votes {
       counters.add(refusal == null ? Event.VERSION_READS : Event.WRITES_REFUSED, 1);
       link.send(
           refusal == null
-              ? held(read, partition.stamp(), entry, null, partition.state.eras.floor(), now)
+              ? held(
+                  read,
+                  partition.stamp(),
+                  entry,
+                  null,
+                  partition.state.eras.floor(),
+                  partition.lifeStartMillis())
               : new Reply.Declined(read.id(), refusal));
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
       readValue(link, partition, read, entry, now, deadline);

@@ -63,9 +63,16 @@ public final class Peer implements Receiver {
     return pong != null && isReachable() && pong.silentNodes().contains(other);
   }
 
-  /** Its wall clock, carried forward by our monotonic one, or {@link Long#MIN_VALUE}. */
-  public long wallMillis() {
+  /** The least that its wall clock can show by now, or {@link Long#MIN_VALUE}. */
+  public long earliestWallMillis() {
     return pong == null ? Long.MIN_VALUE : pong.wallMillis() + silentNanos() / 1_000_000;
+  }
+
+  /** The most that it can show, or {@link Long#MAX_VALUE}. The reading was rounded down. */
+  public long latestWallMillis() {
+    return pong == null
+        ? Long.MAX_VALUE
+        : pong.wallMillis() + Math.ceilDiv(loop.nowNanos() - pong.pingSentNanos(), 1_000_000);
   }
 
   public void tell(PeerMessage message) {
@@ -98,7 +105,7 @@ public final class Peer implements Receiver {
 
   @Override
   public void onUp(Link up) {
-    up.send(new Ping(self));
+    up.send(new Ping(self, loop.nowNanos()));
   }
 
   @Override
@@ -123,7 +130,7 @@ public final class Peer implements Receiver {
   }
 
   void tick() {
-    link.send(new Ping(self));
+    link.send(new Ping(self, loop.nowNanos()));
     failCalls(!isReachable());
   }
 

@@ -40,10 +40,10 @@ public final class PeerCodec implements Codec {
   @Override
   public void encode(Message message, ByteBuf out) {
     switch ((PeerMessage) message) {
-      case Ping ping -> out.writeByte(PING).writeInt(ping.from());
+      case Ping ping -> out.writeByte(PING).writeInt(ping.from()).writeLong(ping.sentNanos());
       case Pong pong ->
           Wire.writeList(
-              out.writeByte(PONG).writeLong(pong.wallMillis()),
+              out.writeByte(PONG).writeLong(pong.pingSentNanos()).writeLong(pong.wallMillis()),
               pong.silentNodes(),
               ByteBuf::writeInt);
       case Exchange exchange -> {
@@ -64,8 +64,8 @@ public final class PeerCodec implements Codec {
   @Override
   public Message decode(int type, ByteBuf in) {
     return switch (type) {
-      case PING -> new Ping(in.readInt());
-      case PONG -> new Pong(in.readLong(), Wire.readList(in, ByteBuf::readInt));
+      case PING -> new Ping(in.readInt(), in.readLong());
+      case PONG -> new Pong(in.readLong(), in.readLong(), Wire.readList(in, ByteBuf::readInt));
       case EXCHANGE ->
           new Exchange(
               in.readInt(), in.readUnsignedShort(), in.readLong(), readStanding(in), readBody(in));

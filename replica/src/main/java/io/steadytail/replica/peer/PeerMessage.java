@@ -7,14 +7,16 @@ import java.util.List;
 /** From one node's shard to another's. */
 public sealed interface PeerMessage extends Message {
   /** Asks for a {@link Pong}. */
-  record Ping(int from) implements PeerMessage {}
+  record Ping(int from, long sentNanos) implements PeerMessage {}
 
   /**
    * Shows that a shard is alive.
    *
+   * @param pingSentNanos repeats the ping's, which bounds how old the clock reading is
    * @param silentNodes whom it has not heard for long enough to go on without
    */
-  record Pong(long wallMillis, List<Integer> silentNodes) implements PeerMessage {}
+  record Pong(long pingSentNanos, long wallMillis, List<Integer> silentNodes)
+      implements PeerMessage {}
 
   /** A call or its answer, which repeats {@code call}. */
   record Exchange(int from, int partition, long call, Standing standing, Body body)

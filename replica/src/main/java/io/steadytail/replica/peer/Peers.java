@@ -59,8 +59,8 @@ public final class Peers {
     return member != null && member.status() == Member.Status.REMOVED;
   }
 
-  public Pong pong() {
-    return new Pong(loop.wallMillis(), silentNodes);
+  public Pong pong(PeerMessage.Ping ping) {
+    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes);
   }
 
   /** Call once every ping interval. */
