@@ -12,7 +12,7 @@ import java.time.Duration;
  */
 public record ClusterSettings(int partitions, Duration replaceAfter, int movesPerNode) {
   public static ClusterSettings defaults() {
-    return new ClusterSettings(ClusterMap.DEFAULT_PARTITIONS, Duration.ofMinutes(15), 32);
+    return new ClusterSettings(ClusterMap.DEFAULT_PARTITIONS, Duration.ofMinutes(15), 64);
   }
 
   public ClusterSettings withPartitions(int count) {

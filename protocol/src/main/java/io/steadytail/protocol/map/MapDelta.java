@@ -39,6 +39,10 @@ public record MapDelta(
     return new MapDelta(map.clusterId(), from, map.version(), members, placements);
   }
 
+  public static MapDelta nothingNew(ClusterMap map) {
+    return new MapDelta(map.clusterId(), map.version(), map.version(), List.of(), new TreeMap<>());
+  }
+
   /** The step from a map to its next version. */
   public static MapDelta next(
       ClusterMap map, List<Member> members, SortedMap<Integer, Placement> placements) {

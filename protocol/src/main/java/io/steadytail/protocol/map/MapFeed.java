@@ -8,9 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Pushes a node's map to those who {@link Follow} it, as deltas where it can. */
 public final class MapFeed {
@@ -53,8 +51,7 @@ public final class MapFeed {
       return lease;
     }
     if (lease.version() >= map.version()) {
-      link.send(
-          new MapDelta(map.clusterId(), map.version(), map.version(), List.of(), new TreeMap<>()));
+      link.send(MapDelta.nothingNew(map));
       return lease;
     }
     ClusterMap base =

@@ -38,6 +38,11 @@ public record Member(
     return host + ":" + port;
   }
 
+  /** Whether both have the same address and zone. */
+  public boolean isPlacedLike(Member other) {
+    return address().equals(other.address()) && zone.equals(other.zone);
+  }
+
   public Member withId(int newId) {
     return new Member(newId, name, zone, host, port, shards, status);
   }

@@ -1,0 +1,125 @@
+package io.steadytail.cluster;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.cluster.wire.Json;
+import io.steadytail.cluster.wire.Note;
+import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.ShardStatus.Behind;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** How this node is doing and what it last heard, for the leader and for operators. */
+final class Condition {
+  private static final long OUTLOOK_LIFE_NANOS = SECONDS.toNanos(4);
+
+  /** A drain that no stop follows must not hold up moves for ever. */
+  private static final long DRAIN_LIFE_NANOS = MINUTES.toNanos(10);
+
+  private final Site site;
+  private final HeldMap maps;
+  private final SortedMap<Integer, Integer> done = new TreeMap<>();
+  private boolean started;
+  private long drainEndNanos;
+  private @Nullable Outlook outlook;
+  private long ledAtNanos;
+
+  Condition(Site site, HeldMap maps) {
+    this.site = site;
+    this.maps = maps;
+    ledAtNanos = site.loop().nowNanos();
+    drainEndNanos = ledAtNanos;
+  }
+
+  void onStarted() {
+    started = true;
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  void onMoveDone(int partition, int epoch) {
+    done.merge(partition, epoch, Math::max);
+  }
+
+  void drain(boolean on) {
+    drainEndNanos = site.loop().nowNanos() + (on ? DRAIN_LIFE_NANOS : 0);
+  }
+
+  void onOutlook(Outlook heard) {
+    outlook = heard;
+    ledAtNanos = site.loop().nowNanos();
+  }
+
+  /** Null unless a leader was heard lately. */
+  @Nullable Outlook outlook() {
+    return unledNanos() < OUTLOOK_LIFE_NANOS ? outlook : null;
+  }
+
+  long unledNanos() {
+    return site.loop().nowNanos() - ledAtNanos;
+  }
+
+  /** The silences that the last leader told of. Time without a leader counts against nobody. */
+  Map<Integer, Long> silentMillis() {
+    return outlook == null ? Map.of() : outlook.silentMillis();
+  }
+
+  void note(Consumer<Note> to) {
+    done.entrySet()
+        .removeIf(e -> maps.current().placements().get(e.getKey()).epoch() > e.getValue());
+    site.node().inspect(shards -> to.accept(note(shards)));
+  }
+
+  void report(boolean withFigures, Consumer<Report> to) {
+    long version = maps.current().version();
+    boolean wasStarted = started;
+    Consumer<Object> finish =
+        figures ->
+            site.node()
+                .inspect(
+                    shards ->
+                        to.accept(
+                            new Report(
+                                maps.identity().id(),
+                                version,
+                                wasStarted,
+                                isDraining(),
+                                shards.stream().mapToInt(ShardStatus::whole).sum(),
+                                shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
+                                outlook(),
+                                NANOSECONDS.toMillis(unledNanos()),
+                                Json.tree(figures))));
+    if (withFigures) {
+      site.node().figures(finish::accept);
+    } else {
+      finish.accept(Map.of());
+    }
+  }
+
+  private Note note(List<ShardStatus> shards) {
+    NavigableSet<Integer> behind = new TreeSet<>();
+    for (ShardStatus shard : shards) {
+      shard.behind().stream()
+          .filter(each -> each.stage() != ShardStatus.Stage.MOVING)
+          .map(Behind::partition)
+          .forEach(behind::add);
+    }
+    return new Note(maps.identity().id(), !started || isDraining(), behind, new TreeMap<>(done));
+  }
+
+  private boolean isDraining() {
+    return drainEndNanos - site.loop().nowNanos() > 0;
+  }
+}

@@ -1,0 +1,194 @@
+package io.steadytail.cluster;
+
+import io.steadytail.cluster.join.Admission;
+import io.steadytail.cluster.join.Founder;
+import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.raft.MapLog;
+import io.steadytail.cluster.raft.SeatHolder;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.cluster.wire.Links;
+import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.core.Loop;
+import io.steadytail.core.disk.Disk;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.net.Rights;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's control loop. It checks the rights behind each message, and hands it to {@link
+ * Admission} until the node knows who it is, and to a {@link Participant} from then on.
+ */
+public final class ControlLane implements Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlLane.class);
+  private static final Duration FOUNDING_PATIENCE = Duration.ofMinutes(10);
+
+  private final Site site;
+  private final SeatHolder seats;
+  private final SavedFile<Identity> identityFile;
+  private final Admission admission;
+  private @Nullable Participant participant;
+  private boolean stopped;
+
+  /**
+   * Must be called on the control loop.
+   *
+   * @param self this node as its settings describe it, with no id
+   */
+  public ControlLane(
+      Loop loop,
+      Network network,
+      Disk disk,
+      Member self,
+      List<Endpoint> seeds,
+      ClusterSettings settings,
+      LocalNode node) {
+    List<Endpoint> others = seeds.stream().filter(seed -> !seed.equals(self.control())).toList();
+    site = new Site(loop, network, disk, new Links(loop, network, this), others, settings, node);
+    seats = new SeatHolder(loop, disk, new SeatHost());
+    identityFile = new SavedFile<>(loop, disk, "node", Identity.class);
+    admission =
+        new Admission(
+            loop, network, site.links(), identityFile, self, others, seats::token, new Verdict());
+  }
+
+  /** Starts. With founders, this start is also the step that creates the cluster on them. */
+  public void start(List<Endpoint> founders) {
+    seats.load(() -> admission.start(() -> site.network().listen(this)));
+    if (!founders.isEmpty()) {
+      var _ =
+          new Founder(site.loop(), site.network())
+              .found(founders, site.settings().partitions(), FOUNDING_PATIENCE)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      LOG.error("No cluster was created: {}", failure.getMessage());
+                    }
+                  });
+    }
+  }
+
+  /** Hears from a shard that it has done its part, as newcomer, in an epoch. */
+  public void onMoveDone(int partition, int epoch) {
+    if (participant != null) {
+      participant.condition().onMoveDone(partition, epoch);
+    }
+  }
+
+  /** Falls silent, and saves the last map. */
+  public void stop(Runnable done) {
+    stopped = true;
+    admission.cancel();
+    seats.stop();
+    if (participant != null) {
+      participant.stop();
+    }
+    site.links().closeAll();
+    identityFile.whenSaved(done);
+  }
+
+  @Override
+  public void onMessage(Link link, Message message) {
+    if (stopped) {
+      return;
+    }
+    if (message instanceof Control control) {
+      if (link.rights().include(control.needs())) {
+        onControl(link, control);
+      } else {
+        link.send(
+            new Control.Refusal(
+                "this needs " + control.needs() + " rights", Control.Refusal.Kind.FORBIDDEN));
+      }
+    } else if (participant != null && message instanceof Follow follow) {
+      participant.maps().serve(link, follow);
+    } else if (participant != null
+        && message instanceof MapDelta delta
+        && link.rights().include(Rights.NODE)) {
+      participant.maps().onDelta(link, delta);
+    }
+  }
+
+  @Override
+  public void onDown(Link link) {
+    if (participant != null) {
+      participant.maps().forget(link);
+    }
+  }
+
+  private void onControl(Link link, Control message) {
+    if (message instanceof Control.Describe) {
+      describe(link);
+    } else if (participant != null) {
+      participant.onControl(link, message);
+      if (message instanceof Control.Charter charter && charter.isFirstOfGeneration()) {
+        identityFile.whenSaved(() -> describe(link));
+      }
+    } else {
+      switch (message) {
+        case Control.Charter charter -> {
+          admission.onCharter(charter);
+          identityFile.whenSaved(() -> describe(link));
+        }
+        case Control.Refusal refusal -> admission.onRefusal(refusal);
+        case Control.AskReport _ ->
+            link.send(new Control.Refusal("not in a cluster yet", Control.Refusal.Kind.PASSING));
+        default -> {}
+      }
+    }
+  }
+
+  private void describe(Link link) {
+    boolean led = participant != null && participant.condition().outlook() != null;
+    link.send(
+        new Control.Description(
+            admission.self(), admission.clusterId(), seats.token(), seats.seat(), led));
+  }
+
+  private final class Verdict implements Admission.Verdict {
+    @Override
+    public void admitted(Identity identity, Control.@Nullable Charter charter, boolean founding) {
+      participant = new Participant(site, identityFile, identity, seats);
+      participant.start(charter, founding);
+    }
+
+    @Override
+    public void refused(String reason, boolean removed) {
+      site.end(reason, removed);
+    }
+  }
+
+  private final class SeatHost implements SeatHolder.Host {
+    @Override
+    public void send(int node, Control message) {
+      if (participant != null && !stopped) {
+        participant.send(node, message);
+      }
+    }
+
+    @Override
+    public void committed(ClusterMap map) {
+      if (participant != null && !stopped) {
+        participant.maps().offer(map);
+      }
+    }
+
+    @Override
+    public void elected(MapLog log) {
+      if (participant != null) {
+        participant.lead(log);
+      }
+    }
+  }
+}

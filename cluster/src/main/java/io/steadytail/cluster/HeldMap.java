@@ -1,0 +1,114 @@
+package io.steadytail.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.Generation;
+import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.MapFeed;
+import io.steadytail.protocol.net.Link;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's copy of the map: followed from others, fed to others, and kept on disk so that a restart
+ * waits for nobody. The disk may lag, since an old map only delays a node.
+ */
+final class HeldMap {
+  private static final long SAVE_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long RENEWAL_NANOS = SECONDS.toNanos(2);
+
+  private final Loop loop;
+  private final SavedFile<Identity> file;
+  private final MapFeed feed;
+  private final Consumer<ClusterMap> onChange;
+  private Identity identity;
+  private boolean unsaved;
+  private @Nullable Link source;
+  private long followedAtNanos;
+
+  HeldMap(Loop loop, SavedFile<Identity> file, Identity identity, Consumer<ClusterMap> onChange) {
+    this.loop = loop;
+    this.file = file;
+    this.identity = identity;
+    this.onChange = onChange;
+    feed = new MapFeed(loop);
+    feed.publish(identity.map());
+  }
+
+  ClusterMap current() {
+    return identity.map();
+  }
+
+  Identity identity() {
+    return identity;
+  }
+
+  /** Takes a map that was committed, if it is newer. */
+  void offer(ClusterMap map) {
+    if (map.clusterId().equals(current().clusterId())
+        && map.version() > current().version()
+        && !Generation.isProvisional(map.version())) {
+      replace(map);
+    }
+  }
+
+  void replace(ClusterMap map) {
+    boolean urgent =
+        !map.members().equals(current().members())
+            || Generation.of(map.version()) != Generation.of(current().version());
+    identity = new Identity(identity.id(), identity.name(), map);
+    if (!unsaved) {
+      unsaved = true;
+      loop.schedule(SAVE_DELAY_NANOS, this::save);
+    }
+    if (urgent) {
+      save();
+    }
+    feed.publish(map);
+    onChange.accept(map);
+  }
+
+  void save() {
+    if (unsaved) {
+      unsaved = false;
+      file.save(identity);
+    }
+  }
+
+  void whenSaved(Runnable task) {
+    save();
+    file.whenSaved(task);
+  }
+
+  /** Follows whoever calls the roll here, so that changes come down the same tree. */
+  void follow(Link caller, long itsVersion) {
+    if (!caller.equals(source)
+        || itsVersion > current().version()
+        || loop.nowNanos() - followedAtNanos > RENEWAL_NANOS) {
+      source = caller;
+      followedAtNanos = loop.nowNanos();
+      caller.send(new Follow(current().version()));
+    }
+  }
+
+  void onDelta(Link link, MapDelta delta) {
+    if (delta.advances(current())) {
+      offer(delta.applyTo(current()));
+    } else if (delta.to() > current().version() && delta.from() != MapDelta.NOTHING) {
+      link.send(new Follow(current().version()));
+    }
+  }
+
+  void serve(Link link, Follow follow) {
+    feed.follow(link, follow);
+  }
+
+  void forget(Link link) {
+    feed.forget(link);
+  }
+}

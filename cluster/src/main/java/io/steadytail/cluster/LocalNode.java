@@ -1,0 +1,38 @@
+package io.steadytail.cluster;
+
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.ShardStatus;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+
+/**
+ * What the control lane asks of the rest of its node. Calls and answers are on the control loop.
+ */
+public interface LocalNode {
+  /**
+   * Opens the stores and starts serving. It is called once.
+   *
+   * @param founding whether this process helps to create the cluster, so that empty disks are good
+   */
+  void open(ClusterMap map, Member self, boolean founding, Runnable opened);
+
+  void onMap(ClusterMap map);
+
+  void acceptLoss(Set<Integer> nodes);
+
+  /** Hands over the status of each shard that is open. */
+  void inspect(Consumer<List<ShardStatus>> done);
+
+  /** The newest placements that the replicas know. */
+  void placements(Consumer<SortedMap<Integer, Placement>> done);
+
+  /** Counters for {@code status}, as a record that becomes JSON. */
+  void figures(Consumer<Record> done);
+
+  /** The node must end, for a reason that is fit to show an operator. */
+  void fail(String reason);
+}

@@ -1,0 +1,190 @@
+package io.steadytail.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.lead.Leader;
+import io.steadytail.cluster.lead.RollCall;
+import io.steadytail.cluster.raft.MapLog;
+import io.steadytail.cluster.raft.SeatHolder;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.cluster.wire.Control.Charter;
+import io.steadytail.cluster.wire.Control.Present;
+import io.steadytail.cluster.wire.Control.Roll;
+import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The control lane of a node that is in a cluster. */
+final class Participant {
+  private static final long TICK_NANOS = SECONDS.toNanos(1);
+
+  private final Site site;
+  private final SeatHolder seats;
+  private final Member self;
+  private final HeldMap maps;
+  private final Condition condition;
+  private final RollCall rollCall;
+  private final Doorman doorman = new Doorman();
+  private final Generations generations;
+  private @Nullable Leader leader;
+  private boolean ended;
+
+  Participant(Site site, SavedFile<Identity> file, Identity identity, SeatHolder seats) {
+    this.site = site;
+    this.seats = seats;
+    self = identity.member();
+    maps = new HeldMap(site.loop(), file, identity, this::onMap);
+    condition = new Condition(site, maps);
+    rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
+    generations = new Generations(site, maps, condition, seats::token);
+  }
+
+  void start(@Nullable Charter charter, boolean founding) {
+    site.node().open(maps.current(), self, founding, condition::onStarted);
+    seats.onMap(self.id(), maps.current());
+    if (charter != null) {
+      onCharter(charter);
+    }
+    tick();
+  }
+
+  HeldMap maps() {
+    return maps;
+  }
+
+  Condition condition() {
+    return condition;
+  }
+
+  void stop() {
+    ended = true;
+    maps.save();
+  }
+
+  void send(int node, Control message) {
+    Member member = maps.current().member(node);
+    if (member != null) {
+      site.links().send(member.control(), message);
+    }
+  }
+
+  void lead(MapLog log) {
+    if (leader != null) {
+      leader.retire();
+    }
+    leader =
+        new Leader(
+            site.loop(), log, site.settings(), condition.silentMillis(), this::send, this::onRoll);
+  }
+
+  void onControl(Link link, Control message) {
+    switch (message) {
+      case Roll roll when roll.clusterId().equals(maps.current().clusterId()) -> {
+        maps.follow(link, roll.outlook().mapVersion());
+        onRoll(roll, link::send);
+      }
+      case Present present -> rollCall.onPresent(present);
+      case Control.Envelope envelope -> seats.onEnvelope(envelope);
+      case Control.Recall recall -> seats.onRecall(link, recall);
+      case Control.Recalled recalled -> seats.onRecalled(recalled);
+      case Control.Invite invite -> seats.onInvite(invite);
+      case Control.Description description when leader != null -> leader.onRequest(description);
+      case Control.Hello hello when !hello.relayed() -> {
+        if (!doorman.answer(link, hello, maps.current())) {
+          tellLeader(new Control.Hello(hello.self(), hello.token(), true));
+        }
+      }
+      case Control.Remove remove when !remove.relayed() -> {
+        tellLeader(new Control.Remove(remove.nodes(), remove.giveUp(), true));
+        condition.report(false, link::send);
+      }
+      case Control.Hello _, Control.Remove _ when leader != null -> leader.onRequest(message);
+      case Charter charter -> onCharter(charter);
+      case Control.Freeze freeze -> generations.onFreeze(link, freeze);
+      case Control.AskReport ask -> condition.report(ask.withFigures(), link::send);
+      case Control.Drain drain -> {
+        condition.drain(drain.on());
+        condition.report(false, link::send);
+      }
+      case Control.AcceptLoss loss -> {
+        site.node().acceptLoss(loss.nodes());
+        condition.report(false, link::send);
+      }
+      default -> {}
+    }
+  }
+
+  private void onRoll(Roll roll, Consumer<Present> up) {
+    condition.onOutlook(roll.outlook());
+    seats.onSeatsListed(roll.outlook().seats());
+    rollCall.onRoll(roll, up);
+  }
+
+  private void onCharter(Charter charter) {
+    if (charter.map().clusterId().equals(maps.current().clusterId())) {
+      doorman.remember(charter);
+      maps.offer(charter.map());
+      maps.whenSaved(() -> seats.onCharter(charter));
+    }
+  }
+
+  private void tellLeader(Control request) {
+    Outlook outlook = condition.outlook();
+    if (leader != null && leader.isLeading()) {
+      leader.onRequest(request);
+    } else if (outlook != null && outlook.leader() != self.id()) {
+      send(outlook.leader(), request);
+    }
+  }
+
+  private void onMap(ClusterMap map) {
+    if (ended) {
+      return;
+    }
+    Member listed = map.member(self.id());
+    if (maps.identity().isRemoved()) {
+      site.node().onMap(map);
+      end(Doorman.removedMessage(self.name()), true);
+    } else if (listed != null && !listed.address().equals(self.address())) {
+      end(self.name() + " has since been started at " + listed.address(), false);
+    } else {
+      seats.onMap(self.id(), map);
+      site.node().onMap(map);
+    }
+  }
+
+  private void end(String reason, boolean removed) {
+    ended = true;
+    seats.stop();
+    site.end(reason, removed);
+  }
+
+  /** A node that nobody calls may be cut off, removed or leaderless, so it asks around. */
+  private void tick() {
+    if (ended) {
+      return;
+    }
+    if (condition.outlook() == null) {
+      List<Endpoint> others = new ArrayList<>(site.seeds());
+      maps.current().present().stream()
+          .filter(member -> member.id() != self.id())
+          .forEach(member -> others.add(member.control()));
+      if (!others.isEmpty()) {
+        Endpoint asked = others.get(site.loop().random().nextInt(others.size()));
+        site.links().send(asked, new Follow(maps.current().version()));
+      }
+    }
+    generations.tick();
+    site.loop().schedule(TICK_NANOS, this::tick);
+  }
+}

@@ -1,0 +1,164 @@
+package io.steadytail.cluster.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toCollection;
+
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.cluster.wire.ControlCodec;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Generation;
+import io.steadytail.protocol.map.MapCodec;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+
+/** An operator's calls. They may be made from any thread, and complete on the loop. */
+public final class AdminClient {
+  private static final Duration POLL = Duration.ofMillis(400);
+  private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(60);
+
+  /** Several elections' worth, after which the Raft group is taken for lost. */
+  private static final long LEADERLESS_MILLIS = 8000;
+
+  private final Inquiry inquiry;
+
+  public AdminClient(Loop loop, Network network, List<Endpoint> seeds) {
+    inquiry = new Inquiry(loop, network, seeds);
+  }
+
+  /** What the network must speak. */
+  public static List<Codec> codecs() {
+    return List.of(new MapCodec(), new ControlCodec());
+  }
+
+  /** Why a call failed, fit to show an operator. */
+  public static String reason(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return String.valueOf(cause == null ? failure : cause.getMessage());
+  }
+
+  /** Takes about two seconds if a node is frozen. It fails only if no node answers. */
+  public CompletableFuture<ClusterStatus> status() {
+    return inquiry.census(true).thenApply(Diagnosis::of);
+  }
+
+  /** The reasons not to stop a node now. */
+  public CompletableFuture<List<String>> objectionsToStopping(String name) {
+    return inquiry.census(false).thenApply(now -> StopCheck.objections(now, now.named(name)));
+  }
+
+  /** Tells a node that it is about to be stopped, or no longer is. */
+  public CompletableFuture<Boolean> drain(String name, boolean on) {
+    return inquiry
+        .census(false)
+        .thenCompose(
+            now -> inquiry.ask(List.of(now.named(name)), new Control.Drain(on), Report.class))
+        .thenApply(answers -> !answers.isEmpty());
+  }
+
+  /**
+   * Starts moving the partitions off those of the nodes that answer, and gives up on the others. It
+   * completes once the map says so, which is before the data has moved.
+   */
+  public CompletableFuture<ClusterMap> remove(List<String> names) {
+    return inquiry
+        .census(false)
+        .thenCompose(
+            now -> {
+              NavigableSet<Integer> live = ids(now, names, now.reports::containsKey);
+              NavigableSet<Integer> dead = ids(now, names, node -> !live.contains(node));
+              long staying =
+                  now.map.present().stream()
+                      .filter(node -> node.status() == Member.Status.ACTIVE)
+                      .filter(node -> !names.contains(node.name()))
+                      .count();
+              if (!live.isEmpty() && staying < 3) {
+                throw new IllegalStateException(
+                    "that would leave " + staying + " nodes, and three are needed: add one first");
+              }
+              return remove(now, live, dead, deadlineNanos());
+            });
+  }
+
+  /** Lets waiting partitions go on without what only these nodes held. Silent ones are removed. */
+  public CompletableFuture<ClusterStatus> acceptLoss(List<String> names) {
+    return inquiry
+        .census(false)
+        .thenCompose(
+            now -> {
+              NavigableSet<Integer> dead = ids(now, names, node -> !now.reports.containsKey(node));
+              Control.AcceptLoss loss = new Control.AcceptLoss(ids(now, names, _ -> true));
+              return remove(now, new TreeSet<>(), dead, deadlineNanos())
+                  // Replicas need a moment to see that they now wait for an operator.
+                  .thenCompose(map -> inquiry.after(POLL.multipliedBy(3)).thenApply(_ -> map))
+                  .thenCompose(map -> inquiry.ask(map.present(), loss, Report.class));
+            })
+        .thenCompose(_ -> inquiry.after(POLL))
+        .thenCompose(_ -> status());
+  }
+
+  /** Rebuilds a map that has lost its Raft group, if every node runs. */
+  public CompletableFuture<ClusterMap> rebuildMap() {
+    return inquiry
+        .census(false)
+        .thenCompose(
+            now -> {
+              if (!isLeaderless(now)) {
+                throw new IllegalStateException("other nodes have a leader, or have just started");
+              }
+              return MapRebuild.run(inquiry, now, new TreeSet<>());
+            });
+  }
+
+  private CompletableFuture<ClusterMap> remove(
+      Census now, NavigableSet<Integer> live, NavigableSet<Integer> dead, long deadlineNanos) {
+    boolean givenUp = dead.stream().allMatch(now.map::isRemoved);
+    if (givenUp && live.stream().allMatch(n -> now.member(n).status() != Member.Status.ACTIVE)) {
+      return completedFuture(now.map);
+    }
+    if (inquiry.loop().nowNanos() - deadlineNanos > 0) {
+      throw new IllegalStateException("the leader has not removed it; see 'steadytail status'");
+    }
+    CompletableFuture<?> asked = completedFuture(true);
+    if (isLeaderless(now)) {
+      if (dead.stream().anyMatch(now.reports::containsKey)) {
+        throw new IllegalStateException(
+            "a node that was silent answers again: nothing was removed");
+      }
+      asked = MapRebuild.run(inquiry, now, dead);
+    } else if (now.bestLed().isPresent()) {
+      Control.Remove request = new Control.Remove(givenUp ? live : dead, !givenUp, false);
+      asked = inquiry.ask(List.of(now.member(now.bestLed().get().node())), request, Report.class);
+    }
+    return asked
+        .thenCompose(_ -> inquiry.after(POLL))
+        .thenCompose(_ -> inquiry.census(false))
+        .thenCompose(later -> remove(later, live, dead, deadlineNanos));
+  }
+
+  private static boolean isLeaderless(Census now) {
+    return now.unledMillis() >= LEADERLESS_MILLIS || Generation.isProvisional(now.map.version());
+  }
+
+  private long deadlineNanos() {
+    return inquiry.loop().nowNanos() + REMOVAL_PATIENCE.toNanos();
+  }
+
+  private static NavigableSet<Integer> ids(
+      Census now, List<String> names, Predicate<Integer> keep) {
+    return names.stream()
+        .map(name -> now.named(name).id())
+        .filter(keep)
+        .collect(toCollection(TreeSet::new));
+  }
+}

@@ -1,0 +1,116 @@
+package io.steadytail.cluster.admin;
+
+import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.ShardStatus.Behind;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The newest map that any node has, and what each node that answered says of itself. */
+final class Census {
+  final ClusterMap map;
+  final NavigableMap<Integer, Report> reports = new TreeMap<>();
+  private final Map<Integer, Map<Integer, Behind>> behind = new HashMap<>();
+  private final Map<Integer, Integer> memberships = new HashMap<>();
+  private final Map<Integer, Integer> unaccounted = new HashMap<>();
+
+  Census(ClusterMap map, Collection<Report> answers) {
+    this.map = map;
+    for (Report report : answers) {
+      if (map.member(report.node()) != null && !map.isRemoved(report.node())) {
+        reports.put(report.node(), report);
+        unaccounted.put(report.node(), -report.whole());
+        Map<Integer, Behind> byPartition = new HashMap<>();
+        report.behind().forEach(each -> byPartition.put(each.partition(), each));
+        behind.put(report.node(), byPartition);
+      }
+    }
+    for (int partition = 0; partition < map.placements().size(); partition++) {
+      Placement placement = map.placements().get(partition);
+      placement.members().forEach(node -> memberships.merge(node, 1, Integer::sum));
+      for (int node : placement.voters()) {
+        unaccounted.merge(node, behind(node, partition) == null ? 1 : 0, Integer::sum);
+      }
+    }
+  }
+
+  boolean isServing(int node) {
+    Report report = reports.get(node);
+    return report != null && report.started();
+  }
+
+  @Nullable Behind behind(int node, int partition) {
+    return behind.getOrDefault(node, Map.of()).get(partition);
+  }
+
+  /** How many of its partitions a node says nothing of, as when its map is older than ours. */
+  int unaccounted(int node) {
+    return Math.max(0, unaccounted.getOrDefault(node, 0));
+  }
+
+  boolean votes(int node, int partition) {
+    Behind lag = behind(node, partition);
+    return isServing(node) && (lag == null || lag.voting());
+  }
+
+  boolean isWhole(int node, int partition) {
+    return isServing(node) && behind(node, partition) == null;
+  }
+
+  int partitionsOf(int node) {
+    return memberships.getOrDefault(node, 0);
+  }
+
+  /** The report of the node that heard from a leader last, if any has lately. */
+  Optional<Report> bestLed() {
+    return reports.values().stream()
+        .filter(report -> report.outlook() != null)
+        .max(Comparator.comparingLong(Report::mapVersion).thenComparingLong(r -> -r.unledMillis()));
+  }
+
+  Optional<Outlook> outlook() {
+    return bestLed().map(Report::outlook);
+  }
+
+  /** The least time for which any node has gone without a leader. */
+  long unledMillis() {
+    return reports.values().stream().mapToLong(Report::unledMillis).min().orElse(0);
+  }
+
+  List<Member> silent() {
+    return map.present().stream().filter(member -> !reports.containsKey(member.id())).toList();
+  }
+
+  Member member(int node) {
+    return Objects.requireNonNull(map.member(node));
+  }
+
+  Member named(String name) {
+    Member member = map.named(name);
+    if (member == null) {
+      throw new IllegalArgumentException("the cluster has no node named '" + name + "'");
+    }
+    return member;
+  }
+
+  String name(int node) {
+    Member member = map.member(node);
+    return member == null ? "node #" + node : member.name();
+  }
+
+  String names(Collection<Integer> nodes, String separator) {
+    return nodes.stream().map(this::name).collect(Collectors.joining(separator));
+  }
+}

@@ -1,0 +1,86 @@
+package io.steadytail.cluster.admin;
+
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import io.steadytail.cluster.wire.Json;
+import io.steadytail.protocol.map.Member;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What {@code status} shows.
+ *
+ * @param healthy whether every partition has three running voters that hold every value
+ * @param balanced whether it is healthy, and no copy is still to be moved
+ * @param unavailablePartitions those with fewer than two voters
+ * @param movesLeft null while the leader is planning, or there is none
+ * @param problems why it is not healthy, worst first
+ * @param warnings what is amiss besides
+ */
+public record ClusterStatus(
+    boolean healthy,
+    boolean balanced,
+    String clusterId,
+    long mapVersion,
+    int partitions,
+    int wholePartitions,
+    int unavailablePartitions,
+    int movingPartitions,
+    @Nullable Integer movesLeft,
+    @Nullable String leader,
+    List<Problem> problems,
+    List<Problem> warnings,
+    List<NodeStatus> nodes) {
+
+  /**
+   * Something that is wrong.
+   *
+   * @param partitions how many it affects
+   * @param forMillis how long it has lasted, if that is known
+   * @param remedy what ends it
+   */
+  public record Problem(String what, int partitions, @Nullable Long forMillis, String remedy) {
+    static final String BY_ITSELF = "it ends by itself";
+
+    public boolean needsOperator() {
+      return !remedy.equals(BY_ITSELF);
+    }
+  }
+
+  /**
+   * One node, removed or not.
+   *
+   * @param serving whether it answered, and has its stores open
+   * @param seat whether it is in the map's Raft group
+   * @param partitions how many the map gives it
+   * @param voting how many it votes on, whole or not
+   * @param figures its counters, which appear beside the other fields in JSON
+   */
+  public record NodeStatus(
+      int id,
+      String name,
+      String zone,
+      String address,
+      Member.Status state,
+      boolean serving,
+      boolean draining,
+      boolean seat,
+      int partitions,
+      int whole,
+      int voting,
+      int behind,
+      @JsonAnyGetter Map<String, JsonNode> figures) {}
+
+  public NodeStatus node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  public String toJson() {
+    return Json.pretty(this);
+  }
+
+  public JsonNode toTree() {
+    return Json.tree(this);
+  }
+}

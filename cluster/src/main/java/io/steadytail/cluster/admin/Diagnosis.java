@@ -1,0 +1,203 @@
+package io.steadytail.cluster.admin;
+
+import static io.steadytail.cluster.admin.ClusterStatus.Problem.BY_ITSELF;
+
+import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
+import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.map.Placement.Phase;
+import io.steadytail.replica.ShardStatus.Behind;
+import io.steadytail.replica.ShardStatus.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Works out from a census what is wrong, and what would put it right. */
+final class Diagnosis {
+
+  private final Census census;
+  private final Optional<Outlook> outlook;
+  private final List<Problem> problems = new ArrayList<>();
+  private final List<Problem> warnings = new ArrayList<>();
+
+  private Diagnosis(Census census) {
+    this.census = census;
+    outlook = census.outlook();
+  }
+
+  static ClusterStatus of(Census census) {
+    return new Diagnosis(census).status();
+  }
+
+  private ClusterStatus status() {
+    int whole = 0;
+    int unavailable = 0;
+    int moving = 0;
+    int swapped = 0;
+    List<Placement> placements = census.map.placements();
+    for (int i = 0; i < placements.size(); i++) {
+      int partition = i;
+      Placement placement = placements.get(i);
+      List<Integer> voters = placement.voters();
+      whole += voters.stream().filter(n -> census.isWhole(n, partition)).count() == 3 ? 1 : 0;
+      unavailable += voters.stream().filter(n -> census.votes(n, partition)).count() < 2 ? 1 : 0;
+      moving += placement.phase() == Phase.STABLE ? 0 : 1;
+      swapped += placement.phase() == Phase.SWAPPED ? 1 : 0;
+    }
+    census.map.members().values().forEach(this::examine);
+    if (swapped > 0) {
+      problems.add(
+          new Problem("a move is handing over, with two voters", swapped, null, BY_ITSELF));
+    }
+    problems.sort(Comparator.comparing(problem -> !problem.needsOperator()));
+    examineLeader();
+    boolean healthy = whole == placements.size() && problems.isEmpty();
+    Integer movesLeft = outlook.map(Outlook::movesLeft).filter(left -> left >= 0).orElse(null);
+    boolean planIsCurrent =
+        outlook.filter(heard -> heard.mapVersion() == census.map.version()).isPresent();
+    return new ClusterStatus(
+        healthy,
+        healthy
+            && planIsCurrent
+            && Integer.valueOf(0).equals(movesLeft)
+            && census.map.present().stream().allMatch(m -> m.status() == Member.Status.ACTIVE),
+        census.map.clusterId().toString(),
+        census.map.version(),
+        placements.size(),
+        whole,
+        unavailable,
+        moving,
+        movesLeft,
+        outlook.map(heard -> census.name(heard.leader())).orElse(null),
+        problems,
+        warnings,
+        census.map.members().values().stream().map(this::nodeStatus).toList());
+  }
+
+  private void examine(Member node) {
+    int held = census.partitionsOf(node.id());
+    Report report = census.reports.get(node.id());
+    if (node.status() == Member.Status.REMOVED) {
+      if (held > 0) {
+        String remedy = hasSpareNode() ? BY_ITSELF : "add a node, so that there are three";
+        problems.add(new Problem("a copy was lost with " + node.name(), held, null, remedy));
+      }
+    } else if (report == null) {
+      Long millis = outlook.map(heard -> heard.silentMillis().get(node.id())).orElse(null);
+      (held > 0 ? problems : warnings)
+          .add(
+              new Problem(
+                  node.name() + " doesn't answer", held, millis, startOrRemove(node.name())));
+    } else if (!report.started()) {
+      (held > 0 ? problems : warnings)
+          .add(new Problem(node.name() + " is opening its stores", held, null, BY_ITSELF));
+    } else {
+      examineReplicas(node, report);
+    }
+  }
+
+  private void examineReplicas(Member node, Report report) {
+    int unaccounted = census.unaccounted(node.id());
+    if (unaccounted > 0) {
+      problems.add(new Problem(node.name() + " has an old map", unaccounted, null, BY_ITSELF));
+    }
+    Map<List<Object>, List<Behind>> alike =
+        report.behind().stream()
+            .filter(each -> holdsUpPartition(node, each))
+            .collect(
+                Collectors.groupingBy(Diagnosis::cause, LinkedHashMap::new, Collectors.toList()));
+    alike.values().forEach(group -> problems.add(describe(node, group)));
+  }
+
+  private boolean holdsUpPartition(Member node, Behind behind) {
+    return behind.stage() == Stage.WAITING_FOR_OPERATOR
+        || census.map.placements().get(behind.partition()).voters().contains(node.id());
+  }
+
+  private static List<Object> cause(Behind behind) {
+    boolean waits =
+        behind.stage() == Stage.WAITING_FOR_PEERS || behind.stage() == Stage.WAITING_FOR_OPERATOR;
+    return List.of(behind.stage(), waits ? behind.nodes() : List.of());
+  }
+
+  private Problem describe(Member node, List<Behind> group) {
+    Behind first = group.getFirst();
+    long millis = group.stream().mapToLong(Behind::forMillis).max().orElse(0);
+    long missing = group.stream().mapToLong(Behind::missingKeys).sum();
+    String names = census.names(first.nodes(), " and ");
+    List<Integer> down =
+        first.nodes().stream().filter(n -> !census.reports.containsKey(n)).toList();
+    String what =
+        switch (first.stage()) {
+          case WAITING_FOR_PEERS ->
+              "can't vote until it hears from " + (names.isEmpty() ? "its peers" : names);
+          case WAITING_FOR_OPERATOR ->
+              "can't vote, since the disks of " + names + " are bad or gone";
+          case LISTING_VERSIONS -> "is finding out what it missed";
+          case FETCHING_VALUES -> "is fetching " + (missing > 0 ? missing + " values" : "values");
+          case MOVING -> "is taking over from a move";
+        };
+    String remedy = BY_ITSELF;
+    if (first.stage() == Stage.WAITING_FOR_OPERATOR) {
+      remedy =
+          "go on without the writes that only they held: steadytail accept-loss "
+              + census.names(first.nodes(), " ");
+    } else if (first.stage() == Stage.WAITING_FOR_PEERS && !down.isEmpty()) {
+      remedy = startOrRemove(census.names(down, " "));
+    }
+    return new Problem(node.name() + " " + what, group.size(), millis, remedy);
+  }
+
+  private void examineLeader() {
+    List<Integer> silent = census.silent().stream().map(Member::id).toList();
+    if (outlook.isEmpty()) {
+      String remedy = silent.isEmpty() ? BY_ITSELF : startOrRemove(census.names(silent, " "));
+      String what = "the map has no leader, so nodes can't join or be replaced";
+      warnings.add(new Problem(what, 0, census.unledMillis(), remedy));
+    } else if (!outlook.get().brake().isEmpty() && !silent.isEmpty()) {
+      String what = "automatic replacement has stopped: " + outlook.get().brake();
+      warnings.add(new Problem(what, 0, null, startOrRemove(census.names(silent, " "))));
+    }
+  }
+
+  private boolean hasSpareNode() {
+    return census.map.present().stream().filter(m -> m.status() == Member.Status.ACTIVE).count()
+        >= 3;
+  }
+
+  private static String startOrRemove(String names) {
+    return "start again, or give up for good: steadytail node remove " + names;
+  }
+
+  private NodeStatus nodeStatus(Member node) {
+    Report report = census.reports.get(node.id());
+    List<Behind> behind = report == null ? List.of() : report.behind();
+    int whole = report == null ? 0 : report.whole();
+    Map<String, JsonNode> figures = new LinkedHashMap<>();
+    if (report != null) {
+      report.figures().forEachEntry(figures::put);
+    }
+    return new NodeStatus(
+        node.id(),
+        node.name(),
+        node.zone(),
+        node.address(),
+        node.status(),
+        census.isServing(node.id()),
+        report != null && report.draining(),
+        outlook.stream().flatMap(o -> o.seats().stream()).anyMatch(s -> s.node() == node.id()),
+        census.partitionsOf(node.id()),
+        whole,
+        whole + (int) behind.stream().filter(Behind::voting).count(),
+        behind.size(),
+        figures);
+  }
+}

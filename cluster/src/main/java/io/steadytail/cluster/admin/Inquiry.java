@@ -1,0 +1,122 @@
+package io.steadytail.cluster.admin;
+
+import io.steadytail.cluster.wire.Control.AskReport;
+import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.cluster.wire.Survey;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks nodes directly, so that it works with any of them down and without a leader. */
+final class Inquiry {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(10);
+  private static final Duration SEED_PATIENCE = Duration.ofSeconds(5);
+
+  private final Loop loop;
+  private final Network network;
+  private final List<Endpoint> seeds;
+  private @Nullable ClusterMap known;
+
+  Inquiry(Loop loop, Network network, List<Endpoint> seeds) {
+    this.loop = loop;
+    this.network = network;
+    this.seeds = seeds;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  CompletableFuture<Census> census(boolean withFigures) {
+    return after(Duration.ZERO)
+        .thenCompose(
+            _ -> known == null ? fetchMap(seeds) : CompletableFuture.completedFuture(known))
+        .thenCompose(map -> census(map, withFigures, true));
+  }
+
+  /** Fails if a node refuses for want of rights. */
+  <T extends Message> CompletableFuture<Map<Endpoint, T>> ask(
+      Collection<Member> nodes, Message question, Class<T> answerType) {
+    CompletableFuture<Map<Endpoint, T>> answers = new CompletableFuture<>();
+    new Survey<>(loop, network, question, answerType)
+        .ask(
+            nodes.stream().map(Member::control).toList(),
+            PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())),
+            survey -> {
+              if (survey.refusal() == null) {
+                answers.complete(survey.answers());
+              } else {
+                answers.completeExceptionally(new IllegalStateException(survey.refusal()));
+              }
+            });
+    return answers;
+  }
+
+  CompletableFuture<Boolean> after(Duration delay) {
+    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+    loop.execute(() -> loop.schedule(delay.toNanos(), () -> elapsed.complete(true)));
+    return elapsed;
+  }
+
+  private CompletableFuture<Census> census(ClusterMap map, boolean withFigures, boolean mayRepeat) {
+    return ask(map.present(), new AskReport(withFigures), Report.class)
+        .thenCompose(
+            reports -> {
+              List<Endpoint> ahead =
+                  reports.entrySet().stream()
+                      .filter(entry -> entry.getValue().mapVersion() > map.version())
+                      .sorted(
+                          (a, b) ->
+                              Long.compare(b.getValue().mapVersion(), a.getValue().mapVersion()))
+                      .map(Map.Entry::getKey)
+                      .limit(1)
+                      .toList();
+              known = reports.isEmpty() ? null : map;
+              if (ahead.isEmpty()) {
+                return CompletableFuture.completedFuture(new Census(map, reports.values()));
+              }
+              return fetchMap(ahead)
+                  .exceptionally(_ -> map)
+                  .thenCompose(
+                      newer -> {
+                        known = newer;
+                        return mayRepeat && !newer.members().equals(map.members())
+                            ? census(newer, withFigures, false)
+                            : CompletableFuture.completedFuture(
+                                new Census(newer, reports.values()));
+                      });
+            });
+  }
+
+  private CompletableFuture<ClusterMap> fetchMap(List<Endpoint> from) {
+    CompletableFuture<ClusterMap> map = new CompletableFuture<>();
+    new Survey<>(loop, network, new Follow(MapDelta.NOTHING), MapDelta.class)
+        .until(_ -> true)
+        .ask(
+            from,
+            SEED_PATIENCE,
+            survey -> {
+              for (MapDelta delta : survey.answers().values()) {
+                if (delta.advances(null)) {
+                  map.complete(delta.applyTo(null));
+                }
+              }
+              map.completeExceptionally(
+                  new IllegalStateException(
+                      "no node answers: the cluster is not running, or 'init' has not created it"));
+            });
+    return map;
+  }
+}

@@ -1,0 +1,49 @@
+package io.steadytail.cluster.admin;
+
+import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Whether a node can stop now without costing any partition its quorum. */
+final class StopCheck {
+  private StopCheck() {}
+
+  /** The reasons against it, which are none if it is safe. */
+  static List<String> objections(Census census, Member node) {
+    SortedMap<String, Integer> partitionsByReason = new TreeMap<>();
+    for (int partition = 0; partition < census.map.placements().size(); partition++) {
+      Placement placement = census.map.placements().get(partition);
+      if (!placement.holders().contains(node.id())) {
+        continue;
+      }
+      if (placement.phase() == Placement.Phase.SWAPPED) {
+        partitionsByReason.merge("a move is handing over", 1, Integer::sum);
+      } else if (placement.members().contains(node.id())) {
+        for (int peer : placement.members()) {
+          String fault = peer == node.id() ? "" : fault(census, peer, partition);
+          if (!fault.isEmpty()) {
+            partitionsByReason.merge(census.name(peer) + " " + fault, 1, Integer::sum);
+          }
+        }
+      }
+    }
+    return partitionsByReason.entrySet().stream()
+        .map(reason -> reason.getKey() + " (" + reason.getValue() + " partitions)")
+        .toList();
+  }
+
+  private static String fault(Census census, int peer, int partition) {
+    Report report = census.reports.get(peer);
+    if (census.map.isRemoved(peer)) {
+      return "is gone, and its copies are not restored yet";
+    } else if (report == null) {
+      return "doesn't answer";
+    } else if (report.draining()) {
+      return "is being drained";
+    }
+    return census.isWhole(peer, partition) && census.unaccounted(peer) == 0 ? "" : "is catching up";
+  }
+}

@@ -1,0 +1,214 @@
+package io.steadytail.cluster.join;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.steadytail.cluster.wire.Control.Charter;
+import io.steadytail.cluster.wire.Control.Describe;
+import io.steadytail.cluster.wire.Control.Description;
+import io.steadytail.cluster.wire.Control.Hello;
+import io.steadytail.cluster.wire.Control.Refusal;
+import io.steadytail.cluster.wire.Links;
+import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.cluster.wire.Survey;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out who this node is: from its folder, or else by name from its seeds.
+ *
+ * <p>An empty folder is good only if a {@link Charter} names this very process among the founders.
+ * Any other empty folder belongs to a newcomer or to a node that lost its disk.
+ */
+public final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
+  private static final Duration SEED_PATIENCE = Duration.ofMillis(700);
+  private static final int SEEDS_CHECKED = 5;
+  private static final int HELLOS_PER_LOG = 100;
+
+  /** Enough for the leader to see whether another holder of the name still runs. */
+  private static final int REFUSALS_BORNE = 50;
+
+  /** Hears, once, how admission ended. */
+  public interface Verdict {
+    void admitted(Identity identity, @Nullable Charter charter, boolean founding);
+
+    void refused(String reason, boolean removed);
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final Links links;
+  private final SavedFile<Identity> file;
+  private final List<Endpoint> seeds;
+  private final LongSupplier token;
+  private final Verdict verdict;
+  private Member self;
+  private @Nullable UUID clusterId;
+  private boolean asking;
+  private boolean cancelled;
+  private int hellos;
+  private int refusals;
+
+  public Admission(
+      Loop loop,
+      Network network,
+      Links links,
+      SavedFile<Identity> file,
+      Member self,
+      List<Endpoint> seeds,
+      LongSupplier token,
+      Verdict verdict) {
+    this.loop = loop;
+    this.network = network;
+    this.links = links;
+    this.file = file;
+    this.self = self;
+    this.seeds = new ArrayList<>(seeds);
+    this.token = token;
+    this.verdict = verdict;
+    Collections.shuffle(this.seeds, loop.random());
+  }
+
+  /** Runs {@code loaded} once {@link #clusterId} can be trusted. */
+  public void start(Runnable loaded) {
+    file.load(
+        saved -> {
+          clusterId = saved == null ? null : saved.map().clusterId();
+          loaded.run();
+          if (saved == null) {
+            startAsking();
+          } else if (!saved.name().equals(self.name())) {
+            refuse("this folder belongs to " + saved.name() + ", not to " + self.name(), false);
+          } else if (saved.isRemoved()) {
+            refuse(Doorman.removedMessage(self.name()), true);
+          } else {
+            compareWithSeeds(saved);
+          }
+        });
+  }
+
+  public Member self() {
+    return self;
+  }
+
+  public @Nullable UUID clusterId() {
+    return clusterId;
+  }
+
+  public void cancel() {
+    asking = false;
+    cancelled = true;
+  }
+
+  public void onCharter(Charter charter) {
+    Member listed = charter.map().named(self.name());
+    if (!asking
+        || listed == null
+        || !listed.isPlacedLike(self)
+        || (clusterId != null && !clusterId.equals(charter.map().clusterId()))) {
+      return;
+    }
+    asking = false;
+    boolean founding = clusterId == null && charter.founders().contains(token.getAsLong());
+    clusterId = charter.map().clusterId();
+    Identity identity = new Identity(listed.id(), self.name(), charter.map());
+    file.save(identity);
+    file.whenSaved(() -> admit(identity, charter, founding));
+  }
+
+  public void onRefusal(Refusal refusal) {
+    if (asking && (refusal.kind() != Refusal.Kind.PASSING || ++refusals > REFUSALS_BORNE)) {
+      refuse(refusal.reason(), refusal.kind() == Refusal.Kind.REMOVED);
+    }
+  }
+
+  /**
+   * Once a node shows its cluster's id, other clusters won't talk to it, so this is the moment to
+   * notice a misplaced folder. Seeds that are down don't hold it up.
+   */
+  private void compareWithSeeds(Identity saved) {
+    UUID own = saved.map().clusterId();
+    List<Endpoint> asked = seeds.subList(0, Math.min(seeds.size(), SEEDS_CHECKED));
+    new Survey<>(loop, network, new Describe(), Description.class)
+        .until(answer -> own.equals(answer.clusterId()))
+        .ask(
+            asked,
+            SEED_PATIENCE,
+            survey -> {
+              List<UUID> theirs =
+                  survey.answers().values().stream()
+                      .map(Description::clusterId)
+                      .filter(Objects::nonNull)
+                      .toList();
+              // A lone stranger without a leader may be the misplaced one.
+              boolean outvoted =
+                  2 * theirs.size() > asked.size()
+                      || survey.answers().values().stream().anyMatch(Description::led);
+              if (outvoted && !theirs.contains(own)) {
+                refuse(
+                    "this folder belongs to another cluster: it is from %s, and the seeds are in %s"
+                        .formatted(own, theirs.getFirst()),
+                    false);
+              } else if (saved.member().isPlacedLike(self)) {
+                admit(saved, null, false);
+              } else {
+                // It may be a copy of a running node's folder, so the leader has to agree first.
+                startAsking();
+              }
+            });
+  }
+
+  private void startAsking() {
+    asking = !cancelled;
+    sayHello();
+  }
+
+  private void sayHello() {
+    if (!asking) {
+      return;
+    }
+    if (++hellos % HELLOS_PER_LOG == 0) {
+      LOG.warn(
+          clusterId == null
+              ? "Not in a cluster yet: waiting for a seed to admit this node, or for 'init'"
+              : "Waiting for the cluster to accept this node's new address or zone");
+    }
+    if (!seeds.isEmpty()) {
+      links.send(seeds.get(hellos % seeds.size()), new Hello(self, token.getAsLong(), false));
+    }
+    loop.schedule(RETRY_NANOS, this::sayHello);
+  }
+
+  private void admit(Identity identity, @Nullable Charter charter, boolean founding) {
+    int needed = identity.member().shards();
+    if (identity.isRemoved()) {
+      refuse(Doorman.removedMessage(self.name()), true);
+    } else if (self.shards() < needed) {
+      refuse(
+          "%s joined with %d shards, and can't run with %d"
+              .formatted(self.name(), needed, self.shards()),
+          false);
+    } else if (!cancelled) {
+      self = identity.member();
+      verdict.admitted(identity, charter, founding);
+    }
+  }
+
+  private void refuse(String reason, boolean removed) {
+    asking = false;
+    verdict.refused(reason, removed);
+  }
+}

@@ -1,0 +1,54 @@
+package io.steadytail.cluster.join;
+
+import io.steadytail.cluster.wire.Control.Charter;
+import io.steadytail.cluster.wire.Control.Hello;
+import io.steadytail.cluster.wire.Control.Refusal;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Link;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A seed's side of admission. A node that the map already names needs no leader. */
+public final class Doorman {
+  private @Nullable Charter founding;
+
+  public static String removedMessage(String name) {
+    return name
+        + " has been removed from the cluster and can't come back. To use this machine again,"
+        + " start it with an empty folder and a new name.";
+  }
+
+  /** A founder may hear from a seed before it hears from {@code init}, and must hear the same. */
+  public void remember(Charter charter) {
+    if (!charter.founders().isEmpty()) {
+      founding = charter;
+    }
+  }
+
+  /** Returns false if the map has to change first. */
+  public boolean answer(Link link, Hello hello, ClusterMap map) {
+    Member asker = hello.self();
+    Member known = map.named(asker.name());
+    if (known != null && map.isRemoved(known.id())) {
+      link.send(new Refusal(removedMessage(known.name()), Refusal.Kind.REMOVED));
+      return true;
+    }
+    if (known != null && known.isPlacedLike(asker)) {
+      link.send(
+          founding != null && founding.founders().contains(hello.token())
+              ? founding
+              : new Charter(map, new TreeSet<>(), List.of()));
+      return true;
+    }
+    for (Member other : map.present()) {
+      boolean sameName = other.name().equals(asker.name());
+      if (sameName != other.address().equals(asker.address())) {
+        String clash = "the cluster already has " + other.name() + " at " + other.address();
+        link.send(new Refusal(clash, Refusal.Kind.PASSING));
+      }
+    }
+    return false;
+  }
+}

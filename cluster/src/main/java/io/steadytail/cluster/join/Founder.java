@@ -1,0 +1,126 @@
+package io.steadytail.cluster.join;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.steadytail.cluster.plan.FirstMap;
+import io.steadytail.cluster.plan.Seating;
+import io.steadytail.cluster.wire.Control.Charter;
+import io.steadytail.cluster.wire.Control.Describe;
+import io.steadytail.cluster.wire.Control.Description;
+import io.steadytail.cluster.wire.Seat;
+import io.steadytail.cluster.wire.Survey;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Creates a cluster on nodes that are all running and all in none. */
+public final class Founder {
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
+  private static final Duration SURVEY_PATIENCE = Duration.ofSeconds(10);
+
+  private final Loop loop;
+  private final Network network;
+  private final CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+
+  public Founder(Loop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+  }
+
+  /** Waits for the nodes to start. It may be called once, from any thread. */
+  public CompletableFuture<ClusterMap> found(
+      List<Endpoint> nodes, int partitions, Duration patience) {
+    List<Endpoint> distinct = nodes.stream().distinct().toList();
+    if (distinct.size() < 3) {
+      fail("a cluster needs at least three nodes, but " + distinct.size() + " were given");
+    } else if (Integer.bitCount(partitions) != 1 || partitions < 0 || partitions > Slots.COUNT) {
+      fail("the number of partitions must be a power of two, up to " + Slots.COUNT);
+    } else {
+      loop.execute(() -> gather(distinct, partitions, loop.nowNanos() + patience.toNanos()));
+    }
+    return result;
+  }
+
+  private void gather(List<Endpoint> nodes, int partitions, long deadlineNanos) {
+    new Survey<>(loop, network, new Describe(), Description.class)
+        .until(answer -> answer.clusterId() != null)
+        .ask(
+            nodes,
+            SURVEY_PATIENCE,
+            survey -> {
+              Map<Endpoint, Description> answers = survey.answers();
+              for (Description node : answers.values()) {
+                if (node.clusterId() != null) {
+                  fail(node.self().name() + " is already in the cluster " + node.clusterId());
+                  return;
+                }
+              }
+              if (answers.size() == nodes.size()) {
+                create(nodes.stream().map(answers::get).distinct().toList(), partitions);
+              } else if (survey.refusal() != null) {
+                fail(survey.refusal());
+              } else if (loop.nowNanos() - deadlineNanos > 0) {
+                fail("no answer from " + addresses(nodes, answers));
+              } else {
+                loop.schedule(RETRY_NANOS, () -> gather(nodes, partitions, deadlineNanos));
+              }
+            });
+  }
+
+  private void create(List<Description> nodes, int partitions) {
+    List<Member> members = new ArrayList<>();
+    nodes.forEach(node -> members.add(node.self().withId(members.size() + 1)));
+    if (members.size() < 3
+        || members.stream().map(Member::name).distinct().count() < members.size()
+        || members.stream().map(Member::address).distinct().count() < members.size()) {
+      fail("a cluster needs at least three nodes, each with a name and an address of its own");
+      return;
+    }
+    // The tokens are random, and two equal attempts at once create one cluster instead of two.
+    List<Long> tokens = nodes.stream().map(Description::token).toList();
+    UUID clusterId = UUID.nameUUIDFromBytes((tokens + "/" + partitions).getBytes(UTF_8));
+    ClusterMap map = FirstMap.of(clusterId, members, partitions);
+    List<Seat> seats =
+        Seating.first(members).stream().map(m -> new Seat(m.id(), tokens.get(m.id() - 1))).toList();
+    List<Endpoint> endpoints = members.stream().map(Member::control).toList();
+    new Survey<>(loop, network, new Charter(map, new TreeSet<>(tokens), seats), Description.class)
+        .ask(
+            endpoints,
+            SURVEY_PATIENCE,
+            survey -> {
+              survey.answers().values().removeIf(n -> !Objects.equals(n.clusterId(), clusterId));
+              if (survey.answers().size() == endpoints.size()) {
+                result.complete(map);
+              } else {
+                fail(
+                    "no confirmation from "
+                        + addresses(endpoints, survey.answers())
+                        + "; see 'steadytail status'");
+              }
+            });
+  }
+
+  private static String addresses(List<Endpoint> nodes, Map<Endpoint, Description> except) {
+    return nodes.stream()
+        .filter(node -> !except.containsKey(node))
+        .map(node -> node.host() + ":" + node.port())
+        .collect(Collectors.joining(", "));
+  }
+
+  private void fail(String reason) {
+    result.completeExceptionally(new IllegalStateException(reason));
+  }
+}

@@ -1,0 +1,18 @@
+package io.steadytail.cluster.join;
+
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import java.util.Objects;
+
+/** Whose folder this is, with the last map that it saw, which names the cluster. */
+public record Identity(int id, String name, ClusterMap map) {
+  public Member member() {
+    return Objects.requireNonNull(map.member(id));
+  }
+
+  /** A rebuilt map may also lack a node that nobody else had heard of, and reuse its id. */
+  public boolean isRemoved() {
+    Member member = map.member(id);
+    return member == null || map.isRemoved(id) || !member.name().equals(name);
+  }
+}

@@ -1,0 +1,131 @@
+package io.steadytail.cluster.lead;
+
+import io.steadytail.cluster.wire.Control.Present;
+import io.steadytail.cluster.wire.Note;
+import io.steadytail.core.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard of each node. Silence runs from the first roll that it missed. */
+final class Attendance {
+  /** Past this a node is taken for down, though not for gone. */
+  static final Duration DOWN_AFTER = Duration.ofMillis(1500);
+
+  /** An answer to a roll that is much older says little about now. */
+  private static final int ROUNDS_HEEDED = 16;
+
+  private final Loop loop;
+  private final SortedMap<Integer, Standing> standings = new TreeMap<>();
+  private long round;
+
+  private static final class Standing {
+    boolean everHeard;
+    boolean owesAnswer;
+    long owedSinceNanos;
+    long answeredRound;
+    @Nullable Note note;
+  }
+
+  /** Carries on from what an earlier leader knew, so that elections don't put off replacement. */
+  Attendance(Loop loop, Map<Integer, Long> silentMillis) {
+    this.loop = loop;
+    round = loop.random().nextLong(1L << 52);
+    silentMillis.forEach(
+        (node, millis) -> {
+          Standing standing = standings.computeIfAbsent(node, _ -> new Standing());
+          standing.owesAnswer = true;
+          standing.owedSinceNanos = loop.nowNanos() - Duration.ofMillis(millis).toNanos();
+        });
+  }
+
+  /** Returns the number of the new round. */
+  long call(List<Integer> nodes) {
+    standings.keySet().retainAll(new HashSet<>(nodes));
+    for (int node : nodes) {
+      Standing standing = standings.computeIfAbsent(node, _ -> new Standing());
+      if (!standing.owesAnswer) {
+        standing.owesAnswer = true;
+        standing.owedSinceNanos = loop.nowNanos();
+      }
+    }
+    return ++round;
+  }
+
+  void hear(Present present) {
+    if (present.round() > round || present.round() <= round - ROUNDS_HEEDED) {
+      return;
+    }
+    for (int node : present.nodes()) {
+      Standing standing = standings.get(node);
+      if (standing != null && present.round() >= standing.answeredRound) {
+        standing.answeredRound = present.round();
+        standing.everHeard = true;
+        standing.owesAnswer = false;
+        standing.note = null;
+      }
+    }
+    for (Note note : present.notes()) {
+      Standing standing = standings.get(note.node());
+      if (standing != null && standing.answeredRound == present.round()) {
+        standing.note = note;
+      }
+    }
+  }
+
+  Duration silence(int node) {
+    Standing standing = standings.get(node);
+    return standing == null || !standing.owesAnswer
+        ? Duration.ZERO
+        : Duration.ofNanos(loop.nowNanos() - standing.owedSinceNanos);
+  }
+
+  boolean isSilentFor(int node, Duration duration) {
+    return silence(node).compareTo(duration) >= 0;
+  }
+
+  /** Whether it is known to be running. A node that was not asked yet is neither up nor silent. */
+  boolean isUp(int node) {
+    Standing standing = standings.get(node);
+    return standing != null && standing.everHeard && !isSilentFor(node, DOWN_AFTER);
+  }
+
+  /** Whether it answers promptly, and is neither starting nor about to stop. */
+  boolean isFit(int node) {
+    return isUp(node) && !isSilentFor(node, DOWN_AFTER.dividedBy(3)) && !saysUnfit(node);
+  }
+
+  boolean saysUnfit(int node) {
+    Note note = note(node);
+    return note != null && note.unfit();
+  }
+
+  boolean isBehind(int node, int partition) {
+    Note note = note(node);
+    return note != null && note.behind().contains(partition);
+  }
+
+  boolean hasDone(int node, int partition, int epoch) {
+    Note note = note(node);
+    return note != null && note.done().getOrDefault(partition, -1) == epoch;
+  }
+
+  SortedMap<Integer, Long> silentMillis(Duration atLeast) {
+    SortedMap<Integer, Long> silent = new TreeMap<>();
+    for (int node : standings.keySet()) {
+      if (isSilentFor(node, atLeast)) {
+        silent.put(node, silence(node).toMillis());
+      }
+    }
+    return silent;
+  }
+
+  private @Nullable Note note(int node) {
+    Standing standing = standings.get(node);
+    return standing == null ? null : standing.note;
+  }
+}

@@ -1,0 +1,156 @@
+package io.steadytail.cluster.lead;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.raft.MapLog;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.cluster.wire.Control.Present;
+import io.steadytail.cluster.wire.Control.Roll;
+import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term of leading. It keeps nothing that the next leader can't work out from the map. */
+public final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
+  private static final int TICKS_PER_IDLE_ROLL = 5;
+  private static final int TICKS_PER_SEAT_CHECK = 3;
+
+  /** How long a new leader listens before it holds anyone's silence against them. */
+  private static final int TICKS_OF_LISTENING = 10;
+
+  /** Plans leave out nodes that are silent for longer than a restart takes. */
+  private static final Duration PLAN_AROUND_AFTER = Duration.ofSeconds(30);
+
+  private final Loop loop;
+  private final MapLog log;
+  private final ClusterSettings settings;
+  private final BiConsumer<Roll, Consumer<Present>> rollCall;
+  private final Attendance attendance;
+  private final Roster roster;
+  private final Plans plans;
+  private final Mover mover;
+  private final SeatKeeper seats;
+  private Replacement replacement = Replacement.NONE;
+  private long ticks;
+  private long rolledVersion;
+  private int movesLeft = -1;
+  private boolean retired;
+
+  /** Starts leading, with the silences that the last leader told of. */
+  public Leader(
+      Loop loop,
+      MapLog log,
+      ClusterSettings settings,
+      Map<Integer, Long> silentMillis,
+      BiConsumer<Integer, Control> send,
+      BiConsumer<Roll, Consumer<Present>> rollCall) {
+    this.loop = loop;
+    this.log = log;
+    this.settings = settings;
+    this.rollCall = rollCall;
+    attendance = new Attendance(loop, silentMillis);
+    roster = new Roster(attendance);
+    plans = new Plans(loop);
+    mover = new Mover(loop, attendance, settings.movesPerNode());
+    seats = new SeatKeeper(log, attendance, send);
+    loop.execute(this::tick);
+  }
+
+  public boolean isLeading() {
+    return !retired && log.isLeading();
+  }
+
+  public void retire() {
+    retired = true;
+  }
+
+  public void onRequest(Control request) {
+    switch (request) {
+      case Control.Hello hello -> roster.onHello(hello.self());
+      case Control.Remove remove -> roster.onRemove(remove);
+      case Control.Description description -> seats.onDescription(description);
+      default -> {}
+    }
+  }
+
+  private void tick() {
+    if (!isLeading()) {
+      return;
+    }
+    ClusterMap map = log.map();
+    boolean changed = map.version() != rolledVersion;
+    boolean busy = changed || movesLeft != 0;
+    if (busy || ticks % TICKS_PER_IDLE_ROLL == 0) {
+      review(map);
+      callRoll(map);
+    }
+    if (log.isIdle() && ticks % TICKS_PER_SEAT_CHECK == 0) {
+      seats.tend();
+    }
+    if (log.isIdle()) {
+      change(map);
+    }
+    ticks++;
+    loop.schedule(TICK_NANOS, this::tick);
+  }
+
+  private void review(ClusterMap map) {
+    plans.update(map, attendance.silentMillis(PLAN_AROUND_AFTER).keySet());
+    movesLeft = plans.movesLeft(map);
+    if (ticks >= TICKS_OF_LISTENING) {
+      Replacement verdict = Replacement.judge(map, attendance, settings.replaceAfter());
+      if (!verdict.brake().isEmpty() && !verdict.brake().equals(replacement.brake())) {
+        LOG.warn("A silent node is not being replaced: {}", verdict.brake());
+      }
+      replacement = verdict;
+    }
+  }
+
+  private void callRoll(ClusterMap map) {
+    rolledVersion = map.version();
+    int self = log.seat().node();
+    List<Integer> nodes = map.present().stream().map(Member::id).toList();
+    Outlook outlook =
+        new Outlook(
+            self,
+            map.version(),
+            log.seats(),
+            attendance.silentMillis(Attendance.DOWN_AFTER),
+            movesLeft,
+            replacement.brake());
+    List<Integer> others = nodes.stream().filter(node -> node != self).toList();
+    Roll roll = new Roll(map.clusterId(), attendance.call(nodes), others, outlook);
+    rollCall.accept(roll, attendance::hear);
+  }
+
+  private void change(ClusterMap map) {
+    List<Member> members = ticks < 2 ? List.of() : roster.decide(map, log.seats());
+    Member silent = replacement.node();
+    if (members.isEmpty() && silent != null) {
+      LOG.warn("Replacing {}, silent for {}", silent.name(), attendance.silence(silent.id()));
+      members = List.of(silent.withStatus(Member.Status.REMOVED));
+      replacement = Replacement.NONE;
+    }
+    SortedMap<Integer, Placement> placements =
+        movesLeft == 0 ? new TreeMap<>() : mover.decide(map, plans.current());
+    if (!members.isEmpty() || !placements.isEmpty()) {
+      members.forEach(m -> LOG.info("{} at {} becomes {}", m.name(), m.address(), m.status()));
+      log.propose(MapDelta.next(map, members, placements));
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.steadytail.cluster.lead;
+
+import static java.util.Objects.requireNonNull;
+
+import io.steadytail.cluster.plan.Seating;
+import io.steadytail.cluster.raft.MapLog;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.cluster.wire.Control.Description;
+import io.steadytail.cluster.wire.Seat;
+import io.steadytail.protocol.map.Member;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the Raft group at its size, on running nodes in different zones, one seat at a time. */
+final class SeatKeeper {
+  /** Long enough for a restart. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private final MapLog log;
+  private final Attendance attendance;
+  private final BiConsumer<Integer, Control> send;
+  private final Map<Integer, Description> described = new HashMap<>();
+  private @Nullable Seat invited;
+
+  SeatKeeper(MapLog log, Attendance attendance, BiConsumer<Integer, Control> send) {
+    this.log = log;
+    this.attendance = attendance;
+    this.send = send;
+  }
+
+  void onDescription(Description description) {
+    described.put(description.self().id(), description);
+  }
+
+  /** Proposes at most one change. */
+  void tend() {
+    List<Seat> seats = log.seats();
+    List<Member> seated = seats.stream().map(this::member).toList();
+    List<Member> active =
+        log.map().present().stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();
+    int wanted = Seating.seatsFor(active.size());
+    Optional<Member> candidate =
+        Seating.next(active.stream().filter(m -> attendance.isUp(m.id())).toList(), seated);
+    boolean replaceable = candidate.isPresent() || seats.size() > wanted;
+
+    Optional<Seat> dead =
+        seats.stream()
+            .filter(s -> isVacant(s) || (replaceable && attendance.isSilentFor(s.node(), PATIENCE)))
+            .findFirst();
+    if (dead.isPresent()) {
+      remove(dead.get());
+    } else if (seats.size() < wanted && candidate.isPresent()) {
+      invite(candidate.get().id());
+    } else {
+      Seat worst =
+          seats.stream().max(Comparator.comparingInt(s -> unfitness(s, seated))).orElseThrow();
+      List<Member> rest = seated.stream().filter(m -> m.id() != worst.node()).toList();
+      int best = candidate.map(m -> Seating.crowding(m, rest)).orElse(Integer.MAX_VALUE);
+      if (seats.size() > wanted
+          || member(worst).status() != Member.Status.ACTIVE
+          || unfitness(worst, seated) - best >= Seating.SAME_ZONE) {
+        remove(worst);
+      }
+    }
+    described.clear();
+    Stream.concat(seated.stream(), candidate.filter(_ -> log.seats().size() < wanted).stream())
+        .filter(member -> member.id() != log.seat().node())
+        .forEach(member -> send.accept(member.id(), new Control.Describe()));
+  }
+
+  /** Whether its node is gone, or has lost or given up the seat, which then can't come back. */
+  private boolean isVacant(Seat seat) {
+    Description node = described.get(seat.node());
+    return log.map().isRemoved(seat.node())
+        || (node != null && !seat.equals(node.seat()) && node.token() != seat.token());
+  }
+
+  private int unfitness(Seat seat, List<Member> seated) {
+    Member member = member(seat);
+    return member.status() == Member.Status.ACTIVE ? Seating.crowding(member, seated) : 1000;
+  }
+
+  private void remove(Seat seat) {
+    List<Seat> sound =
+        log.seats().stream()
+            .filter(
+                other -> !other.equals(seat) && attendance.isUp(other.node()) && !isVacant(other))
+            .toList();
+    if (2 * sound.size() > log.seats().size() - 1) {
+      log.removeSeat(seat, sound.getFirst());
+    }
+  }
+
+  /** The node starts from our log before it is added, so the new quorum is there at once. */
+  private void invite(int node) {
+    Description description = described.get(node);
+    if (description == null) {
+      return;
+    }
+    Seat held = description.seat();
+    if (held != null && held.equals(invited)) {
+      invited = null;
+      log.addSeat(held);
+    } else {
+      Seat seat = new Seat(node, description.token());
+      invited = seat;
+      log.shareImage(image -> send.accept(node, new Control.Invite(seat, image)));
+    }
+  }
+
+  private Member member(Seat seat) {
+    return requireNonNull(log.map().member(seat.node()));
+  }
+}

@@ -1,0 +1,235 @@
+package io.steadytail.cluster.plan;
+
+import static io.steadytail.cluster.plan.Layout.COPIES;
+import static io.steadytail.cluster.plan.Layout.VACANT;
+
+import io.steadytail.protocol.map.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Works out who should hold each partition, in steps short enough for a loop.
+ *
+ * <p>Copies go only from nodes above their quota to nodes below it, so the plan moves the least
+ * that it can. The freedom that is left is spent on keeping each node's peers near {@link #PEERS},
+ * its shards even, and its partitions in runs. A new cluster is the case where no copy has a
+ * holder.
+ */
+public final class Planner {
+  /** Enough that a node's failure adds a few percent to each peer, and few enough to stay cheap. */
+  public static final int PEERS = 20;
+
+  private static final double SAME_HOST_COST = 50;
+  private static final double VACANCY_BONUS = 1000;
+  private static final int SCANS_PER_STEP = 16;
+
+  private final List<List<Integer>> current;
+  private final Layout layout;
+  private final boolean[] frozen;
+  private final boolean[] stuck;
+  private final int[] quota;
+
+  /** How many partitions two peers should share, which is also the length of a run. */
+  private final int run;
+
+  private boolean filledVacancies;
+
+  /**
+   * Starts a plan.
+   *
+   * @param current the holders of each partition, who may be no member at all
+   * @param silent nodes that can neither give nor take now
+   */
+  public Planner(Collection<Member> members, List<List<Integer>> current, Set<Integer> silent) {
+    this.current = current;
+    List<Member> nodes = members.stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();
+    layout = new Layout(nodes, current.size());
+    frozen = new boolean[nodes.size()];
+    Map<Integer, Integer> indexOf = new HashMap<>();
+    for (int node = 0; node < nodes.size(); node++) {
+      indexOf.put(nodes.get(node).id(), node);
+      frozen[node] = silent.contains(nodes.get(node).id());
+    }
+    for (int partition = 0; partition < current.size(); partition++) {
+      for (int copy = 0; copy < COPIES; copy++) {
+        layout.assign(
+            partition, copy, indexOf.getOrDefault(current.get(partition).get(copy), VACANT));
+      }
+    }
+    vacateCrowdedZones();
+    quota = Quotas.of(layout, node -> frozen[node]);
+    stuck = frozen.clone();
+    run = Math.ceilDiv(2 * COPIES * current.size(), PEERS * Math.max(1, nodes.size()));
+  }
+
+  /** Does a few milliseconds of work, and says whether the plan is complete. */
+  public boolean step() {
+    for (int scan = 0; scan < SCANS_PER_STEP; scan++) {
+      int taker = neediest();
+      if (taker != VACANT) {
+        stuck[taker] = !takeBestRun(taker);
+      } else if (filledVacancies) {
+        return true;
+      } else {
+        fillVacancies();
+      }
+    }
+    return false;
+  }
+
+  /** The holders of each partition. A copy that nobody can take stays where it is. */
+  public List<List<Integer>> result() {
+    List<List<Integer>> result = new ArrayList<>();
+    for (int partition = 0; partition < layout.partitions; partition++) {
+      List<Integer> ids = new ArrayList<>();
+      for (int copy = 0; copy < COPIES; copy++) {
+        int node = layout.holder(partition, copy);
+        if (node != VACANT) {
+          ids.add(layout.nodes.get(node).id());
+        }
+      }
+      for (int id : current.get(partition)) {
+        if (ids.size() < COPIES && !ids.contains(id)) {
+          ids.add(id);
+        }
+      }
+      result.add(List.copyOf(ids));
+    }
+    return result;
+  }
+
+  private void vacateCrowdedZones() {
+    for (int partition = 0; partition < layout.partitions; partition++) {
+      for (int round = 1; round < COPIES; round++) {
+        int busiest = VACANT;
+        for (int copy = 0; copy < COPIES; copy++) {
+          int node = layout.holder(partition, copy);
+          if (node != VACANT
+              && !layout.allows(partition, copy, node)
+              && (busiest == VACANT
+                  || layout.load[node] > layout.load[layout.holder(partition, busiest)])) {
+            busiest = copy;
+          }
+        }
+        if (busiest != VACANT) {
+          layout.assign(partition, busiest, VACANT);
+        }
+      }
+    }
+  }
+
+  private int neediest() {
+    int best = VACANT;
+    for (int node = 0; node < quota.length; node++) {
+      if (!stuck[node] && surplus(node) < 0 && (best == VACANT || surplus(node) < surplus(best))) {
+        best = node;
+      }
+    }
+    return best;
+  }
+
+  private int surplus(int node) {
+    return layout.load[node] - quota[node];
+  }
+
+  private boolean canTake(int taker, int partition, int copy) {
+    int giver = layout.holder(partition, copy);
+    return (giver == VACANT || surplus(giver) > 0) && layout.allows(partition, copy, taker);
+  }
+
+  private boolean takeBestRun(int taker) {
+    double bestCost = Double.MAX_VALUE;
+    int first = VACANT;
+    int bestCopy = 0;
+    for (int partition = 0; partition < layout.partitions; partition++) {
+      for (int copy = 0; copy < COPIES; copy++) {
+        double cost = canTake(taker, partition, copy) ? cost(taker, partition, copy) : bestCost;
+        if (cost < bestCost) {
+          bestCost = cost;
+          first = partition;
+          bestCopy = copy;
+        }
+      }
+    }
+    if (first == VACANT) {
+      return false;
+    }
+    int end = first + 1;
+    while (end < Math.min(first + run, layout.partitions) && sameHolders(first, end)) {
+      end++;
+    }
+    for (int p = first; p < end && surplus(taker) < 0 && canTake(taker, p, bestCopy); p++) {
+      layout.assign(p, bestCopy, taker);
+    }
+    return true;
+  }
+
+  private boolean sameHolders(int partition, int other) {
+    for (int copy = 0; copy < COPIES; copy++) {
+      if (layout.holder(partition, copy) != layout.holder(other, copy)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private double cost(int taker, int partition, int copy) {
+    int giver = layout.holder(partition, copy);
+    double cost = giver == VACANT ? -VACANCY_BONUS : -costOfHolding(giver, partition, copy, 1);
+    return cost + costOfHolding(taker, partition, copy, 0);
+  }
+
+  /** What one copy costs its holder, whose counts include it {@code counted} times. */
+  private double costOfHolding(int node, int partition, int copy, int counted) {
+    double cost = layout.shardExcess(node, partition) / (2 * run);
+    for (int i = 1; i < COPIES; i++) {
+      int peer = layout.holder(partition, copy + i);
+      if (peer != VACANT) {
+        cost += costOfSharing(node, peer, layout.shared(node, peer) - counted);
+        cost += layout.hostOf[node] == layout.hostOf[peer] ? SAME_HOST_COST : 0;
+      }
+    }
+    return cost;
+  }
+
+  /** Filling a run is cheapest. A new peer beats a double run until either node has enough. */
+  private double costOfSharing(int node, int peer, int already) {
+    if (already == 0) {
+      return 1 + Math.max(0, Math.max(layout.peers[node], layout.peers[peer]) + 1 - PEERS);
+    }
+    double runs = (double) already / run;
+    return runs < 1 ? 1 - runs : 1 + runs;
+  }
+
+  /** Copies that no node below its quota could take go to any, which then passes others on. */
+  private void fillVacancies() {
+    for (int partition = 0; partition < layout.partitions; partition++) {
+      for (int copy = 0; copy < COPIES; copy++) {
+        if (layout.holder(partition, copy) == VACANT) {
+          layout.assign(partition, copy, cheapestTaker(partition, copy));
+        }
+      }
+    }
+    filledVacancies = true;
+    System.arraycopy(frozen, 0, stuck, 0, frozen.length);
+  }
+
+  private int cheapestTaker(int partition, int copy) {
+    int best = VACANT;
+    double bestCost = Double.MAX_VALUE;
+    for (int node = 0; node < quota.length; node++) {
+      if (!frozen[node] && layout.allows(partition, copy, node)) {
+        double cost = cost(node, partition, copy) + 4.0 * surplus(node) / run;
+        if (cost < bestCost) {
+          best = node;
+          bestCost = cost;
+        }
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,163 @@
+package io.steadytail.cluster.wire;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.impl.groupop.DefaultUpdateRaftGroupMembersOpOrBuilder;
+import io.microraft.model.impl.log.DefaultLogEntryOrBuilder;
+import io.microraft.model.impl.log.DefaultRaftGroupMembersViewOrBuilder;
+import io.microraft.model.impl.log.DefaultSnapshotChunkOrBuilder;
+import io.microraft.model.impl.message.DefaultAppendEntriesFailureResponseOrBuilder;
+import io.microraft.model.impl.message.DefaultAppendEntriesRequestOrBuilder;
+import io.microraft.model.impl.message.DefaultAppendEntriesSuccessResponseOrBuilder;
+import io.microraft.model.impl.message.DefaultInstallSnapshotRequestOrBuilder;
+import io.microraft.model.impl.message.DefaultInstallSnapshotResponseOrBuilder;
+import io.microraft.model.impl.message.DefaultPreVoteRequestOrBuilder;
+import io.microraft.model.impl.message.DefaultPreVoteResponseOrBuilder;
+import io.microraft.model.impl.message.DefaultTriggerLeaderElectionRequestOrBuilder;
+import io.microraft.model.impl.message.DefaultVoteRequestOrBuilder;
+import io.microraft.model.impl.message.DefaultVoteResponseOrBuilder;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapCodec;
+import io.steadytail.protocol.map.MapDelta;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.deser.std.StdConvertingDeserializer;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.StdConvertingSerializer;
+import tools.jackson.databind.util.StdConverter;
+
+/** JSON for control messages and files. Maps keep their compact binary form inside it. */
+public final class Json {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+          .changeDefaultPropertyInclusion(
+              old -> old.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .addModule(maps())
+          .addModule(raft())
+          .build();
+
+  private Json() {}
+
+  public static byte[] write(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  public static String pretty(Object value) {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
+  }
+
+  public static JsonNode tree(Object value) {
+    return MAPPER.valueToTree(value);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the bytes are not of that type. */
+  public static <T> T read(byte[] json, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(json, type);
+      if (value == null) {
+        throw new IllegalArgumentException("empty " + type.getSimpleName());
+      }
+      return value;
+    } catch (JacksonException cause) {
+      throw new IllegalArgumentException("malformed " + type.getSimpleName(), cause);
+    }
+  }
+
+  private static SimpleModule maps() {
+    SimpleModule module = new SimpleModule("maps");
+    addBinary(module, MapDelta.class, delta -> delta, delta -> delta);
+    addBinary(module, ClusterMap.class, map -> MapDelta.between(null, map), Json::wholeMap);
+    return module;
+  }
+
+  private static ClusterMap wholeMap(MapDelta delta) {
+    if (!delta.advances(null)) {
+      throw new IllegalArgumentException("not a whole map");
+    }
+    return delta.applyTo(null);
+  }
+
+  private static <T> void addBinary(
+      SimpleModule module, Class<T> type, Function<T, MapDelta> to, Function<MapDelta, T> from) {
+    var writer =
+        new StdConverter<T, byte[]>() {
+          @Override
+          public byte[] convert(T value) {
+            ByteBuf out = Unpooled.buffer();
+            MapCodec.writeDelta(out, to.apply(value));
+            return ByteBufUtil.getBytes(out);
+          }
+        };
+    var reader =
+        new StdConverter<byte[], T>() {
+          @Override
+          public T convert(byte[] bytes) {
+            return from.apply(MapCodec.readDelta(Unpooled.wrappedBuffer(bytes)));
+          }
+        };
+    module.addSerializer(type, new StdConvertingSerializer(type, writer));
+    module.addDeserializer(type, new StdConvertingDeserializer<>(reader));
+  }
+
+  /** MicroRaft leaves serialization to its user, but its models are plain beans. */
+  private static SimpleModule raft() {
+    return new SimpleModule("raft")
+        .setMixInAnnotation(RaftMessage.class, Messages.class)
+        .setMixInAnnotation(BaseLogEntry.class, Operations.class)
+        .setMixInAnnotation(Seat.class, Seats.class)
+        .addAbstractTypeMapping(RaftEndpoint.class, Seat.class)
+        .addAbstractTypeMapping(LogEntry.class, DefaultLogEntryOrBuilder.class)
+        .addAbstractTypeMapping(SnapshotChunk.class, DefaultSnapshotChunkOrBuilder.class)
+        .addAbstractTypeMapping(
+            RaftGroupMembersView.class, DefaultRaftGroupMembersViewOrBuilder.class);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(name = "append", value = DefaultAppendEntriesRequestOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "appended",
+        value = DefaultAppendEntriesSuccessResponseOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "mismatch",
+        value = DefaultAppendEntriesFailureResponseOrBuilder.class),
+    @JsonSubTypes.Type(name = "snapshot", value = DefaultInstallSnapshotRequestOrBuilder.class),
+    @JsonSubTypes.Type(name = "askSnapshot", value = DefaultInstallSnapshotResponseOrBuilder.class),
+    @JsonSubTypes.Type(name = "askPreVote", value = DefaultPreVoteRequestOrBuilder.class),
+    @JsonSubTypes.Type(name = "preVote", value = DefaultPreVoteResponseOrBuilder.class),
+    @JsonSubTypes.Type(name = "askVote", value = DefaultVoteRequestOrBuilder.class),
+    @JsonSubTypes.Type(name = "vote", value = DefaultVoteResponseOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "takeOver",
+        value = DefaultTriggerLeaderElectionRequestOrBuilder.class)
+  })
+  interface Messages {}
+
+  interface Operations {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    @JsonSubTypes({
+      @JsonSubTypes.Type(name = "map", value = Change.class),
+      @JsonSubTypes.Type(name = "seats", value = DefaultUpdateRaftGroupMembersOpOrBuilder.class)
+    })
+    Object getOperation();
+  }
+
+  @JsonIgnoreProperties("id")
+  interface Seats {}
+}

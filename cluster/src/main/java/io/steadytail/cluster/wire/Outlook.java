@@ -1,0 +1,19 @@
+package io.steadytail.cluster.wire;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What the leader knows beyond the map. Every node hears it, so a new leader carries it on.
+ *
+ * @param silentMillis by node, for those that don't answer
+ * @param movesLeft copies still to be moved, or -1 while they are being planned
+ * @param brake why a silent node is not being replaced, or empty
+ */
+public record Outlook(
+    int leader,
+    long mapVersion,
+    List<Seat> seats,
+    SortedMap<Integer, Long> silentMillis,
+    int movesLeft,
+    String brake) {}
