@@ -1,0 +1,42 @@
+package io.steadytail.cli.admin;
+
+import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.Subcommand;
+import io.steadytail.cluster.join.Founder;
+import io.steadytail.protocol.map.ClusterMap;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Creates a cluster. */
+@Command(
+    name = "init",
+    description = "Creates a cluster, once, on three or more running nodes: those given as seeds.")
+public final class InitCommand implements Subcommand {
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "A power of two, fixed for the cluster's life (default: ${DEFAULT-VALUE}).")
+  private int partitions = ClusterMap.DEFAULT_PARTITIONS;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long the nodes may take to start (default: ${DEFAULT-VALUE}).")
+  private int waitSeconds = 30;
+
+  @Override
+  public Integer call() {
+    Admin admin = new Admin(cluster);
+    Founder founder = new Founder(admin.network().loop(), admin.network());
+    ClusterMap map =
+        admin.call(
+            _ -> founder.found(cluster.seeds(), partitions, Duration.ofSeconds(waitSeconds)));
+    System.out.printf(
+        "Created the cluster %s on %d nodes.%n", map.clusterId(), map.members().size());
+    return 0;
+  }
+}

@@ -1,0 +1,18 @@
+package io.steadytail.cli.admin;
+
+import io.steadytail.cli.Subcommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The commands about single nodes. */
+@Command(
+    name = "node",
+    description = "Removes a node, or prepares to stop one.",
+    subcommands = {RemoveCommand.class, DrainCommand.class, SafeToStopCommand.class})
+public final class NodeCommand implements Subcommand {
+  @Override
+  public Integer call() {
+    CommandLine.usage(this, System.err);
+    return CommandLine.ExitCode.USAGE;
+  }
+}

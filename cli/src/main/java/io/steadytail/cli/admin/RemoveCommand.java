@@ -1,0 +1,86 @@
+package io.steadytail.cli.admin;
+
+import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.cluster.admin.AdminClient;
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
+import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.protocol.map.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Takes nodes out of a cluster for good. */
+@Command(
+    name = "remove",
+    description = {
+      "Moves a running node's data away and then ends it, or gives up on a dead node at once.",
+      "The work goes on if this command is interrupted. It can't be undone."
+    })
+final class RemoveCommand implements Callable<Integer> {
+  /** How many polls without progress it takes to believe that only an operator can help. */
+  private static final int POLLS_BEFORE_STUCK = 20;
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Parameters(arity = "1..*", paramLabel = "NAME")
+  private List<String> names = List.of();
+
+  @Option(names = "--no-wait", description = "Return before the data has moved.")
+  private boolean noWait;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Admin admin = new Admin(cluster);
+    admin.call(client -> client.remove(names));
+    markRemoved(admin.call(AdminClient::status));
+    int least = Integer.MAX_VALUE;
+    for (int idlePolls = 0; !noWait; idlePolls++) {
+      ClusterStatus status = admin.call(AdminClient::status);
+      markRemoved(status);
+      List<NodeStatus> nodes = names.stream().distinct().map(status::node).toList();
+      int left = nodes.stream().mapToInt(NodeStatus::partitions).sum();
+      boolean removed = nodes.stream().allMatch(node -> node.state() == Member.Status.REMOVED);
+      if (removed && left == 0) {
+        System.out.println("Removed " + String.join(", ", names) + ".");
+        break;
+      }
+      if (removed
+          && status.nodes().stream().filter(n -> n.state() == Member.Status.ACTIVE).count() < 3) {
+        System.out.println("Removed. Its partitions lack a copy until another node is added.");
+        break;
+      }
+      if (left < least) {
+        least = left;
+        idlePolls = 0;
+        System.out.println(left + (removed ? " copies left to restore" : " copies left to move"));
+      }
+      List<Problem> stuck = status.problems().stream().filter(Problem::needsOperator).toList();
+      if (idlePolls >= POLLS_BEFORE_STUCK && !stuck.isEmpty()) {
+        StatusText.problems(stuck).forEach(System.out::println);
+        throw new CommandFailure("the removal is held up, and goes on once that is put right");
+      }
+      Admin.pause();
+    }
+    return 0;
+  }
+
+  /** Keeps {@code up} from starting them, even if their folders are gone. */
+  private void markRemoved(ClusterStatus status) throws IOException {
+    Path dir = cluster.dir();
+    for (String name : names) {
+      if (dir != null
+          && status.node(name).state() == Member.Status.REMOVED
+          && name.matches("node-\\d+")) {
+        Files.writeString(dir.resolve(name + ".removed"), "");
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.steadytail.cli.admin;
+
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
+import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.protocol.map.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** A status for people to read. */
+final class StatusText {
+  private static final int PROBLEMS_SHOWN = 12;
+  private static final double HOT_SHARE = 0.05;
+
+  private StatusText() {}
+
+  static String of(ClusterStatus status) {
+    List<String> lines = new ArrayList<>();
+    lines.add(headline(status));
+    lines.addAll(problems(status.problems()));
+    lines.addAll(problems(status.warnings()));
+    lines.add("");
+    lines.addAll(table(status));
+    status.nodes().forEach(node -> addRemarks(node, lines));
+    return lines.stream().map(StatusText::plain).collect(Collectors.joining("\n"));
+  }
+
+  static List<String> problems(List<Problem> problems) {
+    List<String> lines = new ArrayList<>();
+    for (Problem problem : problems.subList(0, Math.min(problems.size(), PROBLEMS_SHOWN))) {
+      Long millis = problem.forMillis();
+      lines.add(
+          "- "
+              + problem.what()
+              + (problem.partitions() > 0 ? ": " + problem.partitions() + " partitions" : "")
+              + (millis == null ? "" : ", for " + span(millis)));
+      lines.add("    " + problem.remedy());
+    }
+    if (problems.size() > PROBLEMS_SHOWN) {
+      lines.add("- and " + (problems.size() - PROBLEMS_SHOWN) + " more: see --json");
+    }
+    return lines;
+  }
+
+  private static String headline(ClusterStatus status) {
+    Integer left = status.movesLeft();
+    return (status.healthy() ? "Healthy: " : "NOT HEALTHY: ")
+        + status.wholePartitions()
+        + " of "
+        + status.partitions()
+        + " partitions have three whole copies"
+        + (status.unavailablePartitions() > 0
+            ? ", and " + status.unavailablePartitions() + " are unavailable."
+            : ".")
+        + (left != null && left > 0 ? " " + left + " copies are still to move." : "");
+  }
+
+  private static List<String> table(ClusterStatus status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of("NODE", "ZONE", "ADDRESS", "STATE", "PARTITIONS", "WHOLE", "KEYS", "DATA", "MAP"));
+    for (NodeStatus node : status.nodes()) {
+      if (node.state() != Member.Status.REMOVED || node.partitions() > 0) {
+        boolean up = node.serving();
+        rows.add(
+            List.of(
+                node.name(),
+                node.zone(),
+                node.address(),
+                state(node),
+                String.valueOf(node.partitions()),
+                up ? String.valueOf(node.whole()) : "-",
+                up ? figure(node, "values").asString() : "-",
+                up ? (figure(node, "liveBytes").asLong() >> 20) + " MiB" : "-",
+                node.name().equals(status.leader()) ? "leader" : node.seat() ? "seat" : ""));
+      }
+    }
+    String format =
+        IntStream.range(0, rows.getFirst().size())
+            .map(i -> rows.stream().mapToInt(row -> row.get(i).length()).max().orElse(1))
+            .mapToObj(width -> "%-" + width + "s")
+            .collect(Collectors.joining("  "));
+    return rows.stream().map(row -> format.formatted(row.toArray()).stripTrailing()).toList();
+  }
+
+  private static String state(NodeStatus node) {
+    if (node.state() == Member.Status.REMOVED) {
+      return "removed";
+    } else if (!node.serving()) {
+      return node.figures().isEmpty() ? "down" : "starting";
+    } else if (node.state() == Member.Status.LEAVING) {
+      return "leaving";
+    }
+    return node.draining() ? "draining" : "up";
+  }
+
+  private static void addRemarks(NodeStatus node, List<String> lines) {
+    JsonNode scheduler = figure(node, "scheduler");
+    if (node.serving() && !scheduler.path("shedding").asString().equals("NOTHING")) {
+      lines.add(node.name() + ": " + scheduler.path("explanation").asString());
+    }
+    JsonNode hottest = figure(node, "hotKeys").path(0);
+    if (hottest.path("share").asDouble(0) >= HOT_SHARE) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%s: the key \"%s\" takes %.0f%% of its shard's reads",
+              node.name(),
+              hottest.path("key").asString(),
+              100 * hottest.path("share").asDouble()));
+    }
+  }
+
+  private static JsonNode figure(NodeStatus node, String name) {
+    return node.figures().getOrDefault(name, MissingNode.getInstance());
+  }
+
+  private static String span(long millis) {
+    long seconds = millis / 1000;
+    return seconds < 120 ? seconds + " s" : seconds / 60 + " min";
+  }
+
+  /** Names come from users, and must not steer the terminal. */
+  private static String plain(String line) {
+    return line.replaceAll("\\p{Cc}", "?");
+  }
+}

@@ -1,0 +1,256 @@
+package io.steadytail.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.steadytail.client.Coordinator;
+import io.steadytail.cluster.ControlLane;
+import io.steadytail.cluster.LocalNode;
+import io.steadytail.cluster.wire.ControlCodec;
+import io.steadytail.core.Loop;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapCodec;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Codec;
+import io.steadytail.protocol.quorum.QuorumCodec;
+import io.steadytail.replica.ShardReplicas;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.PeerCodec;
+import io.steadytail.scheduler.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A whole node. Its methods may be called from any thread unless they say otherwise. */
+public final class Node {
+  private final NodeSettings settings;
+  private final Lane control;
+  private final NodeListener listener;
+  private final Scheduler scheduler;
+  private final List<ShardLane> shards = new ArrayList<>();
+  private @Nullable ControlLane controlLane;
+  private volatile int id = Member.NONE;
+  private volatile @Nullable ClusterMap map;
+
+  /** Each lane has a folder of its own, and a disk that is not metered yet. */
+  public Node(NodeSettings settings, Lane control, List<Lane> lanes, NodeListener listener) {
+    this.settings = settings;
+    this.control = control;
+    this.listener = listener;
+    scheduler = new Scheduler(settings.scheduler());
+    lanes.forEach(lane -> shards.add(new ShardLane(shards.size(), lane, settings, scheduler)));
+  }
+
+  /** What every lane's network must speak. */
+  public static List<Codec> codecs() {
+    return List.of(new QuorumCodec(), new PeerCodec(), new MapCodec(), new ControlCodec());
+  }
+
+  public void start() {
+    scheduler.remember(control.loop(), control.disk());
+    control.loop().execute(this::startControlLane);
+  }
+
+  /** Runs {@code done} on the control loop, after which the loops may be ended. */
+  public void stop(Runnable done) {
+    Function<ShardLane, Optional<Boolean>> close =
+        shard -> {
+          shard.close();
+          return Optional.empty();
+        };
+    control
+        .loop()
+        .execute(() -> requireNonNull(controlLane).stop(() -> gather(close, _ -> done.run())));
+  }
+
+  /** {@link Member#NONE} until the node is in a cluster. */
+  public int id() {
+    return id;
+  }
+
+  public @Nullable ClusterMap map() {
+    return map;
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  /** For use on that shard's loop. */
+  public Coordinator operations(int shard) {
+    return shards.get(shard).coordinator();
+  }
+
+  /** For use on that shard's loop. */
+  public MapSource maps(int shard) {
+    return shards.get(shard).maps();
+  }
+
+  /** On that shard's loop only. Null until it is open. */
+  public @Nullable Store store(int shard) {
+    ShardLane.Open open = shards.get(shard).open();
+    return open == null ? null : open.store();
+  }
+
+  /** On that shard's loop only. Null until it is open. */
+  public @Nullable ShardReplicas replicas(int shard) {
+    ShardLane.Open open = shards.get(shard).open();
+    return open == null ? null : open.replicas();
+  }
+
+  /** Answers on the control loop, once every loop has had its turn. */
+  public void report(Consumer<NodeReport> done) {
+    gatherOpen(
+        open ->
+            new NodeReport.Shard(
+                open.replicas().status(), open.store().stats(), open.replicas().hotKeys()),
+        all -> done.accept(new NodeReport(id, settings.name(), map, scheduler.stats(), all)));
+  }
+
+  private void startControlLane() {
+    Member self =
+        new Member(
+            Member.NONE,
+            settings.name(),
+            settings.zone(),
+            settings.host(),
+            settings.port(),
+            shards.size(),
+            Member.Status.ACTIVE);
+    controlLane =
+        new ControlLane(
+            control.loop(),
+            control.network(),
+            control.disk(),
+            self,
+            settings.seeds(),
+            settings.cluster(),
+            new Local());
+    controlLane.start(settings.founders());
+  }
+
+  private <T> void gatherOpen(Function<ShardLane.Open, T> question, Consumer<List<T>> done) {
+    gather(shard -> Optional.ofNullable(shard.open()).map(question), done);
+  }
+
+  /** Asks each shard on its loop, and hands the answers, in order, to the control loop. */
+  private <T> void gather(Function<ShardLane, Optional<T>> question, Consumer<List<T>> done) {
+    Map<Integer, Optional<T>> answers = new TreeMap<>();
+    for (int i = 0; i < shards.size(); i++) {
+      int index = i;
+      ShardLane shard = shards.get(i);
+      shard
+          .loop()
+          .execute(
+              () -> {
+                Optional<T> answer = question.apply(shard);
+                control
+                    .loop()
+                    .execute(
+                        () -> {
+                          answers.put(index, answer);
+                          if (answers.size() == shards.size()) {
+                            done.accept(
+                                answers.values().stream().flatMap(Optional::stream).toList());
+                          }
+                        });
+              });
+    }
+  }
+
+  /** The shards as the control lane sees them, and the control lane as they do. */
+  private final class Local implements LocalNode, ShardReplicas.MoveListener {
+    private final Loop loop = control.loop();
+    private int unopened;
+    private boolean failed;
+
+    @Override
+    public void open(ClusterMap first, Member self, boolean founding, Runnable opened) {
+      id = self.id();
+      listener.identified(first.clusterId(), id);
+      onMap(first);
+      unopened = self.shards();
+      Runnable countOne =
+          () -> {
+            if (--unopened == 0) {
+              opened.run();
+              listener.started();
+            }
+          };
+      Consumer<String> onFailure = reason -> loop.execute(() -> fail(reason));
+      // Lanes beyond the number that it joined with only coordinate.
+      for (ShardLane shard : shards.subList(0, self.shards())) {
+        shard
+            .loop()
+            .execute(
+                () ->
+                    shard.open(first, id, founding, this, () -> loop.execute(countOne), onFailure));
+      }
+    }
+
+    @Override
+    public void onMap(ClusterMap newer) {
+      map = newer;
+      shards.forEach(shard -> shard.loop().execute(() -> shard.maps().offer(newer)));
+    }
+
+    @Override
+    public void acceptLoss(Set<Integer> nodes) {
+      gatherOpen(
+          open -> {
+            open.replicas().acceptLoss(nodes);
+            return true;
+          },
+          _ -> {});
+    }
+
+    @Override
+    public void inspect(Consumer<List<ShardStatus>> done) {
+      gatherOpen(open -> open.replicas().status(), done);
+    }
+
+    @Override
+    public void placements(Consumer<SortedMap<Integer, Placement>> done) {
+      gatherOpen(
+          open -> new TreeMap<>(open.replicas().placements()),
+          byShard -> {
+            NavigableMap<Integer, Placement> all = new TreeMap<>();
+            byShard.forEach(all::putAll);
+            done.accept(all);
+          });
+    }
+
+    @Override
+    public void figures(Consumer<Record> done) {
+      report(report -> done.accept(Figures.of(report)));
+    }
+
+    @Override
+    public void fail(String reason) {
+      if (!failed) {
+        failed = true;
+        listener.failed(reason);
+      }
+    }
+
+    @Override
+    public void copied(int partition, int epoch) {
+      loop.execute(() -> requireNonNull(controlLane).onMoveDone(partition, epoch));
+    }
+
+    @Override
+    public void ready(int partition, int epoch) {
+      copied(partition, epoch);
+    }
+  }
+}

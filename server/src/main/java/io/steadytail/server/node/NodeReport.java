@@ -1,0 +1,22 @@
+package io.steadytail.server.node;
+
+import io.steadytail.engine.EngineStats;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.replica.HotKeys.HotKey;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.scheduler.SchedulerStats;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node at one moment.
+ *
+ * @param id {@code Member.NONE}, and the map null, until the node is in a cluster
+ * @param shards those whose stores are open
+ */
+public record NodeReport(
+    int id, String name, @Nullable ClusterMap map, SchedulerStats scheduler, List<Shard> shards) {
+
+  /** One shard's replicas and store. */
+  public record Shard(ShardStatus status, EngineStats engine, List<HotKey> hotKeys) {}
+}

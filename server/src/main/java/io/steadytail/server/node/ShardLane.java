@@ -1,0 +1,111 @@
+package io.steadytail.server.node;
+
+import io.steadytail.client.Coordinator;
+import io.steadytail.core.Loop;
+import io.steadytail.core.disk.Completion;
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.engine.LsmStore;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.replica.Shard;
+import io.steadytail.replica.ShardReplicas.MoveListener;
+import io.steadytail.scheduler.Scheduler;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's store, replicas and coordinator. Once built, it is used on its own loop only. */
+final class ShardLane {
+  /** A shard whose store is open. */
+  record Open(LsmStore store, Shard replicas) {}
+
+  private final int index;
+  private final Lane lane;
+  private final NodeSettings settings;
+  private final Scheduler scheduler;
+  private final LocalMap maps = new LocalMap();
+  private final Coordinator coordinator;
+  private @Nullable Open open;
+  private boolean closed;
+
+  ShardLane(int index, Lane lane, NodeSettings settings, Scheduler scheduler) {
+    this.index = index;
+    this.lane = lane;
+    this.settings = settings;
+    this.scheduler = scheduler;
+    coordinator = new Coordinator(lane.loop(), lane.network(), maps, settings.coordinator());
+  }
+
+  Loop loop() {
+    return lane.loop();
+  }
+
+  LocalMap maps() {
+    return maps;
+  }
+
+  Coordinator coordinator() {
+    return coordinator;
+  }
+
+  @Nullable Open open() {
+    return open;
+  }
+
+  void open(
+      ClusterMap map,
+      int nodeId,
+      boolean founding,
+      MoveListener moves,
+      Runnable opened,
+      Consumer<String> onFailure) {
+    Pacer pacer = scheduler.pacer(loop());
+    Completion<LsmStore> serve =
+        new Completion<>() {
+          @Override
+          public void succeeded(LsmStore store) {
+            Shard replicas =
+                new Shard(
+                    nodeId, index, loop(), lane.network(), store, pacer, settings.replica(), moves);
+            Runnable follow = () -> follow(new Open(store, replicas), opened);
+            if (founding) {
+              replicas.found(map, follow);
+            } else {
+              follow.run();
+            }
+          }
+
+          @Override
+          public void failed(IOException cause) {
+            onFailure.accept("can't open shard " + index + ": " + cause.getMessage());
+          }
+        };
+    LsmStore.open(
+        loop(),
+        scheduler.metered(loop(), lane.disk()),
+        pacer,
+        settings.engine(),
+        map.clusterId(),
+        serve);
+  }
+
+  /** Whatever was acknowledged is durable already, so nothing has to be written. */
+  void close() {
+    closed = true;
+    coordinator.close();
+    if (open != null) {
+      open.store().close();
+      open = null;
+    }
+  }
+
+  private void follow(Open shard, Runnable opened) {
+    if (closed) {
+      shard.store().close();
+      return;
+    }
+    open = shard;
+    maps.subscribe(shard.replicas()::onMap);
+    opened.run();
+  }
+}

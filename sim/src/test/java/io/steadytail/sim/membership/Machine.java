@@ -1,0 +1,125 @@
+package io.steadytail.sim.membership;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.replica.ReplicaSettings;
+import io.steadytail.scheduler.SchedulerSettings;
+import io.steadytail.server.node.Lane;
+import io.steadytail.server.node.Node;
+import io.steadytail.server.node.NodeListener;
+import io.steadytail.server.node.NodeSettings;
+import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A simulated machine that runs a production node with the default intervals. */
+final class Machine implements NodeListener {
+  private static final int PORT = 7000;
+
+  final String name;
+  final String zone;
+  String host;
+  SimDisk controlDisk;
+  SimDisk shardDisk;
+
+  /** Null while it is stopped. */
+  Node node;
+
+  /** Why it last stopped by itself. */
+  String failure;
+
+  boolean started;
+
+  private final Datacentre centre;
+  private final List<SimLoop> loops = new ArrayList<>();
+
+  Machine(Datacentre centre, String name, String zone) {
+    this.centre = centre;
+    this.name = name;
+    this.zone = zone;
+    host = name;
+    wipe();
+  }
+
+  Endpoint control() {
+    return new Endpoint(host, PORT, Endpoint.CONTROL);
+  }
+
+  void start() {
+    start(centre.seeds(), List.of());
+  }
+
+  void start(List<Endpoint> seeds, List<Endpoint> founders) {
+    failure = null;
+    NodeSettings settings =
+        new NodeSettings(
+            name,
+            zone,
+            host,
+            PORT,
+            seeds,
+            founders,
+            EngineSettings.tiny(),
+            ReplicaSettings.defaults(),
+            SchedulerSettings.defaults(),
+            CoordinatorSettings.defaults(),
+            centre.settings);
+    node =
+        new Node(settings, lane(Endpoint.CONTROL, controlDisk), List.of(lane(0, shardDisk)), this);
+    node.maps(0).subscribe(centre::observe);
+    node.start();
+  }
+
+  /** Cuts its power, and resets its connections. */
+  void kill() {
+    node = null;
+    started = false;
+    loops.forEach(SimLoop::kill);
+    loops.clear();
+    controlDisk.powerLoss();
+    shardDisk.powerLoss();
+    centre.network.reset(host);
+  }
+
+  void wipe() {
+    controlDisk = new SimDisk(centre.world.random().nextLong());
+    shardDisk = new SimDisk(centre.world.random().nextLong());
+  }
+
+  void freeze() {
+    loops.forEach(SimLoop::pause);
+  }
+
+  void thaw() {
+    loops.forEach(SimLoop::resume);
+  }
+
+  long mapVersion() {
+    return node == null || node.map() == null ? 0 : node.map().version();
+  }
+
+  @Override
+  public void started() {
+    started = true;
+  }
+
+  @Override
+  public void failed(String reason) {
+    failure = reason;
+    kill();
+  }
+
+  private Lane lane(int lane, SimDisk disk) {
+    SimLoop loop = centre.world.newLoop();
+    loops.add(loop);
+    return new Lane(
+        loop, centre.network.attach(loop, new Endpoint(host, PORT, lane)), disk.mount(loop));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
