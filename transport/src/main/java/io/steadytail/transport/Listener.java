@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * the loop that serves it.
  */
 public final class Listener implements AutoCloseable {
-  static final int MAX_CONNECTIONS = 20_000;
+  /** Half of the file descriptors stay free for data files and for links to peers. */
+  private static final long MAX_CONNECTIONS =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+          ? Math.min(20_000, unix.getMaxFileDescriptorCount() / 2)
+          : 20_000;
 
   /** Serves Redis connections. {@code install} runs on the loop, and adds handlers to a channel. */
   public record Front(NettyLoop loop, Consumer<Channel> install) {}

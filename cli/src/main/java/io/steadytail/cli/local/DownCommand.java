@@ -25,6 +25,7 @@ public final class DownCommand implements Subcommand {
       return 0;
     }
     var cluster = LocalCluster.at(dir);
+    cluster.noteRemovals();
     var running = new LinkedHashMap<LocalNode, ProcessHandle>();
     for (LocalNode node : cluster.members()) {
       node.process().ifPresent(process -> running.put(node, process));

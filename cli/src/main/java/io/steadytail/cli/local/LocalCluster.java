@@ -79,8 +79,24 @@ public record LocalCluster(
   }
 
   /** The nodes that have not been removed. */
+  List<LocalNode> present() {
+    return members().stream().filter(node -> !node.isRemoved()).toList();
+  }
+
   public List<Endpoint> seeds() {
-    return members().stream().filter(node -> !node.isRemoved()).map(LocalNode::control).toList();
+    return present().stream().map(LocalNode::control).toList();
+  }
+
+  /** Only running nodes can say who was removed, so it is noted while there are some. */
+  void noteRemovals() throws IOException {
+    for (LocalNode node : members()) {
+      if (node.process().isPresent()) {
+        try (var watch = new ClusterWatch(this)) {
+          watch.noteRemovals();
+        }
+        return;
+      }
+    }
   }
 
   /** The admin's way in. */

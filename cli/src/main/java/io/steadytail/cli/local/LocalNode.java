@@ -3,15 +3,20 @@ package io.steadytail.cli.local;
 import static java.util.stream.Collectors.joining;
 
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.server.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /** One node of a local cluster: its files and its process. */
 record LocalNode(LocalCluster cluster, int index) {
@@ -63,7 +68,19 @@ record LocalNode(LocalCluster cluster, int index) {
     return text.toString();
   }
 
-  Process start(boolean founder) throws IOException {
+  void checkCanStart() throws IOException {
+    NodeConfig.Addresses addresses = NodeConfig.parse(config(), file(".conf")).addresses();
+    for (int port : List.of(addresses.port(), addresses.httpPort())) {
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        // It is free.
+      } catch (BindException taken) {
+        throw new IOException(
+            name() + " can't use port " + port + ": " + taken.getMessage(), taken);
+      }
+    }
+  }
+
+  void start(boolean founder) throws IOException {
     Files.writeString(file(".conf"), config());
     var command = new ArrayList<String>();
     // A session of its own keeps the terminal's Ctrl-C and hang-up away from the node.
@@ -82,7 +99,6 @@ record LocalNode(LocalCluster cluster, int index) {
             .redirectOutput(Redirect.appendTo(file(".log").toFile()))
             .start();
     Files.writeString(file(".pid"), process.pid() + "\n");
-    return process;
   }
 
   /** A pid may have been reused, so the process must also name this node's config file. */
@@ -93,7 +109,16 @@ record LocalNode(LocalCluster cluster, int index) {
         : Optional.empty();
   }
 
+  /** A process has no command line for a moment, as the launcher hands over to the JVM. */
   boolean isRunBy(ProcessHandle process) {
+    if (namesConfig(process)) {
+      return true;
+    }
+    LockSupport.parkNanos(process.isAlive() ? 50_000_000 : 0);
+    return namesConfig(process);
+  }
+
+  private boolean namesConfig(ProcessHandle process) {
     return process.info().commandLine().orElse("").contains(file(".conf").toString());
   }
 }

@@ -1,0 +1,43 @@
+package io.steadytail.cli;
+
+import io.steadytail.server.config.NodeConfig;
+import io.steadytail.server.process.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node. */
+@Command(name = "server", description = "Run one node in the foreground.")
+public final class ServerCommand implements Subcommand {
+  @Option(names = "--config", paramLabel = "FILE", required = true, description = "Its settings.")
+  private Path file = Path.of("");
+
+  @Option(names = "--check", description = "Print the settings that the file means, and exit.")
+  private boolean check;
+
+  /** For the first {@code up} only. In a unit file it would make wiped disks a new cluster. */
+  @Option(names = "--found", hidden = true)
+  private boolean found;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = NodeConfig.read(file);
+    if (check) {
+      System.out.println(config);
+      return 0;
+    }
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
+    var process = new NodeProcess(config, found, Steadytail::halt);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process), "stop"));
+    throw new CommandFailure(process.awaitFailure());
+  }
+
+  private static void stop(NodeProcess process) {
+    try {
+      process.stop();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

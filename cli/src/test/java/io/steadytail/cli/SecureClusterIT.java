@@ -1,0 +1,146 @@
+package io.steadytail.cli;
+
+import static io.steadytail.cli.TestCluster.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.client.ForbiddenException;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class SecureClusterIT {
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+  private static Path authority;
+
+  @BeforeAll
+  static void start() {
+    for (String rights : List.of("read", "write")) {
+      Shell.run(
+              Shell.STEADYTAIL,
+              "user",
+              rights,
+              rights,
+              "--users=" + dir.resolve("security/users"),
+              "--password-file=" + passwordFile(rights))
+          .succeeded();
+    }
+    cluster = new TestCluster(dir);
+    cluster.up("--secure");
+    authority = dir.resolve("security/ca.pem");
+  }
+
+  @AfterAll
+  static void noSecretWasShown() throws IOException {
+    try (var _ = cluster) {
+      for (int node = 0; node < 3; node++) {
+        String shown =
+            Files.readString(cluster.file(node, ".log"))
+                + ProcessHandle.of(cluster.pid(node)).orElseThrow().info().commandLine();
+        assertThat(shown).doesNotContain(password("read"), password("write"), password("admin"));
+      }
+    }
+  }
+
+  @Test
+  void redisClientsNeedTlsAPasswordAndTheRight() throws IOException {
+    assertThat(cluster.redis(0, "get", "fare")).contains("requires TLS");
+    assertThat(cluster.redis(0, "--tls", "--cacert", authority, "get", "fare")).contains("NOAUTH");
+    assertThat(redis("read", password("write"), "get", "fare")).contains("WRONGPASS");
+    assertThat(redis("write", password("write"), "set", "fare", "9")).isEqualTo("OK");
+    assertThat(redis("read", password("read"), "set", "fare", "0")).contains("NOPERM");
+    assertThat(redis("read", password("read"), "-3", "get", "fare")).isEqualTo("9");
+  }
+
+  @Test
+  void replicasEnforceRightsOnJavaClientsThemselves() throws IOException {
+    byte[] large = new byte[4 << 20];
+    try (var writer = cluster.client(as("write", password("write")));
+        var reader = cluster.client(as("read", password("read")))) {
+      writer.put(bytes("map"), large);
+      assertThat(reader.get(bytes("map"))).isEqualTo(large);
+      assertThatThrownBy(() -> reader.delete(bytes("map"))).isInstanceOf(ForbiddenException.class);
+    }
+  }
+
+  @Test
+  void aClientThatIsTurnedAwayIsToldWhy() throws IOException {
+    Path other = dir.resolve("other");
+    Shell.run(Shell.STEADYTAIL, "certs", "--out", other, "node-0=127.0.0.1").succeeded();
+    var stranger = Tls.serving(authority, other.resolve("node-0.pem"), other.resolve("node-0.key"));
+    var admin = new Credentials("admin", password("admin"));
+
+    expectRefusal(Access.PLAIN, "requires TLS");
+    expectRefusal(as("read", "not the password"), "password is wrong");
+    expectRefusal(new Access(stranger, null), "a password are required");
+    expectRefusal(new Access(Tls.trusting(other.resolve("ca.pem")), admin), "TLS failed");
+  }
+
+  @Test
+  void aGatewaysCertificateDoesNotMakeANode() {
+    Path folder = dir.resolve("security");
+    Shell.run(Shell.STEADYTAIL, "certs", "--out", folder, "--gateway", "side=127.0.0.1")
+        .succeeded();
+    var gateway = Tls.serving(authority, folder.resolve("side.pem"), folder.resolve("side.key"));
+    expectRefusal(new Access(gateway, null), "can't talk to");
+  }
+
+  @Test
+  void onlyAnAdminChangesMembership() {
+    String password = "--password-file=" + passwordFile("write");
+    cluster.run("status", "--user=write", password).succeeded();
+    assertThat(cluster.run("node", "remove", "node-2", "--user=write", password).failed())
+        .containsIgnoringCase("admin");
+  }
+
+  @Test
+  void aNodeWillNotListenBeyondLoopbackUnguarded() throws IOException {
+    String config = "name = a\ndata = a\nseeds = localhost:1\nadvertise = localhost\n";
+    for (String key : List.of("listen", "http-listen")) {
+      Path file = Files.writeString(dir.resolve("open.conf"), config + key + " = 0.0.0.0");
+      assertThat(Shell.run(Shell.STEADYTAIL, "server", "--config", file).failed())
+          .contains("refusing to listen on 0.0.0.0", "allow-insecure");
+    }
+  }
+
+  private static void expectRefusal(Access access, String reason) {
+    assertThatThrownBy(() -> cluster.client(access).close()).hasMessageContaining(reason);
+  }
+
+  private static Access as(String user, String password) {
+    return new Access(Tls.trusting(authority), new Credentials(user, password));
+  }
+
+  private static String redis(String user, String password, String... words) {
+    String script = "REDISCLI_AUTH=$1 redis-cli --tls --cacert \"$2\" -p $3 --user $4 ";
+    return Shell.run(
+            "sh",
+            "-c",
+            script + String.join(" ", words),
+            "-",
+            password,
+            authority,
+            cluster.port,
+            user)
+        .output();
+  }
+
+  private static Path passwordFile(String user) {
+    return dir.resolve("security/" + user + ".password");
+  }
+
+  private static String password(String user) throws IOException {
+    return Files.readString(passwordFile(user)).strip();
+  }
+}

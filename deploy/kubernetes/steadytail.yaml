@@ -1,0 +1,105 @@
+# Three secured nodes. docs/deployment.md makes the secret, and founds the cluster.
+apiVersion: v1
+kind: Service
+metadata:
+  name: steadytail
+spec:
+  clusterIP: None
+  # A node catches up from its peers before it is ready, so they must find it before then.
+  publishNotReadyAddresses: true
+  selector:
+    app: steadytail
+  ports:
+    - {name: store, port: 7400}
+    - {name: http, port: 7700}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: steadytail
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      app: steadytail
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: steadytail
+spec:
+  serviceName: steadytail
+  replicas: 3
+  # After a full stop no node becomes ready alone.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels:
+      app: steadytail
+  template:
+    metadata:
+      labels:
+        app: steadytail
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app: steadytail
+      containers:
+        - name: node
+          image: steadytail:0.1.0
+          env:
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
+          command: [bash, -ec]
+          args:
+            - |
+              domain=steadytail.$NAMESPACE.svc.cluster.local
+              cat >/tmp/steadytail.conf <<END
+              name = $HOSTNAME
+              data = /var/lib/steadytail/data
+              seeds = steadytail-0.$domain:7400, steadytail-1.$domain:7400, steadytail-2.$domain:7400
+              listen = 0.0.0.0
+              advertise = $HOSTNAME.$domain
+              http-listen = 0.0.0.0
+              allow-insecure = http
+              tls-ca = /etc/steadytail/ca.pem
+              tls-certificate = /etc/steadytail/node.pem
+              tls-key = /etc/steadytail/node.key
+              users = /etc/steadytail/users
+              shards = 2
+              cache = 2GiB
+              index = 1GiB
+              END
+              exec steadytail server --config /tmp/steadytail.conf
+          ports:
+            - {name: store, containerPort: 7400}
+            - {name: http, containerPort: 7700}
+          readinessProbe:
+            httpGet: {path: /ready, port: http}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /health, port: http}
+            initialDelaySeconds: 30
+            failureThreshold: 6
+          # No CPU limit: a throttled period stalls every read for up to 100 ms.
+          resources:
+            requests: {cpu: "4", memory: 6Gi}
+            limits: {memory: 6Gi}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/steadytail}
+            - {name: security, mountPath: /etc/steadytail, readOnly: true}
+      volumes:
+        - name: security
+          secret: {secretName: steadytail, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

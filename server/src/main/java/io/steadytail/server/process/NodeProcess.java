@@ -1,0 +1,175 @@
+package io.steadytail.server.process;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.files.FileDisk;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.redis.RedisFront;
+import io.steadytail.replica.ReplicaSettings;
+import io.steadytail.server.config.NodeConfig;
+import io.steadytail.server.config.NodeConfig.Insecure;
+import io.steadytail.server.node.Lane;
+import io.steadytail.server.node.Node;
+import io.steadytail.server.node.NodeListener;
+import io.steadytail.server.node.NodeSettings;
+import io.steadytail.server.security.Security;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.ClusterId;
+import io.steadytail.transport.Listener;
+import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.NettyNetwork;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a {@link Node} real threads, sockets and files, for the life of this process. */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  private final NodeConfig config;
+  private final Consumer<Throwable> onFatal;
+  private final ClusterId clusterId = ClusterId.unknown();
+  private final Map<Integer, NettyNetwork> networks = new HashMap<>();
+  private final List<RedisFront> fronts = new ArrayList<>();
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private final Security security;
+  private final DataFolder folder;
+  private final Node node;
+  private final Listener listener;
+
+  /**
+   * Starts the node.
+   *
+   * @param found whether to found a cluster of the seeds, once they all answer
+   * @param onFatal hears of a broken invariant, and must end the process
+   */
+  public NodeProcess(NodeConfig config, boolean found, Consumer<Throwable> onFatal)
+      throws IOException {
+    this.config = config;
+    this.onFatal = onFatal;
+    security = loadSecurity(config);
+    InetSocketAddress address = address();
+    folder = DataFolder.lock(config.data());
+    int shards = config.shards().orElse(folder.shards().orElseGet(NodeProcess::shardsForCores));
+    folder.rememberShards(shards);
+
+    Lane control = lane(Endpoint.CONTROL, "control");
+    var lanes = new ArrayList<Lane>();
+    for (int shard = 0; shard < shards; shard++) {
+      lanes.add(lane(shard, "shard-" + shard));
+    }
+    node = new Node(settings(shards, found), control, lanes, new Progress(shards));
+    var entrances = new ArrayList<Listener.Front>();
+    for (int shard = 0; shard < shards; shard++) {
+      var loop = (NettyLoop) lanes.get(shard).loop();
+      var front =
+          new RedisFront(
+              loop, node.operations(shard), node.maps(shard), security.authenticator(), node::id);
+      fronts.add(front);
+      entrances.add(new Listener.Front(loop, front::install));
+    }
+    listener =
+        Listener.open(
+            address, security.tls(), security.authenticator(), networks, entrances, onFatal);
+    node.start();
+  }
+
+  /** Waits until the node can't go on, and says why. */
+  public String awaitFailure() {
+    return failure.join();
+  }
+
+  /** Finishes the Redis commands at hand and closes the stores. Nothing depends on its success. */
+  public void stop() throws InterruptedException {
+    if (failure.isDone()) {
+      return;
+    }
+    LOG.info("stopping");
+    fronts.stream().map(RedisFront::drain).toList().forEach(CompletableFuture::join);
+    var stopped = new CountDownLatch(1);
+    listener.close();
+    node.stop(stopped::countDown);
+    LOG.info(stopped.await(8, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
+  }
+
+  /** Half of the cores stay free for disk threads, the collector and the kernel's network work. */
+  private static int shardsForCores() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
+  }
+
+  private static Security loadSecurity(NodeConfig config) throws IOException {
+    if (config.security().isEmpty()) {
+      return Security.OFF;
+    }
+    NodeConfig.SecurityFiles files = config.security().get();
+    return Security.load(files.authority(), files.certificate(), files.key(), files.users());
+  }
+
+  private InetSocketAddress address() throws IOException {
+    NodeConfig.Addresses addresses = config.addresses();
+    return security.address(
+        addresses.listen(),
+        addresses.port(),
+        addresses.allowInsecure() == Insecure.YES,
+        "set tls-ca, tls-certificate, tls-key and users, or 'allow-insecure = yes'");
+  }
+
+  private Lane lane(int lane, String name) throws IOException {
+    var loop = new NettyLoop(name, onFatal);
+    var network =
+        new NettyNetwork(loop, Node.codecs(), clusterId, new Access(security.tls(), null));
+    networks.put(lane, network);
+    boolean direct = config.io() == NodeConfig.Io.DIRECT;
+    return new Lane(loop, network, new FileDisk(loop, folder.subfolder(name), direct));
+  }
+
+  private NodeSettings settings(int shards, boolean found) {
+    return new NodeSettings(
+        config.name(),
+        config.zone(),
+        config.addresses().advertise(),
+        config.addresses().port(),
+        config.seeds(),
+        found ? config.seeds() : List.of(),
+        EngineSettings.defaults(config.cacheBytes() / shards, config.indexBytes() / shards),
+        ReplicaSettings.defaults(),
+        config.background(),
+        CoordinatorSettings.defaults(),
+        config.cluster());
+  }
+
+  private final class Progress implements NodeListener {
+    private final int shards;
+
+    Progress(int shards) {
+      this.shards = shards;
+    }
+
+    @Override
+    public void identified(UUID cluster, int nodeId) {
+      clusterId.set(cluster);
+      LOG.info("{} is node {} of cluster {}", config.name(), nodeId, cluster);
+    }
+
+    @Override
+    public void started() {
+      NodeConfig.Addresses addresses = config.addresses();
+      LOG.info("serving on {}:{} with {} shards", addresses.listen(), addresses.port(), shards);
+    }
+
+    @Override
+    public void failed(String reason) {
+      failure.complete(reason);
+    }
+  }
+}
