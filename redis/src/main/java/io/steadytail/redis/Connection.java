@@ -191,7 +191,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void prepareNextTurn() {
-    boolean moreRequests = !backlog.isEmpty() && !session.hasEnded();
+    if (session.hasEnded()) {
+      // Reading goes on, since closing over unread input could reset away the last replies.
+      dropBacklog();
+    }
+    boolean moreRequests = !backlog.isEmpty();
     boolean ending = session.hasEnded() || inputEnded;
     if (ending && !moreRequests && pipeline.isEmpty() && unsentBytes == 0) {
       close();
@@ -213,6 +217,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return unsentBytes >= MAX_UNSENT_BYTES;
   }
 
+  private void dropBacklog() {
+    backlog.forEach(ByteBuf::release);
+    backlog.clear();
+    backlogBytes = 0;
+  }
+
   private void stopStuckTimer() {
     if (stuck != null) {
       stuck.cancel();
@@ -226,8 +236,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     closed = true;
     stopStuckTimer();
-    backlog.forEach(ByteBuf::release);
-    backlog.clear();
+    dropBacklog();
     pipeline.abandon();
     memory.hold(0);
     channel.close();
