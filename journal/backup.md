@@ -1,0 +1,22 @@
+# Backup as a quorum scan
+
+**Problem.** A backup must run online, restore into a cluster of another size, and never bring back
+a deleted key.
+
+| Option | For | Against |
+|---|---|---|
+| Copy each node's files | Sequential reads | Three copies; tied to the placement and the engine's format; an old disk has to catch up from peers before it may answer, so a restore needs a protocol of its own |
+| Stream each partition from one replica | One copy, in bulk | One replica may lack acknowledged writes and deletes |
+| Scan, and read each key at quorum (chosen) | As right as any read, through failures and moves; needs only read rights | One random read a key, all through one process |
+
+Only the last was built. Nodes need no code for it beyond the flag that marks a request as
+background work. Restore is ordinary writes, so versions start afresh and the target's size is
+irrelevant. The price is that it is no snapshot, which a store without multi-key operations can't
+offer its readers anyway.
+
+Each entry carries the CRC32C of the whole file so far, not of itself, so one mechanism catches
+flipped bits and lost or reordered entries, and the second pass never writes an unchecked key.
+`BackupFileTest` flips every bit, and tries every length, of a small file.
+
+Restore writes keys that have expired since, and lets the replicas drop them. Skipping them would
+trust the clock of the machine that runs the command, and a fast clock would lose live keys.
