@@ -81,12 +81,13 @@ final class Planner {
       budget.floor(work).set(resource, floor);
       if (active[work.ordinal()]) {
         sum += floor;
-        urgency = Math.max(urgency, work == Work.FOREGROUND ? 1 : demand.urgency(work));
+        urgency = Math.max(urgency, demand.urgency(work));
       }
     }
     double room = modelled ? device.roomForFloors(resource, foreground, urgency) : sum;
     if (sum > room) {
-      for (Work work : Tally.WORKS) {
+      // Upkeep is spared: it only matches clients' writes, which a wrong limit must not slow.
+      for (Work work : Tally.WORKS.subList(1, Tally.WORKS.size())) {
         budget.floor(work).set(resource, budget.floor(work).get(resource) * room / sum);
       }
     }
