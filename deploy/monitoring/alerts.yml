@@ -1,0 +1,52 @@
+# Prometheus alert rules. They expect the scrape job to be named "steadytail".
+# docs/operations.md says what to do about each.
+groups:
+  - name: steadytail
+    rules:
+      - alert: SteadytailNodeDown
+        expr: up{job="steadytail"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: SteadytailSeveralNodesDown
+        expr: count(up{job="steadytail"} == 0) > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} nodes are down, so some keys may have no quorum"}
+      - alert: SteadytailDataLossDecision
+        expr: steadytail_partitions{stage="waiting_for_operator"} > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions on {{ $labels.instance }} have lost two copies"}
+      - alert: SteadytailNotVoting
+        expr: steadytail_partitions_not_voting > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions on {{ $labels.instance }} can't vote"}
+      - alert: SteadytailCatchUpSlow
+        expr: steadytail_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is still not whole"}
+      - alert: SteadytailReadTailHigh
+        expr: histogram_quantile(0.5, rate(steadytail_client_tail_seconds_bucket[1m])) > 0.005
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Clients wait over 5 ms at the tail for {{ $labels.instance }}"}
+      - alert: SteadytailRefusingRequests
+        expr: sum by (instance) (rate(steadytail_replica_events_total{event=~"reads_refused|writes_refused"}[1m])) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is refusing requests"}
+      - alert: SteadytailCompactionBehind
+        expr: steadytail_urgency{work="compaction"} > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Cleaning on {{ $labels.instance }} is not keeping up"}
+      - alert: SteadytailDiskFull
+        expr: steadytail_disk_full > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has no room for writes"}
+      - alert: SteadytailDiskFailing
+        expr: increase(steadytail_disk_errors_total[10m]) + increase(steadytail_damaged_values_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} returned errors or damaged data"}

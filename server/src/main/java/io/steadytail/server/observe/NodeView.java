@@ -1,0 +1,73 @@
+package io.steadytail.server.observe;
+
+import io.steadytail.engine.EngineStats;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.ReplicaCounters;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.ShardStatus.Behind;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.scheduler.SchedulerStats;
+import io.steadytail.server.node.NodeReport;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's figures with its shards added up, as {@code /stats} shows them.
+ *
+ * @param unready why the node should not be counted on yet, or null
+ * @param behind how many partitions are at each stage short of whole
+ * @param waitBucketsNanos where the buckets of the scheduler's histograms end
+ */
+record NodeView(
+    String name,
+    @Nullable String unready,
+    long mapVersion,
+    int whole,
+    Map<Stage, Integer> behind,
+    int notVoting,
+    long missingKeys,
+    Map<ReplicaCounters.Event, Long> replica,
+    List<EngineStats> engines,
+    SchedulerStats scheduler,
+    List<Long> waitBucketsNanos) {
+
+  static NodeView of(NodeReport report) {
+    List<ShardStatus> shards = report.shards().stream().map(NodeReport.Shard::status).toList();
+    List<Behind> lagging = shards.stream().flatMap(shard -> shard.behind().stream()).toList();
+    Map<Stage, Integer> behind = new EnumMap<>(Stage.class);
+    lagging.forEach(partition -> behind.merge(partition.stage(), 1, Integer::sum));
+    Map<ReplicaCounters.Event, Long> events = new EnumMap<>(ReplicaCounters.Event.class);
+    shards.forEach(s -> s.counters().toMap().forEach((e, n) -> events.merge(e, n, Long::sum)));
+    // A move takes no vote away, so it doesn't make the node unready.
+    List<Behind> owed = lagging.stream().filter(p -> p.stage() != Stage.MOVING).toList();
+    return new NodeView(
+        report.name(),
+        unready(report, owed),
+        report.map() == null ? 0 : report.map().version(),
+        shards.stream().mapToInt(ShardStatus::whole).sum(),
+        behind,
+        (int) owed.stream().filter(partition -> !partition.voting()).count(),
+        lagging.stream().mapToLong(Behind::missingKeys).sum(),
+        events,
+        report.shards().stream().map(NodeReport.Shard::engine).toList(),
+        report.scheduler(),
+        IntStream.range(0, SchedulerStats.BUCKETS)
+            .mapToObj(SchedulerStats::bucketLimitNanos)
+            .toList());
+  }
+
+  /** Ready means whole, so a rolling restart that waits for it never leaves a key with one copy. */
+  private static @Nullable String unready(NodeReport report, List<Behind> owed) {
+    Member self = report.map() == null ? null : report.map().member(report.id());
+    if (self == null) {
+      return "not in a cluster yet";
+    }
+    if (report.shards().size() < self.shards()) {
+      return "opening its data";
+    }
+    return owed.isEmpty() ? null : owed.size() + " partitions are not whole yet";
+  }
+}

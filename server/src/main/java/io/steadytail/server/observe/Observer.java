@@ -1,0 +1,181 @@
+package io.steadytail.server.observe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.steadytail.server.node.Node;
+import io.steadytail.server.node.NodeReport;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Serves a node's HTTP port. It asks the node's loops for a report only when someone looks. */
+public final class Observer implements AutoCloseable {
+  private static final long ANSWER_SECONDS = 5;
+
+  /** However often the port is asked, the loops are asked only this often. */
+  private static final long FRESH_NANOS = 200_000_000;
+
+  private static final int THREADS = 8;
+  private static final String TEXT = "text/plain; charset=utf-8";
+
+  private final Consumer<Consumer<NodeReport>> reports;
+  private final @Nullable Consumer<Duration> holdCompaction;
+  private final HttpServer server;
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(64),
+          Thread.ofVirtual().name("http").factory());
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private CompletableFuture<NodeReport> latest = new CompletableFuture<>();
+  private long askedAtNanos = System.nanoTime() - FRESH_NANOS;
+
+  /**
+   * @param experiments whether anyone who can reach the port may hold compaction
+   */
+  public static Observer start(InetSocketAddress address, Node node, boolean experiments)
+      throws IOException {
+    return new Observer(
+        address, node::report, experiments ? node.scheduler()::holdCompaction : null);
+  }
+
+  Observer(
+      InetSocketAddress address,
+      Consumer<Consumer<NodeReport>> reports,
+      @Nullable Consumer<Duration> holdCompaction)
+      throws IOException {
+    this.reports = reports;
+    this.holdCompaction = holdCompaction;
+    MultiCollector node = () -> NodeMetrics.of(report());
+    registry.register(node);
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    server = HttpServer.create(address, 0);
+    server.createContext("/", this::handle);
+    server.setExecutor(threads);
+    server.start();
+  }
+
+  public int port() {
+    return server.getAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      try {
+        route(exchange);
+      } catch (CompletionException silent) {
+        send(exchange, 503, TEXT, "a loop has not answered in " + ANSWER_SECONDS + " seconds\n");
+      }
+    }
+  }
+
+  private void route(HttpExchange exchange) throws IOException {
+    switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
+      case "GET /" -> send(exchange, 200, "text/html; charset=utf-8", resource("page.html"));
+      case "GET /page.js" -> send(exchange, 200, "text/javascript", resource("page.js"));
+      case "GET /metrics" -> new MetricsHandler(registry).handle(exchange);
+      case "GET /health" -> send(exchange, 200, TEXT, report().name() + " is running\n");
+      case "GET /ready" -> {
+        String problem = NodeView.of(report()).unready();
+        send(
+            exchange,
+            problem == null ? 200 : 503,
+            TEXT,
+            (problem == null ? "ready" : problem) + "\n");
+      }
+      case "GET /nodes" -> sendJson(exchange, Peer.all(report(), port()));
+      case "GET /stats" -> {
+        shareWithPeerPages(exchange);
+        sendJson(exchange, NodeView.of(report()));
+      }
+      case "POST /hold-compaction" -> hold(exchange);
+      default -> send(exchange, 404, TEXT, "try GET /, /metrics, /health, /ready or /stats\n");
+    }
+  }
+
+  private void hold(HttpExchange exchange) throws IOException {
+    String query = Objects.toString(exchange.getRequestURI().getQuery(), "");
+    if (holdCompaction == null) {
+      send(exchange, 403, TEXT, "this needs 'experiments = true' in the node's configuration\n");
+    } else if (!query.matches("seconds=[0-9]{1,5}")) {
+      send(exchange, 400, TEXT, "expected ?seconds=N, with N from 0 to 99999\n");
+    } else {
+      holdCompaction.accept(
+          Duration.ofSeconds(Long.parseLong(query.substring("seconds=".length()))));
+      send(exchange, 200, TEXT, "ok\n");
+    }
+  }
+
+  /** Any node's page charts all nodes. Pages from elsewhere may not read the figures. */
+  private void shareWithPeerPages(HttpExchange exchange) {
+    String origin = exchange.getRequestHeaders().getFirst("Origin");
+    List<Peer> peers = origin == null ? List.of() : Peer.all(report(), port());
+    if (origin != null && peers.stream().anyMatch(peer -> peer.serves(origin))) {
+      exchange.getResponseHeaders().set("Access-Control-Allow-Origin", origin);
+    }
+  }
+
+  private NodeReport report() {
+    return freshReport().join();
+  }
+
+  private synchronized CompletableFuture<NodeReport> freshReport() {
+    if (System.nanoTime() - askedAtNanos >= FRESH_NANOS) {
+      askedAtNanos = System.nanoTime();
+      latest = new CompletableFuture<NodeReport>().orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS);
+      reports.accept(latest::complete);
+    }
+    return latest;
+  }
+
+  private static String resource(String name) throws IOException {
+    try (InputStream in = Objects.requireNonNull(Observer.class.getResourceAsStream(name))) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static void sendJson(HttpExchange exchange, Object value) throws IOException {
+    send(exchange, 200, "application/json", JsonMapper.shared().writeValueAsString(value));
+  }
+
+  private static void send(HttpExchange exchange, int status, String type, String body)
+      throws IOException {
+    byte[] bytes = body.getBytes(UTF_8);
+    exchange.getResponseHeaders().set("Content-Type", type);
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    exchange.sendResponseHeaders(status, bytes.length);
+    exchange.getResponseBody().write(bytes);
+  }
+}

@@ -1,0 +1,177 @@
+package io.steadytail.server.observe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.steadytail.core.pace.Pacer;
+import io.steadytail.engine.EngineStats;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.ReplicaCounters;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.ShardStatus.Behind;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.scheduler.Scheduler;
+import io.steadytail.scheduler.SchedulerSettings;
+import io.steadytail.server.node.NodeReport;
+import io.steadytail.testkit.SimWorld;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+class ObserverTest {
+  private static final String NAME = "<i>node</i>";
+
+  private final Scheduler scheduler = new Scheduler(SchedulerSettings.defaults());
+  private final HttpClient http = HttpClient.newHttpClient();
+  private volatile List<Behind> behind = List.of();
+  private Observer observer;
+
+  @BeforeEach
+  void start() throws IOException {
+    SimWorld world = new SimWorld(1);
+    Pacer pacer = scheduler.pacer(world.newLoop());
+    pacer.reportClientLatency(900);
+    world.runFor(Duration.ofSeconds(1));
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    observer = new Observer(address, done -> done.accept(report()), null);
+  }
+
+  @AfterEach
+  void stop() {
+    observer.close();
+    http.close();
+  }
+
+  @Test
+  void nodeThatLacksValuesIsHealthyButNotReady() throws Exception {
+    behind = List.of(new Behind(3, Stage.FETCHING_VALUES, List.of(), true, 40, 5));
+
+    assertThat(send(to("/health")).statusCode()).isEqualTo(200);
+    assertThat(send(to("/ready")).statusCode()).isEqualTo(503);
+    assertThat(send(to("/metrics")).body())
+        .contains("steadytail_partitions{stage=\"fetching_values\"} 1.0")
+        .contains("steadytail_missing_keys 40.0", "steadytail_ready 0.0");
+  }
+
+  @Test
+  void aMoveLeavesTheNodeReady() throws Exception {
+    behind = List.of(new Behind(3, Stage.MOVING, List.of(), false, 0, 5));
+
+    assertThat(send(to("/ready")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void alertsAndDashboardUseOnlyMetricsThatExist() throws Exception {
+    String metrics = send(to("/metrics")).body();
+    assertThat(metrics).contains("steadytail_client_tail_seconds_count 1\n");
+
+    for (String file : List.of("alerts.yml", "dashboard.json")) {
+      String text = Files.readString(Path.of("../deploy/monitoring", file));
+      assertThat(matches("steadytail_\\w+", text))
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
+    }
+  }
+
+  @Test
+  void everyAlertHasAdvice() throws IOException {
+    String alerts = Files.readString(Path.of("../deploy/monitoring/alerts.yml"));
+
+    assertThat(Files.readString(Path.of("../docs/operations.md")))
+        .contains(matches("Steadytail\\w+", alerts));
+  }
+
+  @Test
+  void compactionCannotBeHeldUnlessExperimentsAreOn() throws Exception {
+    var request = to("/hold-compaction?seconds=5").POST(HttpRequest.BodyPublishers.noBody());
+
+    assertThat(send(request).statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void onlyTheClustersOwnPagesMayReadTheFigures() throws Exception {
+    String allow = "Access-Control-Allow-Origin";
+    String own = "http://localhost:" + observer.port();
+
+    assertThat(send(to("/stats").header("Origin", own)).headers().firstValue(allow)).contains(own);
+    assertThat(send(to("/stats").header("Origin", "null")).headers().firstValue(allow)).isEmpty();
+  }
+
+  @Test
+  void pageShowsTheNodeInABrowserAndItsNameAsText(@TempDir Path profile) throws Exception {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":", -1))
+            .anyMatch(folder -> Files.isExecutable(Path.of(folder, "chromium"))),
+        "chromium is not installed");
+    List<String> command = new ArrayList<>(List.of("chromium", "--user-data-dir=" + profile));
+    command.addAll(
+        List.of(
+            "--headless",
+            "--disable-gpu",
+            "--no-first-run",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+            "--virtual-time-budget=3000",
+            "--dump-dom",
+            "http://127.0.0.1:" + observer.port()));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox");
+    }
+
+    Process browser =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    String page = browser.inputReader().readAllAsString();
+    browser.waitFor();
+
+    assertThat(page)
+        .contains("&lt;i&gt;node&lt;/i&gt;", ">ready<", "nothing held back", "compaction 0.0");
+  }
+
+  private NodeReport report() {
+    Member self = new Member(1, NAME, "a", "127.0.0.1", 100, 1, Member.Status.ACTIVE);
+    ClusterMap map = new ClusterMap(new UUID(1, 1), 9, new TreeMap<>(Map.of(1, self)), List.of());
+    ShardStatus status = new ShardStatus(7, 0, behind, 0, 0, 0, new ReplicaCounters());
+    EngineStats empty =
+        JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build()
+            .readValue("{}", EngineStats.class);
+    return new NodeReport(
+        1, NAME, map, scheduler.stats(), List.of(new NodeReport.Shard(status, empty, List.of())));
+  }
+
+  private static List<String> matches(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  private HttpRequest.Builder to(String path) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + observer.port() + path));
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}
