@@ -12,6 +12,7 @@ import io.steadytail.server.node.Lane;
 import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeListener;
 import io.steadytail.server.node.NodeSettings;
+import io.steadytail.server.observe.Observer;
 import io.steadytail.server.security.Security;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.ClusterId;
@@ -46,6 +47,7 @@ public final class NodeProcess {
   private final DataFolder folder;
   private final Node node;
   private final Listener listener;
+  private final Observer observer;
 
   /**
    * Starts the node.
@@ -59,6 +61,7 @@ public final class NodeProcess {
     this.onFatal = onFatal;
     security = loadSecurity(config);
     InetSocketAddress address = address();
+    InetSocketAddress httpAddress = httpAddress();
     folder = DataFolder.lock(config.data());
     int shards = config.shards().orElse(folder.shards().orElseGet(NodeProcess::shardsForCores));
     folder.rememberShards(shards);
@@ -81,6 +84,7 @@ public final class NodeProcess {
     listener =
         Listener.open(
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
+    observer = observe(httpAddress);
     node.start();
   }
 
@@ -97,6 +101,7 @@ public final class NodeProcess {
     LOG.info("stopping");
     fronts.stream().map(RedisFront::drain).toList().forEach(CompletableFuture::join);
     var stopped = new CountDownLatch(1);
+    observer.close();
     listener.close();
     node.stop(stopped::countDown);
     LOG.info(stopped.await(8, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
@@ -122,6 +127,24 @@ public final class NodeProcess {
         addresses.port(),
         addresses.allowInsecure() == Insecure.YES,
         "set tls-ca, tls-certificate, tls-key and users, or 'allow-insecure = yes'");
+  }
+
+  private InetSocketAddress httpAddress() throws IOException {
+    NodeConfig.Addresses addresses = config.addresses();
+    return Security.OFF.address(
+        addresses.httpListen(),
+        addresses.httpPort(),
+        addresses.allowInsecure() != Insecure.NO,
+        "the HTTP port has neither, so set 'allow-insecure = http' to expose its figures");
+  }
+
+  private Observer observe(InetSocketAddress address) throws IOException {
+    try {
+      return Observer.start(address, node, config.experiments());
+    } catch (IOException cause) {
+      throw new IOException(
+          "cannot listen on HTTP port " + address.getPort() + ": " + cause.getMessage(), cause);
+    }
   }
 
   private Lane lane(int lane, String name) throws IOException {
