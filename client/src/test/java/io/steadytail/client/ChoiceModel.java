@@ -81,18 +81,19 @@ final class ChoiceModel {
     world.runFor(Duration.ofMillis(10));
   }
 
-  /**
-   * Arguments: the trouble, the number of clients, and the share of a node's data that it caches.
-   */
+  /** Arguments: trouble, clients, the share of its data that a node caches, and maybe variants. */
   public static void main(String[] args) {
     var defaults = CoordinatorSettings.defaults();
     var variants = new LinkedHashMap<String, CoordinatorSettings>();
-    variants.put("peak, affinity", defaults);
-    variants.put("peak", defaults.withKeyAffinity(false));
-    variants.put("C3, affinity", defaults.withChoice(Choice.C3));
-    variants.put("C3", defaults.withChoice(Choice.C3).withKeyAffinity(false));
-    variants.put("no hedges", defaults.withHedging(Hedging.OFF));
-    variants.put("no budget", defaults.withHedging(Hedging.UNBUDGETED));
+    variants.put("default", defaults);
+    variants.put("spread", defaults.withKeyAffinity(false));
+    variants.put("C3", defaults.withChoice(Choice.C3));
+    variants.put("C3-spread", defaults.withChoice(Choice.C3).withKeyAffinity(false));
+    variants.put("no-hedges", defaults.withHedging(Hedging.OFF));
+    variants.put("no-budget", defaults.withHedging(Hedging.UNBUDGETED));
+    if (args.length > 3) {
+      variants.keySet().removeIf(name -> !name.matches(args[3]));
+    }
     System.out.println(
         "variant            p99    p999 failed% hedges% values/read disk/read herding");
     variants.forEach(

@@ -18,6 +18,13 @@ final class Hedges {
   /** How long a replica that said "busy" gets no hedges. */
   private static final long SPARED_NANOS = 100_000_000;
 
+  /**
+   * A hedge for a value probably misses the cache, and so slows the target's other reads. It must
+   * promise to be this many times quicker than the wait so far.
+   */
+  private static final double LEAST_GAIN = 3;
+
+
   private final Hedging hedging;
   private final Patience patience;
   private final Counters counters;
@@ -49,13 +56,19 @@ final class Hedges {
         seats.responsive(now) & seats.where(seat -> seat.answer == null && !isSpared(seat, now));
     int unheard = idle & ~seats.voted();
     Seat target = seats.pick(unheard != 0 || !value ? unheard : idle, call.kind(), now);
-    if (target != null && affords(late, frozen, now)) {
+    if (target != null
+        && (!value || isWorthIt(target, now - call.sentNanos(), frozen, now))
+        && affords(late, frozen, now)) {
       late.hedged = read.ask(target, value, Count.HEDGES, now);
       if (late.hedged && needsVote && target.stamp != null) {
         // There is no third voter, but a replica with a slow disk still knows the version.
         read.ask(late, false, Count.HEDGE_VOTES, now);
       }
     }
+  }
+
+  private boolean isWorthIt(Seat target, long waitedNanos, boolean frozen, long now) {
+    return hedging == Hedging.UNBUDGETED || (frozen ? 1 : LEAST_GAIN) * target.peer.valueNanos(now) < (double) waitedNanos;
   }
 
   private boolean isSpared(Seat seat, long now) {

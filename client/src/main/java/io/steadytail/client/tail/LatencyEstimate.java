@@ -7,7 +7,15 @@ package io.steadytail.client.tail;
 final class LatencyEstimate {
   private static final double SAMPLE_WEIGHT = 0.1;
   private static final double DECAY_NANOS = 500e6;
-  private static final long DECAY_STEP_NANOS = 4_000_000;
+  private static final long DECAY_STEP_NANOS = 2_000_000;
+
+  /**
+   * A replica is held to a peak for this many times its length. Any longer, and the reads that a
+   * short stall sends elsewhere would churn the other replicas' caches.
+   */
+  private static final double GRUDGE = 4;
+
+  private static final double ORDINARY_NANOS = 1e6;
 
   /** A longer wait says no more, and would take longer to forget. */
   private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
@@ -35,6 +43,11 @@ final class LatencyEstimate {
     peakNanos = Math.max(peakNanos, (double) Math.min(atLeastNanos, LONGEST_SAMPLE_NANOS));
   }
 
+  double peakNanos(long now) {
+    decay(now);
+    return peakNanos;
+  }
+
   double peakCost(int inFlight, long now) {
     decay(now);
     return peakNanos * (inFlight + 1);
@@ -48,9 +61,10 @@ final class LatencyEstimate {
   }
 
   private void decay(long now) {
-    if (now - decayedAtNanos >= DECAY_STEP_NANOS) {
-      double kept = StrictMath.exp((decayedAtNanos - now) / DECAY_NANOS);
-      peakNanos *= kept;
+    long elapsed = now - decayedAtNanos;
+    if (elapsed >= DECAY_STEP_NANOS) {
+      double kept = 1 / (1 + elapsed / DECAY_NANOS);
+      peakNanos = kept * Math.max(Math.min(peakNanos, ORDINARY_NANOS), peakNanos - elapsed / GRUDGE);
       meanNanos *= kept;
       queueNanos *= kept;
       decayedAtNanos = now;

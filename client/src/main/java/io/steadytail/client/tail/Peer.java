@@ -127,6 +127,11 @@ public final class Peer {
     }
   }
 
+  /** How long a value that is not in its cache might take. */
+  public double valueNanos(long now) {
+    return valueLatency.peakNanos(now);
+  }
+
   public void noteLate(Call call, long now) {
     if (call.kind != Kind.UNTIMED) {
       latency(call.kind).raise(now - call.sentNanos, now);
