@@ -197,7 +197,7 @@ final class ChoiceModel {
 
     void stallNowAndThen() {
       world.schedule(
-          (long) (random.nextExponential() * 1e9),
+          (long) (loop.random().nextExponential() * 1e9),
           () -> {
             loopFreeAt = Math.max(loopFreeAt, world.nowNanos()) + 10 * MILLI;
             stallNowAndThen();

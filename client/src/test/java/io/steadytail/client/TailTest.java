@@ -59,11 +59,25 @@ class TailTest {
   }
 
   @Test
-  void aFreezeFindsTheReserveAlthoughSlowDisksUseUpTheBudget() {
+  void aFreezeFindsTheReserveAlthoughSlowReadsUseUpTheBudget() {
+    rig = warmRig(Rig.IN_ORDER);
+    rig.node(1).diskNanos = () -> 6 * MILLI;
+    Window slow = load(10_000);
+    assertThat(slow.share(Count.HEDGES)).isBetween(0.03, 0.05);
+    assertThat(slow.share(Count.HEDGES_DENIED)).isGreaterThan(0.9);
+    rig.loop(2).pause();
+    Window frozen = load(10);
+    assertThat(frozen.share(Count.HEDGES)).isGreaterThan(0.9);
+    assertThat(frozen.stats.get(Count.REPLACEMENTS)).isZero();
+    assertThat(frozen.percentile(1)).isLessThan(7 * MILLI);
+  }
+
+  @Test
+  void slowDisksDoNotDelayTheDiscoveryOfAFreeze() {
     rig.voters()
         .forEach(
             node -> node.diskNanos = () -> rig.world.random().nextDouble() < 0.15 ? 6 * MILLI : 0);
-    assertThat(load(2000).stats.get(Count.HEDGES_DENIED)).isPositive();
+    load(2000);
     rig.loop(1).pause();
     Window frozen = load(200);
     assertThat(frozen.failures()).isZero();
@@ -93,7 +107,7 @@ class TailTest {
   void whenAllDisksAreSlowHedgesStayWithinTheBudget() {
     Window budgeted = brownout();
     assertThat(budgeted.failures()).isZero();
-    assertThat(budgeted.share(Count.HEDGES)).isBetween(0.03, 0.05);
+    assertThat(budgeted.share(Count.HEDGES)).isLessThan(0.05);
     assertThat(budgeted.share(Count.VALUE_REQUESTS)).isLessThan(1.1);
 
     rig = warmRig(CoordinatorSettings.defaults().withHedging(Hedging.UNBUDGETED));

@@ -24,7 +24,6 @@ final class Hedges {
    */
   private static final double LEAST_GAIN = 3;
 
-
   private final Hedging hedging;
   private final Patience patience;
   private final Counters counters;
@@ -68,7 +67,8 @@ final class Hedges {
   }
 
   private boolean isWorthIt(Seat target, long waitedNanos, boolean frozen, long now) {
-    return hedging == Hedging.UNBUDGETED || (frozen ? 1 : LEAST_GAIN) * target.peer.valueNanos(now) < (double) waitedNanos;
+    return hedging == Hedging.UNBUDGETED
+        || (frozen ? 1 : LEAST_GAIN) * target.peer.valueNanos(now) < (double) waitedNanos;
   }
 
   private boolean isSpared(Seat seat, long now) {

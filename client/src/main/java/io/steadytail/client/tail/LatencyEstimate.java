@@ -64,7 +64,8 @@ final class LatencyEstimate {
     long elapsed = now - decayedAtNanos;
     if (elapsed >= DECAY_STEP_NANOS) {
       double kept = 1 / (1 + elapsed / DECAY_NANOS);
-      peakNanos = kept * Math.max(Math.min(peakNanos, ORDINARY_NANOS), peakNanos - elapsed / GRUDGE);
+      peakNanos =
+          kept * Math.max(Math.min(peakNanos, ORDINARY_NANOS), peakNanos - elapsed / GRUDGE);
       meanNanos *= kept;
       queueNanos *= kept;
       decayedAtNanos = now;
