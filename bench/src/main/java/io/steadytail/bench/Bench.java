@@ -1,5 +1,6 @@
 package io.steadytail.bench;
 
+import io.steadytail.bench.echo.EchoCommand;
 import io.steadytail.bench.scenario.ScenarioCommand;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
     description = "Load, rigs and scenarios.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {LoadCommand.class, MergeCommand.class, CompareCommand.class})
+    subcommands = {LoadCommand.class, EchoCommand.class, MergeCommand.class, CompareCommand.class})
 public final class Bench {
   private Bench() {}
 

@@ -1,5 +1,6 @@
 package io.steadytail.bench.driver;
 
+import io.steadytail.bench.echo.EchoTarget;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.CoordinatorSettings.Choice;
@@ -21,10 +22,12 @@ public final class ClientOptions {
     REDIS,
     /** The Redis protocol too; a rig starts a gateway for it. */
     GATEWAY,
-    CASSANDRA
+    CASSANDRA,
+    /** No store, to show what the network alone costs. */
+    ECHO
   }
 
-  @Option(names = "--via", description = "java (default), redis, gateway or cassandra.")
+  @Option(names = "--via", description = "java (default), redis, gateway, cassandra or echo.")
   public Via via = Via.JAVA;
 
   @Option(
@@ -75,6 +78,7 @@ public final class ClientOptions {
     return switch (via) {
       case JAVA -> openJava(seeds, coordinator());
       case REDIS, GATEWAY -> new RedisTarget(seeds, threads, connections, pipeline, timeout);
+      case ECHO -> new EchoTarget(seeds, threads);
       case CASSANDRA ->
           new CassandraTarget(
               seeds,

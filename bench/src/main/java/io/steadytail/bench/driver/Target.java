@@ -20,6 +20,11 @@ public interface Target extends AutoCloseable {
     return true;
   }
 
+  /** Whether there is anything to check in an answer. */
+  default boolean keepsData() {
+    return true;
+  }
+
   /** The client's own counters, since it was opened. */
   default Map<String, Long> counters() {
     return Map.of();

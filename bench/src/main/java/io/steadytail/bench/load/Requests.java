@@ -128,7 +128,7 @@ public final class Requests {
 
   private void verify(int key, long floor, byte @Nullable [] value, Tally tally) {
     String fault = ledger.fault(key, floor, value);
-    if (fault != null) {
+    if (fault != null && target.keepsData()) {
       tally.wrong();
       if (wrongAnswers.incrementAndGet() <= WRONG_ANSWERS_SHOWN) {
         System.err.printf("WRONG ANSWER for rider:%010d: %s%n", key, fault);

@@ -60,6 +60,7 @@ public final class Stage implements AutoCloseable {
     poller = nodes == null ? null : new Poller(rig, nodes);
     List<InetSocketAddress> addresses =
         switch (options.client.via) {
+          case ECHO -> throw new IllegalArgumentException("--via echo is for load, not for a rig");
           case JAVA, REDIS -> nodes().addresses();
           case GATEWAY -> List.of(nodes().startGateway());
           case CASSANDRA -> cassandra().addresses();
