@@ -19,22 +19,29 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FileDiskTest {
   private static final int KEYS = 3000;
+
+  enum Mode {
+    BUFFERED,
+    DIRECT,
+    RING
+  }
 
   @TempDir Path folder;
   @AutoClose final ThreadLoop loop = new ThreadLoop();
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void readsStopAtTheEndOfAFileOfAnyLength(boolean direct) throws IOException {
+  @EnumSource
+  void readsStopAtTheEndOfAFileOfAnyLength(Mode mode) throws IOException {
     Files.write(folder.resolve("short"), StoreRig.value(1, 5000));
-    try (var disk = new FileDisk(loop, folder, direct)) {
+    try (var disk = disk(mode, folder)) {
       DiskFile file = loop.await(done -> disk.open("short", done));
       MemorySegment buffer = Arena.ofAuto().allocate(16_384, disk.alignmentBytes());
       int first = loop.await(done -> file.read(0, buffer, Work.FOREGROUND, done));
@@ -46,9 +53,9 @@ class FileDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aStoreInANewFolderKeepsItsValuesOverARestart(boolean direct) {
-    try (var disk = new FileDisk(loop, folder.resolve("node/shard-0"), direct)) {
+  @EnumSource
+  void aStoreInANewFolderKeepsItsValuesOverARestart(Mode mode) {
+    try (var disk = disk(mode, folder.resolve("node/shard-0"))) {
       LsmStore writer = open(disk);
       for (int round = 0; round < 8 * KEYS; round += 100) {
         int first = round;
@@ -64,7 +71,7 @@ class FileDiskTest {
       }
       close(writer);
     }
-    try (var disk = new FileDisk(loop, folder.resolve("node/shard-0"), direct)) {
+    try (var disk = disk(mode, folder.resolve("node/shard-0"))) {
       LsmStore reader = open(disk);
       assertThat(loop.call(reader::hasLostKeys)).isFalse();
       for (int last = 7 * KEYS; last < 8 * KEYS; last++) {
@@ -78,6 +85,25 @@ class FileDiskTest {
       }
       close(reader);
     }
+  }
+
+  private FileDisk disk(Mode mode, Path path) {
+    return mode == Mode.RING && System.getProperty("os.name").equals("Linux")
+        ? new FileDisk(
+            loop, path, true, (_, whenReadable) -> poll(whenReadable, new AtomicBoolean()))
+        : new FileDisk(loop, path, mode != Mode.BUFFERED);
+  }
+
+  private Runnable poll(Runnable task, AtomicBoolean ended) {
+    loop.schedule(
+        100_000,
+        () -> {
+          if (!ended.get()) {
+            task.run();
+            poll(task, ended);
+          }
+        });
+    return () -> ended.set(true);
   }
 
   private static byte[] key(int write) {

@@ -7,18 +7,28 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** An open file whose calls are made by {@link IoThreads}. Its fields belong to the loop. */
 final class ChannelFile implements DiskFile {
   private static final int BLOCK_BYTES = 4096;
 
+  /** An experiment: the log's writes through the ring too. */
+  private static final boolean RING_WRITES = Boolean.getBoolean("steadytail.ringWrites");
+
   private final IoThreads threads;
   private final FileChannel channel;
+  private final @Nullable Ring ring;
+  private final int descriptor;
   private long sizeBytes;
   private int inFlight;
   private boolean closing;
 
-  ChannelFile(IoThreads threads, FileChannel channel) throws IOException {
+  ChannelFile(IoThreads threads, Path file, FileChannel channel, @Nullable Ring ring)
+      throws IOException {
+    this.ring = ring;
+    descriptor = ring == null ? -1 : new Linux().openDirect(file);
     this.threads = threads;
     this.channel = channel;
     sizeBytes = channel.size();
@@ -31,6 +41,10 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void read(long offset, MemorySegment into, Work work, Completion<Integer> done) {
+    if (ring != null && ring.hasRoom()) {
+      ring.submit(Ring.READ, 0, descriptor, offset, into, tracked(0, done));
+      return;
+    }
     threads.read(
         work,
         () -> {
@@ -48,6 +62,31 @@ final class ChannelFile implements DiskFile {
   @Override
   public void write(
       long offset, MemorySegment from, boolean sync, Work work, Completion<Boolean> done) {
+    if (RING_WRITES && ring != null && ring.hasRoom() && work == Work.FOREGROUND) {
+      Completion<Boolean> tracked = tracked(offset + from.byteSize(), done);
+      ring.submit(
+          Ring.WRITE,
+          sync ? Ring.DSYNC : 0,
+          descriptor,
+          offset,
+          from,
+          new Completion<>() {
+            @Override
+            public void succeeded(Integer bytes) {
+              if (bytes == from.byteSize()) {
+                tracked.succeeded(true);
+              } else {
+                failed(new IOException("short write"));
+              }
+            }
+
+            @Override
+            public void failed(IOException cause) {
+              tracked.failed(cause);
+            }
+          });
+      return;
+    }
     threads.write(
         work,
         () -> {
@@ -74,6 +113,9 @@ final class ChannelFile implements DiskFile {
     }
     threads.background(
         () -> {
+          if (ring != null) {
+            new Linux().close(descriptor);
+          }
           channel.close();
           return true;
         },

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,9 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private final Path folder;
   private final IoThreads threads;
+  private final Loop loop;
   private volatile boolean direct;
+  private volatile @Nullable Ring ring;
 
   /**
    * @param direct whether to bypass the page cache, where the file system can
@@ -34,7 +37,16 @@ public final class FileDisk implements Disk, AutoCloseable {
   public FileDisk(Loop loop, Path folder, boolean direct) {
     this.folder = folder.toAbsolutePath();
     this.direct = direct;
+    this.loop = loop;
     threads = new IoThreads(loop, "io-" + this.folder.getFileName());
+  }
+
+  /** The same, but direct reads go through io_uring where the kernel allows it. */
+  public FileDisk(Loop loop, Path folder, boolean direct, Readiness readiness) {
+    this(loop, folder, direct);
+    if (direct) {
+      loop.execute(() -> startRing(readiness));
+    }
   }
 
   @Override
@@ -56,7 +68,12 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void open(String name, Completion<DiskFile> done) {
     threads.background(
-        () -> new ChannelFile(threads, channel(existing(folder).resolve(name))), done);
+        () -> {
+          Path file = existing(folder).resolve(name);
+          FileChannel channel = channel(file);
+          return new ChannelFile(threads, file, channel, direct ? ring : null);
+        },
+        done);
   }
 
   @Override
@@ -88,6 +105,18 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    Ring started = ring;
+    if (started != null) {
+      loop.execute(started::close);
+    }
+  }
+
+  private void startRing(Readiness readiness) {
+    try {
+      ring = new Ring(loop, readiness);
+    } catch (IOException refusal) {
+      LOG.info("No io_uring, so threads read {}: {}", folder, refusal.getMessage());
+    }
   }
 
   private FileChannel channel(Path file) throws IOException {
