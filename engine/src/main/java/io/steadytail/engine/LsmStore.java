@@ -92,14 +92,14 @@ public final class LsmStore implements Store, AutoCloseable {
   @Override
   public byte @Nullable [] cachedValue(int partition, byte[] key) {
     int ref = index.find(partition, key);
-    return ref == Index.NONE ? null : cached(ref);
+    return ref == Index.NONE ? null : cached(ref, Work.FOREGROUND);
   }
 
   @Override
   public void readValue(
       int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done) {
     int ref = index.find(partition, key);
-    byte[] value = ref == Index.NONE ? null : cached(ref);
+    byte[] value = ref == Index.NONE ? null : cached(ref, work);
     if (value != null || ref == Index.NONE || entries.valueBytes(ref) == Entry.TOMBSTONE) {
       done.accept(value);
     } else {
@@ -281,8 +281,8 @@ public final class LsmStore implements Store, AutoCloseable {
     return log.isBackedUp(work) ? Put.BUSY : Put.ACCEPTED;
   }
 
-  private byte @Nullable [] cached(int ref) {
-    byte[] value = index.cachedValue(ref);
+  private byte @Nullable [] cached(int ref, Work work) {
+    byte[] value = index.cachedValue(ref, work == Work.FOREGROUND);
     parts.device.counters.cacheHits += value == null ? 0 : 1;
     return value;
   }

@@ -104,7 +104,7 @@ final class Upkeep {
     if (parts.space.isNearlyFull()) {
       return MAX_URGENCY;
     }
-    double headroom = 0.25 * parts.index.tally.liveBytes() + 4.0 * parts.space.segmentBytes();
+    double headroom = 0.12 * parts.index.tally.liveBytes() + 2.0 * parts.space.segmentBytes();
     double behind =
         Math.max(parts.cleaner.excessBytes() / headroom, (parts.runs.mergePressure() - 1) / 2);
     if (behind <= 0 && !parts.cleaner.isCleaning()) {

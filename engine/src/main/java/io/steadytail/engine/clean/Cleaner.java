@@ -161,6 +161,7 @@ public final class Cleaner {
           }
           device.soon(() -> clean(victims, windows));
         };
+    window.takeCached(index, cold::add);
     window.read(
         index,
         device.paced(Work.COMPACTION),

@@ -11,6 +11,7 @@ import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.StoredValue;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class ColdWriter {
   /** Bounds the time that applying one write's moves takes. */
   static final int MAX_VALUES = 512;
 
-  private record Survivor(StoredValue value, ByteBuffer stored) {}
+  private record Survivor(StoredValue value, byte[] bytes) {}
 
   private final ArrayDeque<Survivor> waiting = new ArrayDeque<>();
   private final Device device;
@@ -44,10 +45,8 @@ final class ColdWriter {
     writeBytes = sliceBytes / Sectors.BYTES * Sectors.PAYLOAD;
   }
 
-  void add(StoredValue value, ByteBuffer stored) {
-    // A view would keep its whole window alive, however little of that survives.
-    var copy = ByteBuffer.allocate(stored.remaining()).put(stored).flip();
-    waiting.add(new Survivor(value, copy));
+  void add(StoredValue value, byte[] bytes) {
+    waiting.add(new Survivor(value, bytes));
     waitingBytes += value.storedBytes();
   }
 
@@ -91,12 +90,13 @@ final class ColdWriter {
       scratch = new byte[writeBytes];
     }
     var out = first > room ? ByteBuffer.allocate(first) : ByteBuffer.wrap(scratch, 0, room);
+    out.order(ByteOrder.LITTLE_ENDIAN);
     int count = 0;
     for (Survivor survivor : waiting) {
-      if (count == MAX_VALUES || survivor.stored.remaining() > out.remaining()) {
+      if (count == MAX_VALUES || survivor.value.storedBytes() > out.remaining()) {
         break;
       }
-      out.put(survivor.stored.duplicate());
+      out.putInt((int) survivor.value.sequence()).put(survivor.bytes);
       count++;
     }
     int written = count;

@@ -86,7 +86,7 @@ final class Survey {
       if (here.isEmpty() || here.getLast().values.size() == ColdWriter.MAX_VALUES) {
         here.add(new Window(target.segment));
       }
-      here.getLast().add(StoredValue.of(partition, entries, ref));
+      here.getLast().values.add(StoredValue.of(partition, entries, ref));
       entriesLeft -= 4;
     }
     return --entriesLeft > 0;

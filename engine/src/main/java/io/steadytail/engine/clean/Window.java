@@ -5,7 +5,6 @@ import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.StoredValue;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -16,60 +15,65 @@ import org.jspecify.annotations.Nullable;
 final class Window {
   final Segment segment;
   final List<StoredValue> values = new ArrayList<>();
-  private int from = Integer.MAX_VALUE;
-  private int to;
 
   Window(Segment segment) {
     this.segment = segment;
   }
 
-  void add(StoredValue value) {
-    values.add(value);
-    from = Math.min(from, value.offset());
-    to = Math.max(to, value.offset() + value.storedBytes());
+  Cost cost() {
+    return new Cost(1, end() - start(), 0, 0);
   }
 
-  Cost cost() {
-    return new Cost(1, to - from, 0, 0);
+  /** Takes out the values that the cache has, so that they need not be read. */
+  void takeCached(Index index, BiConsumer<StoredValue, byte[]> each) {
+    values.removeIf(
+        value -> {
+          int ref = refIfLive(index, value);
+          byte[] cached = ref == Index.NONE ? null : index.cachedValue(ref, false);
+          if (cached != null) {
+            each.accept(value, cached);
+          }
+          return cached != null;
+        });
   }
 
   /**
    * Reads the values that the index still points to here.
    *
-   * @param each gets a value's stored bytes, or null if they are damaged
+   * @param each gets a value's bytes, or null if they are damaged
    * @param done hears how many bytes were read
    */
   void read(
-      Index index,
-      Pace pace,
-      BiConsumer<StoredValue, @Nullable ByteBuffer> each,
-      IntConsumer done) {
-    values.removeIf(value -> !isLive(index, value));
+      Index index, Pace pace, BiConsumer<StoredValue, byte @Nullable []> each, IntConsumer done) {
+    values.removeIf(value -> refIfLive(index, value) == Index.NONE);
     if (values.isEmpty() || segment.file == null) {
       values.forEach(value -> each.accept(value, null));
       done.accept(0);
       return;
     }
-
-    int length = to - from;
+    int length = end() - start();
     segment.pins++;
     segment.file.read(
-        from,
+        start(),
         length,
         pace,
         span -> {
           segment.pins--;
-          for (StoredValue value : values) {
-            each.accept(
-                value,
-                segment.storedValue(span, value.offset(), value.valueBytes(), value.sequence()));
-          }
+          values.forEach(value -> each.accept(value, segment.valueIn(span, value)));
           done.accept(length);
         });
   }
 
-  private static boolean isLive(Index index, StoredValue value) {
+  private int start() {
+    return values.stream().mapToInt(StoredValue::offset).min().orElse(0);
+  }
+
+  private int end() {
+    return values.stream().mapToInt(value -> value.offset() + value.storedBytes()).max().orElse(0);
+  }
+
+  private static int refIfLive(Index index, StoredValue value) {
     int ref = index.find(value.partition(), value.tag(), value.sequence());
-    return ref != Index.NONE && index.entries.location(ref) == value.location();
+    return ref != Index.NONE && index.entries.location(ref) == value.location() ? ref : Index.NONE;
   }
 }

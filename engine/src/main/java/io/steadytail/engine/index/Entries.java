@@ -30,6 +30,7 @@ public final class Entries {
   private static final int HAS_EXTRA = 1 << 11;
   private static final int DEAD = 1 << 12;
   private static final int DAMAGED = 1 << 13;
+  private static final int MISSED = 1 << 14;
 
   private final Pages pages;
 
@@ -113,6 +114,15 @@ public final class Entries {
 
   public void markDamaged(int ref) {
     setLong(ref, 0, longAt(ref, 0) | DAMAGED);
+  }
+
+  /** Whether a read has missed the cache, since the key last earned its place there. */
+  boolean wasMissed(int ref) {
+    return (longAt(ref, 0) & MISSED) != 0;
+  }
+
+  void setMissed(int ref, boolean missed) {
+    setLong(ref, 0, (longAt(ref, 0) & ~MISSED) | (missed ? MISSED : 0));
   }
 
   boolean isTombstone(int ref) {

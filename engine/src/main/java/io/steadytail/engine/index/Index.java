@@ -42,9 +42,7 @@ public final class Index {
     pages = new Pages(settings.slabBytes(), settings.offHeap());
     chunks = new Chunks(pages);
     entries = new Entries(pages);
-    cache =
-        new ValueCache(
-            settings.cacheBytes(), settings.slabBytes(), settings.offHeap(), this::repoint);
+    cache = new ValueCache(settings, this::repoint);
   }
 
   public int find(int partition, byte[] key) {
@@ -82,24 +80,19 @@ public final class Index {
     } else {
       int slot = in.tree.slot();
       cacheRef = entries.cacheRef(ref);
+      boolean missed = entries.wasMissed(ref);
       in.tree.setRef(slot, NONE);
       count(-1, in, ref);
       in.list.remove(ref);
       ref = in.list.append(entry);
       in.tree.setRef(slot, ref);
+      entries.setMissed(ref, missed);
     }
     count(1, in, ref);
     if (entry.valueBytes() < 0) {
       in.highestTombstoneCounter = Math.max(in.highestTombstoneCounter, entry.version().counter());
     }
-    if (cacheRef != ValueCache.NONE && (value == null || !cache.overwrite(cacheRef, value))) {
-      cache.free(cacheRef);
-      cacheRef = ValueCache.NONE;
-    }
-    if (cacheRef == ValueCache.NONE && value != null) {
-      cacheRef = cache.add(entry.partition(), tag, value);
-    }
-    entries.setCacheRef(ref, cacheRef);
+    entries.setCacheRef(ref, recache(entry.partition(), tag, cacheRef, value));
   }
 
   /** Removes a key's entry, unless it is newer than a sequence number. */
@@ -158,14 +151,16 @@ public final class Index {
     }
   }
 
-  public byte @Nullable [] cachedValue(int ref) {
+  public byte @Nullable [] cachedValue(int ref, boolean countsAsHit) {
     int cacheRef = entries.cacheRef(ref);
-    return cacheRef == ValueCache.NONE ? null : cache.get(cacheRef);
+    return cacheRef == ValueCache.NONE ? null : cache.get(cacheRef, countsAsHit);
   }
 
   public void cacheValue(int partition, int ref, int tag, byte[] value) {
     if (entries.cacheRef(ref) == ValueCache.NONE) {
-      entries.setCacheRef(ref, cache.add(partition, tag, value));
+      boolean missedBefore = entries.wasMissed(ref);
+      entries.setMissed(ref, !missedBefore);
+      entries.setCacheRef(ref, cache.add(partition, tag, value, missedBefore));
     }
   }
 
@@ -238,6 +233,19 @@ public final class Index {
     partitions = new PartitionIndex[0];
     pages.close();
     cache.close();
+  }
+
+  private int recache(int partition, int tag, int oldRef, byte @Nullable [] value) {
+    boolean wasCached = oldRef != ValueCache.NONE;
+    if (wasCached && value != null && cache.overwrite(oldRef, value)) {
+      return oldRef;
+    }
+    if (wasCached) {
+      cache.free(oldRef);
+    }
+    return value == null
+        ? ValueCache.NONE
+        : cache.add(partition, tag, value, wasCached && cache.isProven(oldRef));
   }
 
   private void count(int sign, PartitionIndex in, int ref) {

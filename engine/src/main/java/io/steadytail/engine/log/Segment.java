@@ -1,6 +1,5 @@
 package io.steadytail.engine.log;
 
-import io.steadytail.engine.format.Location;
 import io.steadytail.engine.format.Manifest.SegmentInfo;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
@@ -63,13 +62,14 @@ public final class Segment {
     return liveValues;
   }
 
-  /** A stored value, mark included, from a span of this segment, or null if it is not intact. */
-  public @Nullable ByteBuffer storedValue(Span span, int offset, int valueBytes, long sequence) {
-    int length = Location.MARK_BYTES + valueBytes;
-    Sectors.Verdict verdict = span.worst(offset, length);
-    ByteBuffer stored = span.view(offset, length);
-    if (verdict == Sectors.Verdict.INTACT && stored.getInt(0) == (int) sequence) {
-      return stored;
+  /** A value from a span of this segment, or null if it is not intact. */
+  public byte @Nullable [] valueIn(Span span, StoredValue value) {
+    Sectors.Verdict verdict = span.worst(value.offset(), value.storedBytes());
+    ByteBuffer stored = span.view(value.offset(), value.storedBytes());
+    if (verdict == Sectors.Verdict.INTACT && stored.getInt() == (int) value.sequence()) {
+      byte[] bytes = new byte[value.valueBytes()];
+      stored.get(bytes);
+      return bytes;
     }
     suspect |= verdict != Sectors.Verdict.UNREADABLE;
     return null;

@@ -6,7 +6,6 @@ import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.Span;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -66,15 +65,10 @@ public final class ValueReads {
 
   private byte @Nullable [] valueIn(Span span, Read read) {
     StoredValue value = read.value;
-    ByteBuffer stored =
-        read.segment.storedValue(span, value.offset(), value.valueBytes(), value.sequence());
-    if (stored == null) {
+    byte[] bytes = read.segment.valueIn(span, value);
+    if (bytes == null) {
       onDamage.accept(value);
-      return null;
-    }
-    byte[] bytes = new byte[value.valueBytes()];
-    stored.get(Location.MARK_BYTES, bytes);
-    if (read.work == Work.FOREGROUND) {
+    } else if (read.work == Work.FOREGROUND) {
       int ref = index.find(value.partition(), value.tag(), value.sequence());
       if (ref != Index.NONE) {
         index.cacheValue(value.partition(), ref, value.tag(), bytes);
