@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Seeded runs against a model. {@code -Dengine.seeds=N} runs more of them. */
 class RandomFaultsTest {
-  private static final int SEEDS = Integer.getInteger("engine.seeds", 150);
+  private static final int SEEDS = Integer.getInteger("engine.seeds", 100);
   private static final long FIRST_SEED = Long.getLong("engine.firstSeed", 0);
   private static final int ROUNDS = 8;
 

@@ -1,0 +1,130 @@
+package io.steadytail.engine;
+
+import static io.steadytail.engine.StoreRig.bytes;
+import static io.steadytail.engine.StoreRig.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Store.Put;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Space, memory and writes, counted on a simulated disk. */
+class FootprintTest {
+  private static final int MIB = 1 << 20;
+
+  private final StoreRig rig = new StoreRig(3);
+  private final SplittableRandom random = new SplittableRandom(3);
+
+  @AfterEach
+  void freeMemory() {
+    rig.kill();
+  }
+
+  @Test
+  void tinySettingsExerciseEverythingWithinAFewHundredWrites() {
+    rig.open();
+    for (int i = 0; i < 300; i++) {
+      rig.put(i % 4, "key" + random.nextInt(20), value(i, 20));
+      rig.sync();
+    }
+    EngineStats stats = rig.store.stats();
+    assertThat(stats.flushedBytes()).isPositive();
+    assertThat(stats.mergedBytes()).isPositive();
+    assertThat(stats.movedBytes()).isPositive();
+  }
+
+  @Test
+  void uniformWritesKeepTheDiskUnderTwiceTheDataAndWriteUnderThreeTimes() {
+    int keys = 200_000;
+    rig.settings = EngineSettings.defaults(MIB, 64 * MIB);
+    rig.open();
+    byte[] value = value(1, 1024);
+    EngineStats settled = null;
+    long peakBytes = 0;
+    for (int i = 0; i < 5 * keys; i++) {
+      int key = i < keys ? i : random.nextInt(keys);
+      rig.put(key % 64, name(key), value);
+      rig.world.runFor(Duration.ofNanos(200_000));
+      settled = i == 3 * keys ? rig.store.stats() : settled;
+      peakBytes = i % 1000 == 0 ? Math.max(peakBytes, rig.disk.usedBytes()) : peakBytes;
+    }
+    EngineStats end = rig.store.stats();
+    assertThat(peakBytes).isLessThan(2 * end.liveBytes());
+    assertThat(end.writtenBytes() - settled.writtenBytes())
+        .isLessThan(3 * (end.ingestedBytes() - settled.ingestedBytes()));
+    assertThat(end.indexBytes()).isLessThan(100L * keys);
+    for (int i = 0; i < 1000; i++) {
+      assertThat(rig.read(i % 64, name(i))).isEqualTo(value);
+    }
+    assertThat(rig.store.stats().valueDiskReads()).isLessThanOrEqualTo(1000);
+  }
+
+  @Test
+  void diskAndMemoryReturnAfterEverythingIsDeleted() {
+    int keys = 150_000;
+    rig.settings = EngineSettings.defaults(16 * MIB, 64 * MIB);
+    rig.open();
+    for (byte[] value : new byte[][] {value(1, 200), null}) {
+      for (int key = 0; key < keys; key++) {
+        rig.put(key % 2, name(key), value);
+      }
+      rig.sync();
+      assertThat(rig.scanAll(0, 1000)).hasSize(keys / 2);
+    }
+    while (rig.store.purgeTombstones(0, Long.MAX_VALUE, 1000) > 0) {
+      rig.sync();
+    }
+    rig.store.drop(1);
+    rig.rest(60);
+    assertThat(rig.disk.usedBytes()).isLessThan(3 * MIB);
+    assertThat(rig.store.stats().diskBytes()).isBetween(rig.disk.usedBytes() - 8192, 3L * MIB);
+    assertThat(rig.store.stats().indexBytes()).isZero();
+    assertThat(rig.store.stats().cacheBytes()).isLessThan(MIB);
+  }
+
+  @Test
+  void deletesFreeAFullDiskWithoutARestart() {
+    rig.disk.capacity(MIB);
+    rig.open();
+    int keys = 0;
+    while (rig.store.put(0, rig.item(name(keys), value(keys, 1000)), Work.FOREGROUND)
+        == Put.ACCEPTED) {
+      rig.sync();
+      keys++;
+    }
+    assertThat(rig.store.room(true, false)).isEqualTo(Put.DISK_FULL);
+    rig.disk.capacity(rig.disk.usedBytes()); // Something else takes the rest.
+    for (int key = 0; key < keys; key++) {
+      if (key % 4 != 0) {
+        rig.put(0, name(key), null);
+      }
+    }
+    rig.store.putState(0, bytes("state"));
+    rig.sync();
+    rig.await(() -> rig.store.room(true, false) == Put.ACCEPTED);
+    for (int key = 0; key < keys; key += 4) {
+      assertThat(rig.read(0, name(key))).isEqualTo(value(key, 1000));
+    }
+  }
+
+  @Test
+  void writesThatNobodyReadsDoNotEmptyTheCache() {
+    rig.settings = EngineSettings.defaults(8 * MIB, 64 * MIB);
+    rig.open();
+    for (int key = 0; key < 40_000; key++) {
+      rig.put(0, name(key), value(key, 1000));
+    }
+    rig.sync();
+    for (int key = 0; key < 1000; key++) {
+      assertThat(rig.store.cachedValue(0, bytes(name(key)))).isEqualTo(value(key, 1000));
+    }
+    assertThat(rig.store.stats().cacheBytes()).isLessThanOrEqualTo(8 * MIB);
+  }
+
+  private static String name(int key) {
+    return "rider:" + (1_000_000_000 + key);
+  }
+}
