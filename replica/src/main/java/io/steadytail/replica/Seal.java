@@ -20,6 +20,9 @@ final class Seal {
   private final PartitionState state;
   private final Map<Integer, Standing> lastShown;
 
+  private int term = -1;
+  private long termSinceNanos;
+
   Seal(Partition partition, Map<Integer, Standing> lastShown) {
     this.partition = partition;
     this.state = partition.state;
@@ -27,6 +30,10 @@ final class Seal {
   }
 
   void tick() {
+    if (term != state.fence.term()) {
+      term = state.fence.term();
+      termSinceNanos = partition.shard.now();
+    }
     if (state.reserved > state.fence.term()) {
       openAbandonedTerm();
     } else if (!state.fence.excludesSomeone()
@@ -87,7 +94,9 @@ final class Seal {
     if (thirdLink == null) {
       return partition.shard.peers().isRemoved(third);
     }
-    return thirdLink.silentNanos() >= partition.shard.settings().sealAfter().toNanos()
+    // Every member took part in opening the term, even if our own link to it is not back yet.
+    long silentNanos = Math.min(thirdLink.silentNanos(), partition.shard.now() - termSinceNanos);
+    return silentNanos >= partition.shard.settings().sealAfter().toNanos()
         && partnerLink.agreesIsSilent(third);
   }
 
