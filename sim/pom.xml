@@ -9,6 +9,12 @@
   <artifactId>steadytail-sim</artifactId>
   <description>The deterministic simulator. Not shipped.</description>
 
+  <properties>
+    <skip.lib>false</skip.lib>
+    <!-- Jazzer prints a line for every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.steadytail</groupId>
@@ -17,6 +23,27 @@
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-nop</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- The teeth script runs the scenarios through it. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The record of one run: every operation and scan, and notes on the faults between them. */
 public final class History {
+  /** Matches no key, so that only the notes are printed. */
+  public static final String NO_KEY = " ";
+
   private record Line(long nanos, String key, Object text) {}
 
   private final SimWorld world;
@@ -51,6 +54,11 @@ public final class History {
     Scan scan = new Scan(client, startNanos, world.nowNanos(), keys);
     scans.add(scan);
     note(scan);
+  }
+
+  /** Forgets a key's past, once an operator has accepted that it may be lost. */
+  public void excuseLoss(String key) {
+    byKey.remove(key);
   }
 
   public void note(Object text) {

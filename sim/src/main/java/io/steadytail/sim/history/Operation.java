@@ -45,12 +45,20 @@ public final class Operation {
     this.startNanos = startNanos;
   }
 
+  public String key() {
+    return key;
+  }
+
   public Result result() {
     return result;
   }
 
   public boolean hasEnded() {
     return result != Result.PENDING;
+  }
+
+  public long endNanos() {
+    return endNanos;
   }
 
   public @Nullable String value() {

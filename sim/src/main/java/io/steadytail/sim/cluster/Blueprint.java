@@ -1,0 +1,104 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.replica.ReplicaSettings;
+import io.steadytail.scheduler.SchedulerSettings;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape and pace of a simulated cluster. Sizes and intervals are tiny, so that a few virtual
+ * seconds hold many flushes, cleanings, seals and eras.
+ *
+ * @param maxShards each node has from one to this many
+ * @param throughCodecs whether messages go through their bytes, which is slower
+ */
+public record Blueprint(
+    int nodes,
+    int maxShards,
+    boolean throughCodecs,
+    ClusterSettings cluster,
+    ReplicaSettings replica,
+    EngineSettings engine,
+    SchedulerSettings scheduler) {
+  private static final int KIB = 1024;
+  private static final long MILLI = 1_000_000;
+
+  /** One partition on three nodes, so that a scenario knows where every key lives. */
+  public static Blueprint onePartition() {
+    return new Blueprint(
+        3,
+        1,
+        true,
+        ClusterSettings.defaults().withPartitions(1),
+        new ReplicaSettings(
+            Duration.ofMillis(20),
+            Duration.ofMillis(40),
+            Duration.ofMillis(50),
+            Duration.ofMillis(150),
+            Duration.ofMillis(50),
+            Duration.ofHours(1),
+            4,
+            1000),
+        engine(4 * KIB, 16 * KIB, 8 * KIB, 256 * KIB, 500 * MILLI),
+        SchedulerSettings.defaults());
+  }
+
+  public static Blueprint draw(RandomGenerator random, int nodes, int slowdown) {
+    long pingMillis = slowdown * random.nextLong(10, 40);
+    ReplicaSettings replica =
+        new ReplicaSettings(
+            Duration.ofMillis(pingMillis),
+            Duration.ofMillis(slowdown * random.nextLong(20, 100)),
+            Duration.ofMillis((long) slowdown * oneOf(random, 20, 60, 150, 600)),
+            Duration.ofMillis(pingMillis * oneOf(random, 2, 3, 6, 20)),
+            Duration.ofMillis(oneOf(random, 1, 20, 100)),
+            // Comparing every version hides a cursor's mistakes, so most runs never do.
+            Duration.ofMillis(oneOf(random, 700, 3_600_000, 3_600_000, 3_600_000)),
+            oneOf(random, 1, 3, 64),
+            oneOf(random, 2, 1000, 1000));
+    return new Blueprint(
+        nodes,
+        oneOf(random, 1, 1, 1, 2),
+        random.nextInt(4) == 0,
+        ClusterSettings.defaults()
+            .withPartitions(nodes > 3 ? oneOf(random, 2, 4) : oneOf(random, 1, 1, 2)),
+        replica,
+        engine(
+            oneOf(random, 2 * KIB, 4 * KIB, 64 * KIB),
+            16 * KIB,
+            oneOf(random, 4 * KIB, 16 * KIB),
+            oneOf(random, 8 * KIB, 256 * KIB),
+            oneOf(random, 300, 3000) * MILLI),
+        random.nextInt(4) == 0 ? SchedulerSettings.unthrottled() : SchedulerSettings.defaults());
+  }
+
+  public Blueprint withCluster(ClusterSettings settings) {
+    return new Blueprint(nodes, maxShards, throughCodecs, settings, replica, engine, scheduler);
+  }
+
+  private static EngineSettings engine(
+      int cacheBytes, int segmentBytes, int tailBytes, int pendingBytes, long scrubPauseNanos) {
+    EngineSettings tiny = EngineSettings.tiny();
+    return new EngineSettings(
+        cacheBytes,
+        tiny.indexBytes(),
+        tiny.offHeap(),
+        tiny.slabBytes(),
+        tiny.sliceBytes(),
+        segmentBytes,
+        segmentBytes,
+        pendingBytes,
+        tiny.commitIntervalNanos(),
+        tailBytes,
+        tiny.spaceRatio(),
+        100 * MILLI,
+        scrubPauseNanos,
+        tiny.scrubBytesPerSecond());
+  }
+
+  private static int oneOf(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

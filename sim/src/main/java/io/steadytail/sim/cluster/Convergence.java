@@ -1,0 +1,129 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.sim.history.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Looks inside the nodes for whatever should have been put right once faults have stopped. */
+final class Convergence {
+  private final SimCluster cluster;
+
+  Convergence(SimCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Every node runs and has the newest map, nothing moves, and every replica is whole. */
+  Optional<String> whatIsNotWhole() {
+    ClusterMap map = cluster.map();
+    for (SimNode node : cluster.members()) {
+      if (node.mapVersion() != map.version()) {
+        return Optional.of(node + " has not started, or has an old map: " + node.mapVersion());
+      }
+      if (node.isFull()) {
+        return Optional.of(node + " still takes its disk for full");
+      }
+      if (!node.isWhole()) {
+        return Optional.of(node + " is not whole: " + node.behind());
+      }
+    }
+    for (Placement placement : map.placements()) {
+      if (placement.phase() != Placement.Phase.STABLE) {
+        return Optional.of("a move does not end: " + placement);
+      }
+      for (int id : placement.members()) {
+        Member member = map.member(id);
+        if (member == null || member.status() != Member.Status.ACTIVE) {
+          return Optional.of(member + " still holds " + placement);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The same, and the three copies are equal, with no tombstone, and no other node has one. */
+  Optional<String> whatIsNotSettled() {
+    Optional<String> trouble = whatIsNotWhole();
+    for (int p = 0; trouble.isEmpty() && p < cluster.map().placements().size(); p++) {
+      trouble = whatDiffers(p);
+    }
+    return trouble;
+  }
+
+  /** Reads every copy of every value. A damaged one is reported to its node by being read. */
+  Optional<String> whatIsUnreadable() {
+    List<String> unread = new ArrayList<>();
+    for (SimNode node : cluster.members()) {
+      for (int p = 0; p < cluster.map().placements().size(); p++) {
+        Store store = node.storeOf(p);
+        for (Entry entry : entries(store, p)) {
+          String key = Values.decode(entry.key());
+          String copy = node + " can't read its copy of " + key;
+          unread.add(copy);
+          store.readValue(
+              p,
+              entry.key(),
+              Work.SCRUB,
+              cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
+              value -> {
+                if (value != null && !Values.isIntact(key, entry.valueBytes(), value)) {
+                  throw new Violation(key, node + " holds a mangled value of " + key);
+                }
+                if (value != null) {
+                  unread.remove(copy);
+                }
+              });
+        }
+      }
+    }
+    cluster.world().runUntil(unread::isEmpty, Duration.ofMillis(200));
+    return unread.stream().findFirst();
+  }
+
+  private Optional<String> whatDiffers(int partition) {
+    List<Integer> holders = cluster.map().placements().get(partition).members();
+    Map<String, List<String>> copies = new TreeMap<>();
+    for (SimNode node : cluster.members()) {
+      List<String> copy = new ArrayList<>();
+      for (Entry entry : entries(node.storeOf(partition), partition)) {
+        String held = Values.decode(entry.key()) + " " + entry.version();
+        if (!holders.contains(node.id())) {
+          return Optional.of(node + " keeps " + held + " of a partition that has left");
+        }
+        if (entry.isTombstone()) {
+          return Optional.of(node + " keeps the tombstone " + held);
+        }
+        if (entry.hasExpiry() && entry.expiresAtMillis() < cluster.world().wallMillis()) {
+          return Optional.of(node + " keeps the expired " + held);
+        }
+        copy.add(held);
+      }
+      if (holders.contains(node.id())) {
+        copies.put(node.name(), copy);
+      }
+    }
+    return copies.values().stream().distinct().count() == 1
+        ? Optional.empty()
+        : Optional.of("the copies of partition " + partition + " differ: " + copies);
+  }
+
+  private static List<Entry> entries(Store store, int partition) {
+    List<Entry> entries = new ArrayList<>();
+    for (long place = 0; place != KeyOrder.END; ) {
+      Store.Page page = store.scan(partition, place, 1000);
+      entries.addAll(page.entries());
+      place = page.nextPlace();
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,94 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.cluster.admin.AdminClient;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
+import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Gives the production admin commands, and repeats each one until it has worked. */
+public final class Operator {
+  public static final String HOST = "operator";
+
+  private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final SimCluster cluster;
+  private final SimLoop loop;
+  private final Network network;
+  private int openCommands;
+
+  Operator(SimCluster cluster) {
+    this.cluster = cluster;
+    loop = cluster.world().newLoop();
+    network = cluster.network().attach(loop, HOST);
+  }
+
+  /** Drains a node if it answers, and gives up on it if not. */
+  public void remove(SimNode node) {
+    insist("remove " + node, () -> admin().remove(List.of(node.name())));
+  }
+
+  public void acceptLoss(List<SimNode> nodes) {
+    insist(
+        "accept-loss " + nodes,
+        () -> admin().acceptLoss(nodes.stream().map(SimNode::name).toList()));
+  }
+
+  /**
+   * Asks once for a node to be drained. Unlike {@link #remove} it never gives the node up, so it
+   * costs no copy even if the node happens to be down.
+   */
+  public void suggestDrain(SimNode node, SimNode through) {
+    Message request = new Control.Remove(new TreeSet<>(Set.of(node.id())), false, false);
+    Link link =
+        network.connect(
+            through.control(),
+            new Receiver() {
+              @Override
+              public void onUp(Link up) {
+                up.send(request);
+              }
+
+              @Override
+              public void onMessage(Link from, Message answer) {}
+            });
+    loop.schedule(RETRY_NANOS, link::close);
+  }
+
+  public boolean isIdle() {
+    return openCommands == 0;
+  }
+
+  private AdminClient admin() {
+    return new AdminClient(loop, network, cluster.seeds());
+  }
+
+  private void insist(String command, Supplier<CompletableFuture<?>> call) {
+    cluster.history().note("operator: " + command);
+    openCommands++;
+    var _ =
+        call.get()
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    openCommands--;
+                    return;
+                  }
+                  cluster.history().note("operator is told: " + AdminClient.reason(failure));
+                  loop.schedule(
+                      RETRY_NANOS,
+                      () -> {
+                        openCommands--;
+                        insist(command, call);
+                      });
+                });
+  }
+}

@@ -1,0 +1,156 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.client.Coordinator;
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Expiry;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.protocol.map.MapFollower;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.sim.history.History;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Kind;
+import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.sim.history.Violation;
+import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One life of an application: a production coordinator whose every call goes in the history. */
+public final class SimClient {
+  private final String name;
+  private final SimCluster cluster;
+  private final History history;
+  private final SimLoop loop;
+  private final MapFollower maps;
+  private final Coordinator coordinator;
+  private int unanswered;
+
+  SimClient(String name, SimCluster cluster, CoordinatorSettings settings) {
+    this.name = name;
+    this.cluster = cluster;
+    history = cluster.history();
+    loop = cluster.world().newLoop();
+    Network network = cluster.network().attach(loop, name);
+    maps = new MapFollower(loop, network, cluster.seeds());
+    coordinator = new Coordinator(loop, network, maps, settings);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public SimLoop loop() {
+    return loop;
+  }
+
+  public boolean hasMap() {
+    return maps.current() != null;
+  }
+
+  public boolean isIdle() {
+    return unanswered == 0 || !loop.isAlive();
+  }
+
+  /** Its unanswered writes stay pending for ever, which the checker treats as uncertain. */
+  public void crash() {
+    loop.kill();
+    cluster.network().reset(name);
+  }
+
+  public Operation get(String key, boolean withValue, Duration timeout, Runnable then) {
+    Operation read = history.begin(name, Kind.GET, key, null);
+    Outcome<@Nullable Found> outcome =
+        this.<@Nullable Found>recording(
+            read, found -> history.endRead(read, Values.nameOf(key, found, withValue)), then);
+    loop.execute(() -> coordinator.read(Values.encode(key), withValue, deadline(timeout), outcome));
+    return read;
+  }
+
+  public Operation put(String key, int leastBytes, Expiry expiry, Duration timeout, Runnable then) {
+    byte[] value = cluster.values.next(key, leastBytes);
+    Operation put = history.begin(name, Kind.PUT, key, Values.name(value.length));
+    cluster.expiries.track(put, expiry);
+    Outcome<Boolean> outcome = recording(put, _ -> history.end(put, Result.OK), then);
+    loop.execute(
+        () -> coordinator.put(Values.encode(key), value, expiry, deadline(timeout), outcome));
+    return put;
+  }
+
+  public Operation delete(String key, Duration timeout, Runnable then) {
+    Operation delete = history.begin(name, Kind.DELETE, key, null);
+    Outcome<Boolean> outcome = recording(delete, _ -> history.end(delete, Result.OK), then);
+    loop.execute(() -> coordinator.delete(Values.encode(key), deadline(timeout), outcome));
+    return delete;
+  }
+
+  /** Scans every key, and gives up at the first page that fails. Says whether it got through. */
+  public void scan(int pageKeys, Duration timeout, Consumer<Boolean> then) {
+    long startNanos = loop.nowNanos();
+    Set<String> keys = new TreeSet<>();
+    unanswered++;
+    class Pages implements Outcome<ScanPage> {
+      void ask(long cursor) {
+        loop.execute(() -> coordinator.scan(cursor, pageKeys, deadline(timeout), this));
+      }
+
+      @Override
+      public void succeeded(ScanPage page) {
+        page.keys().forEach(key -> keys.add(Values.decode(key)));
+        if (page.nextCursor() != 0) {
+          ask(page.nextCursor());
+          return;
+        }
+        history.scanned(name, startNanos, keys);
+        cluster.coverage().count("client: whole scans");
+        unanswered--;
+        then.accept(true);
+      }
+
+      @Override
+      public void failed(Failure failure, String reason) {
+        unanswered--;
+        then.accept(false);
+      }
+    }
+    new Pages().ask(0);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private long deadline(Duration timeout) {
+    return loop.nowNanos() + timeout.toNanos();
+  }
+
+  private <T extends @Nullable Object> Outcome<T> recording(
+      Operation operation, Consumer<T> success, Runnable then) {
+    unanswered++;
+    return new Outcome<T>() {
+      @Override
+      public void succeeded(T result) {
+        success.accept(result);
+        unanswered--;
+        then.run();
+      }
+
+      @Override
+      public void failed(Failure failure, String reason) {
+        if (failure == Failure.FORBIDDEN) {
+          throw new Violation("forbidden although it had the right: " + operation);
+        }
+        history.end(operation, failure == Failure.REFUSED ? Result.REFUSED : Result.UNCERTAIN);
+        operation.remark(reason);
+        unanswered--;
+        then.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,266 @@
+package io.steadytail.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.engine.EngineStats;
+import io.steadytail.engine.LsmStore;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.replica.ReplicaCounters;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.server.node.Lane;
+import io.steadytail.server.node.Node;
+import io.steadytail.server.node.NodeListener;
+import io.steadytail.server.node.NodeSettings;
+import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its folders and its clock, and the production node that runs on it, if any. */
+public final class SimNode {
+  private static final int PORT = 7000;
+  private static final Duration SUPERVISOR_DELAY = Duration.ofMillis(200);
+
+  private final SimCluster cluster;
+  private final String name;
+  private final List<SimDisk> disks;
+  private final List<SimLoop> loops = new ArrayList<>();
+  private @Nullable Node node;
+  private boolean started;
+  private boolean destroyed;
+  private long clockErrorMillis;
+  private int starts;
+
+  SimNode(SimCluster cluster, String name, int shards) {
+    this.cluster = cluster;
+    this.name = name;
+    disks =
+        Stream.generate(() -> new SimDisk(cluster.world().random().nextLong()))
+            .limit(1 + shards)
+            .toList();
+    setClockErrorMillis(0);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** {@link Member#NONE} until the map names it. */
+  public int id() {
+    Member member = cluster.memberNamed(name);
+    return member == null ? Member.NONE : member.id();
+  }
+
+  /** The control folder, and then one for each shard. */
+  public List<SimDisk> disks() {
+    return disks;
+  }
+
+  /** Does nothing if it runs already, or is destroyed. */
+  public void start() {
+    start(List.of());
+  }
+
+  void start(List<Endpoint> founders) {
+    if (node != null || destroyed) {
+      return;
+    }
+    cluster.history().note(name + " starts");
+    starts++;
+    List<Lane> lanes = new ArrayList<>();
+    for (SimDisk disk : disks) {
+      SimLoop loop = cluster.world().newLoop();
+      loop.setClockErrorMillis(clockErrorMillis);
+      Endpoint endpoint = new Endpoint(name, PORT, Endpoint.CONTROL + loops.size());
+      loops.add(loop);
+      lanes.add(new Lane(loop, cluster.network().attach(loop, endpoint), disk.mount(loop)));
+    }
+    Blueprint plan = cluster.blueprint();
+    NodeSettings settings =
+        new NodeSettings(
+            name,
+            "zone",
+            name,
+            PORT,
+            cluster.seeds(),
+            founders,
+            plan.engine(),
+            plan.replica(),
+            plan.scheduler(),
+            CoordinatorSettings.defaults(),
+            plan.cluster());
+    node = new Node(settings, lanes.getFirst(), lanes.subList(1, lanes.size()), new Supervisor());
+    node.maps(0).subscribe(cluster::observe);
+    node.start();
+  }
+
+  /** Like {@code kill -9}: the page cache survives, and peers see their connections end. */
+  public void crash() {
+    halt();
+    cluster.network().reset(name);
+  }
+
+  /** Unsynced writes are torn or lost, and peers hear nothing. */
+  public void cutPower() {
+    halt();
+    disks.forEach(SimDisk::powerLoss);
+  }
+
+  /** It never starts again. */
+  public void destroy() {
+    cutPower();
+    destroyed = true;
+  }
+
+  public void pause() {
+    loops.forEach(SimLoop::pause);
+  }
+
+  public void resume() {
+    loops.forEach(SimLoop::resume);
+  }
+
+  public void setClockErrorMillis(long errorMillis) {
+    clockErrorMillis = errorMillis;
+    loops.forEach(loop -> loop.setClockErrorMillis(errorMillis));
+    cluster.clocks.jumped(name, cluster.world().nowNanos(), errorMillis);
+  }
+
+  public boolean isRunning() {
+    return node != null;
+  }
+
+  /** Whether its stores are open. */
+  public boolean hasStarted() {
+    return started;
+  }
+
+  public int starts() {
+    return starts;
+  }
+
+  /** Whether it is destroyed, or the map has removed it. */
+  public boolean isRetired() {
+    Member member = cluster.memberNamed(name);
+    return destroyed || (member != null && member.status() == Member.Status.REMOVED);
+  }
+
+  /** Whether it follows the newest map, and has every value that the map gives it. */
+  public boolean isWhole() {
+    return started && mapVersion() == cluster.map().version() && behind().isEmpty();
+  }
+
+  boolean isFull() {
+    return engines().anyMatch(EngineStats::diskFull);
+  }
+
+  public boolean isSealed() {
+    return statuses().anyMatch(status -> status.sealed() > 0);
+  }
+
+  public List<ShardStatus.Behind> behind() {
+    return statuses().flatMap(status -> status.behind().stream()).toList();
+  }
+
+  /** The oldest among its shards'. */
+  public long mapVersion() {
+    return shards()
+        .mapToObj(shard -> requireNonNull(node).maps(shard).current())
+        .mapToLong(map -> map == null ? 0 : map.version())
+        .min()
+        .orElse(0);
+  }
+
+  /** It must have started. */
+  public Store storeOf(int partition) {
+    return requireNonNull(requireNonNull(node).store(partition % (disks.size() - 1)));
+  }
+
+  /** Since it last started. */
+  public long count(ReplicaCounters.Event event) {
+    return statuses().mapToLong(status -> status.counters().get(event)).sum();
+  }
+
+  /** Since it last started. */
+  public long cleanedBytes() {
+    return engines().mapToLong(EngineStats::cleanedBytes).sum();
+  }
+
+  Endpoint control() {
+    return new Endpoint(name, PORT, Endpoint.CONTROL);
+  }
+
+  /** Adds this life's counters to the coverage. Call it once a life. */
+  void tally() {
+    Coverage coverage = cluster.coverage();
+    statuses()
+        .flatMap(status -> status.counters().toMap().entrySet().stream())
+        .forEach(count -> coverage.count("replica: " + words(count.getKey()), count.getValue()));
+    engines()
+        .forEach(
+            engine -> {
+              coverage.count("engine: bytes flushed", engine.flushedBytes());
+              coverage.count("engine: bytes merged", engine.mergedBytes());
+              coverage.count("engine: bytes of log cleaned", engine.cleanedBytes());
+              coverage.count("engine: damaged values found", engine.damagedValues());
+              coverage.count("engine: disk errors", engine.diskErrors());
+            });
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private void halt() {
+    tally();
+    node = null;
+    started = false;
+    loops.forEach(SimLoop::kill);
+    loops.clear();
+    disks.forEach(SimDisk::killProcess);
+  }
+
+  private IntStream shards() {
+    return IntStream.range(0, started ? disks.size() - 1 : 0);
+  }
+
+  private Stream<ShardStatus> statuses() {
+    return shards()
+        .mapToObj(shard -> requireNonNull(requireNonNull(node).replicas(shard)).status());
+  }
+
+  private Stream<EngineStats> engines() {
+    return shards().mapToObj(shard -> ((LsmStore) storeOf(shard)).stats());
+  }
+
+  private static String words(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  /** Starts a node again when it gives up, as a service manager would. */
+  private final class Supervisor implements NodeListener {
+    @Override
+    public void started() {
+      started = true;
+    }
+
+    @Override
+    public void failed(String reason) {
+      cluster.history().note(name + " stops itself: " + reason);
+      crash();
+      if (!isRetired()) {
+        cluster.coverage().count("node: stopped itself, and was started again");
+        cluster.world().schedule(SUPERVISOR_DELAY.toNanos(), SimNode.this::start);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.Standing;
+import io.steadytail.sim.history.History;
+import io.steadytail.testkit.SimNetwork;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Counts the protocol's rarer states from what passes on the wire, so the product needn't. */
+final class Wiretap implements SimNetwork.Filter {
+  private final Coverage coverage;
+  private final Set<List<?>> seen = new HashSet<>();
+  private final Map<List<Integer>, Integer> firstExcluded = new HashMap<>();
+  private final Map<Integer, Placement> placements = new HashMap<>();
+
+  private final Map<Integer, Map<Integer, Standing>> standings = new TreeMap<>();
+
+  Wiretap(Coverage coverage) {
+    this.coverage = coverage;
+  }
+
+  @Override
+  public boolean passes(Endpoint from, Endpoint to, Message message, Runnable release) {
+    if (message instanceof Exchange exchange) {
+      standings
+          .computeIfAbsent(exchange.partition(), _ -> new TreeMap<>())
+          .put(exchange.from(), exchange.standing());
+      noteFence(exchange.partition(), exchange.standing());
+      noteMove(exchange.partition(), exchange.standing().placement());
+    } else if (message instanceof Reply.Declined declined) {
+      coverage.count("declined: " + declined.reason());
+    }
+    return true;
+  }
+
+  /** What each replica last said of itself, which shows why a partition is stuck. */
+  void noteLastStandings(History history) {
+    standings.forEach(
+        (partition, byNode) ->
+            byNode.forEach(
+                (node, standing) ->
+                    history.note("partition " + partition + " on node " + node + ": " + standing)));
+  }
+
+  private void noteFence(int partition, Standing standing) {
+    Fence fence = standing.fence();
+    if (!fence.excludesSomeone()) {
+      return;
+    }
+    List<Integer> term = List.of(partition, fence.term());
+    if (firstExcluded.computeIfAbsent(term, _ -> fence.out()) != fence.out()) {
+      once("replica: competing seals", term);
+    }
+    if (standing.sealed()) {
+      once("replica: seals", term);
+    }
+    if (fence.restarts() > 0) {
+      once("replica: restarts through a seal", List.of(term, fence.restarts()));
+    }
+  }
+
+  private void noteMove(int partition, Placement next) {
+    Placement last = placements.get(partition);
+    if (last != null && last.epoch() >= next.epoch()) {
+      return;
+    }
+    placements.put(partition, next);
+    if (last != null
+        && last.phase() != Placement.Phase.STABLE
+        && next.newcomer() != last.newcomer()) {
+      coverage.count(
+          next.members().contains(last.newcomer())
+              ? "map: moves finished"
+              : "map: moves aborted while " + last.phase());
+    }
+  }
+
+  private void once(String what, Object which) {
+    if (seen.add(List.of(what, which))) {
+      coverage.count(what);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.steadytail.sim.run;
+
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Errors, slowness and lack of room on any disk, and lost data within the {@link LossBudget}. */
+final class DiskFaults {
+  private record Backup(List<SimDisk.Snapshot> folders, String taken) {}
+
+  private final Chaos chaos;
+  private final Dice dice;
+  private final LossBudget losses;
+  private final Map<String, List<Backup>> backups = new HashMap<>();
+
+  private DiskFaults(Chaos chaos, LossBudget losses) {
+    this.chaos = chaos;
+    this.dice = chaos.dice;
+    this.losses = losses;
+  }
+
+  static void offer(Chaos chaos, LossBudget losses, boolean mayLoseData) {
+    DiskFaults faults = new DiskFaults(chaos, losses);
+    chaos.offerBlow(faults::slowDown);
+    if (chaos.dice.oneIn(2)) {
+      chaos.offerBlow(faults::failOperations);
+      chaos.offerBlow(faults::fillUp);
+    }
+    if (mayLoseData) {
+      chaos.offerBlow(faults::wipe);
+      // Backups would carry damage past the wipe that the budget takes to have ended it.
+      if (chaos.dice.oneIn(3)) {
+        chaos.offerBlow(faults::damage);
+      } else {
+        chaos.offerBlow(faults::rollBack);
+        chaos.repeat(600, faults::backUp);
+      }
+    }
+  }
+
+  private void slowDown(SimNode node) {
+    long mostNanos = dice.millis(1, 100).toNanos();
+    chaos.note("slow disk", node + " up to " + mostNanos / 1000 + " us");
+    node.disks().forEach(disk -> disk.latency(20_000, mostNanos));
+    chaos.undoLater(() -> node.disks().forEach(disk -> disk.latency(20_000, 400_000)));
+  }
+
+  private void failOperations(SimNode node) {
+    SimDisk disk = dice.pick(node.disks());
+    double rate = dice.pick(List.of(0.05, 0.3, 1.0));
+    String which = dice.pick(List.of("reads", "writes", "syncs"));
+    chaos.note("failed " + which, node + " folder " + node.disks().indexOf(disk) + " at " + rate);
+    switch (which) {
+      case "reads" -> disk.failReads(rate);
+      case "writes" -> disk.failWrites(rate);
+      default -> disk.failSyncs(rate);
+    }
+    chaos.undoLater(disk::heal);
+  }
+
+  private void fillUp(SimNode node) {
+    chaos.note("full disk", node);
+    for (SimDisk disk : node.disks()) {
+      disk.capacity(disk.usedBytes() + dice.spread(1, 200_000));
+      chaos.undoAfter(dice.millis(50, 2000), disk::heal);
+    }
+  }
+
+  private void wipe(SimNode node) {
+    if (losses.tryLose(node)) {
+      List<SimDisk> folders = someFolders(node);
+      chaos.note("wipe", node + describe(node, folders));
+      node.crash();
+      folders.forEach(SimDisk::wipe);
+      if (folders.equals(node.disks())) {
+        losses.setMayHideDamage(false);
+      }
+      chaos.undoLater(node::start);
+    }
+  }
+
+  private void backUp() {
+    SimNode node = chaos.anyNode();
+    backups
+        .computeIfAbsent(node.name(), _ -> new ArrayList<>())
+        .add(
+            new Backup(
+                node.disks().stream().map(SimDisk::snapshot).toList(),
+                Duration.ofNanos(chaos.cluster.world().nowNanos()).toMillis() + " ms"));
+  }
+
+  private void rollBack(SimNode node) {
+    List<Backup> taken = backups.getOrDefault(node.name(), List.of());
+    if (!taken.isEmpty() && losses.tryLose(node)) {
+      Backup backup = dice.oneIn(2) ? taken.getLast() : dice.pick(taken);
+      List<SimDisk> folders = someFolders(node);
+      chaos.note("rollback", node + describe(node, folders) + " to " + backup.taken);
+      node.crash();
+      folders.forEach(disk -> disk.rollBack(backup.folders.get(node.disks().indexOf(disk))));
+      chaos.undoLater(node::start);
+    }
+  }
+
+  private void damage(SimNode node) {
+    if (losses.tryLose(node)) {
+      losses.setMayHideDamage(true);
+      SimDisk disk = dice.oneIn(4) ? node.disks().getFirst() : node.disks().getLast();
+      boolean whileDown = dice.oneIn(2);
+      if (whileDown) {
+        node.crash();
+        chaos.undoLater(node::start);
+      }
+      String harm = whileDown ? disk.damageSomething() : disk.flipSomeBit();
+      chaos.note(
+          "damage",
+          node + describe(node, List.of(disk)) + (whileDown ? ", crashed: " : ": ") + harm);
+    }
+  }
+
+  private List<SimDisk> someFolders(SimNode node) {
+    return dice.oneIn(4) ? List.of(dice.pick(node.disks())) : node.disks();
+  }
+
+  private static String describe(SimNode node, List<SimDisk> folders) {
+    return folders.size() > 1 ? "" : " folder " + node.disks().indexOf(folders.getFirst());
+  }
+}

@@ -1,0 +1,220 @@
+package io.steadytail.sim.run;
+
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimNetwork;
+import io.steadytail.testkit.Weather;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Bad weather, cuts and resets, and faults aimed at one kind of message. Uniform loss rarely leaves
+ * a write on exactly one replica, or stops a node between two steps of a fence. Aiming does.
+ */
+final class NetworkFaults {
+  private record Kind(String name, Predicate<Message> matches) {}
+
+  private static final List<Kind> KINDS =
+      List.of(
+          kind(Request.Read.class),
+          kind(Request.Write.class),
+          kind(Request.Settle.class),
+          kind(Reply.Held.class),
+          kind(Reply.Stored.class),
+          kind(PeerMessage.Pong.class),
+          kind(PeerMessage.Exchange.class),
+          body(Body.Hello.class),
+          body(Body.Noted.class),
+          body(Body.News.class),
+          body(Body.ListChanges.class),
+          body(Body.Listing.class),
+          body(Body.Fetch.class),
+          body(Body.Items.class));
+
+  private final Chaos chaos;
+  private final Dice dice;
+  private final SimNetwork network;
+  private final Workload workload;
+
+  private NetworkFaults(Chaos chaos, Workload workload) {
+    this.chaos = chaos;
+    this.dice = chaos.dice;
+    this.network = chaos.cluster.network();
+    this.workload = workload;
+  }
+
+  static void offer(Chaos chaos, Workload workload) {
+    NetworkFaults faults = new NetworkFaults(chaos, workload);
+    chaos.offer(faults::storm);
+    chaos.offer(faults::cutOneWay);
+    chaos.offer(faults::splitSeals);
+    chaos.offer(faults::blindClient);
+    chaos.offer(() -> faults.intercept(chaos.dice.pick(KINDS)));
+    chaos.offer(faults::ambush);
+    chaos.offerBlow(faults::isolate);
+    chaos.offerBlow(faults::reset);
+    if (chaos.dice.oneIn(2)) {
+      faults.scatterWrites();
+    }
+  }
+
+  private void storm() {
+    Weather weather =
+        Weather.CALM
+            .withDelay(20_000, dice.spread(1e5, 1e7))
+            .withLoss(dice.between(0, 25) / 100.0)
+            .withDuplication(dice.between(0, 20) / 100.0)
+            .withReordering(dice.between(0, 30) / 100.0, dice.spread(1e6, 1e9));
+    chaos.note("bad weather", weather);
+    network.setWeather(weather);
+    chaos.undoAfter(dice.millis(50, 3000), () -> network.setWeather(Weather.CALM));
+  }
+
+  private void cutOneWay() {
+    cut(anyHost(), anyHost(), dice.millis(5, 1500));
+  }
+
+  private void isolate(SimNode node) {
+    Duration time = dice.millis(5, 1500);
+    // Clients that still reach it would read its stale data, if it were willing to vote.
+    for (String other : dice.oneIn(2) ? hosts() : nodeHosts()) {
+      cut(node.name(), other, time);
+      cut(other, node.name(), time);
+    }
+  }
+
+  /** Two nodes drop out in turn, so that different pairs try to seal within one term. */
+  private void splitSeals() {
+    long sealMillis = chaos.cluster.blueprint().replica().sealAfter().toMillis();
+    chaos.note("rolling cuts", "");
+    intercept(body(Body.News.class));
+    for (int i = 0; i < 4; i++) {
+      chaos.after(
+          Duration.ofMillis(dice.between(0, (int) sealMillis + 50)),
+          () -> {
+            String silent = chaos.anyNode().name();
+            Duration time = dice.millis(1, 80).plusMillis(sealMillis);
+            SimNetwork.Filter mute =
+                (from, _, message, _) ->
+                    !(message instanceof PeerMessage.Pong && from.host().equals(silent));
+            network.addFilter(mute);
+            chaos.undoAfter(time, () -> network.removeFilter(mute));
+          });
+    }
+  }
+
+  /** Makes a client use one particular pair of replicas. */
+  private void blindClient() {
+    cut(dice.pick(workload.clients()).name(), chaos.anyNode().name(), dice.millis(100, 3000));
+  }
+
+  private void cut(String from, String to, Duration time) {
+    if (!from.equals(to)) {
+      chaos.note("cut", from + " to " + to + " for " + time.toMillis() + " ms");
+      network.cut(from, to);
+      chaos.undoAfter(time, () -> network.mend(from, to));
+    }
+  }
+
+  private void reset(SimNode node) {
+    chaos.note("connection reset", node);
+    network.reset(node.name());
+  }
+
+  /** Drops one kind of message for a while, or holds it back and then lets it all through. */
+  private void intercept(Kind kind) {
+    String host = dice.oneIn(4) ? "" : chaos.anyNode().name();
+    boolean drop = dice.oneIn(2);
+    Duration time = dice.millis(10, 2000);
+    chaos.note(
+        drop ? "dropped kind" : "held kind",
+        kind.name + " at " + (host.isEmpty() ? "all" : host) + " for " + time.toMillis() + " ms");
+    List<Runnable> held = new ArrayList<>();
+    SimNetwork.Filter filter =
+        (from, to, message, release) -> {
+          boolean caught =
+              kind.matches.test(message)
+                  && (host.isEmpty() || from.host().equals(host) || to.host().equals(host));
+          if (caught && !drop) {
+            held.add(release);
+          }
+          return !caught;
+        };
+    network.addFilter(filter);
+    chaos.undoAfter(
+        time,
+        () -> {
+          network.removeFilter(filter);
+          held.forEach(Runnable::run);
+        });
+  }
+
+  /** Throughout the storm, many copies of writes and of replies are lost, or very late. */
+  private void scatterWrites() {
+    int oneIn = dice.between(2, 6);
+    chaos.note("scattered writes", "one copy in " + oneIn);
+    SimNetwork.Filter filter =
+        (_, _, message, release) -> {
+          boolean caught =
+              message instanceof Request.Write
+                  ? dice.oneIn(oneIn)
+                  : message instanceof Reply && dice.oneIn(4 * oneIn);
+          if (caught && dice.oneIn(2)) {
+            chaos.undoAfter(dice.millis(1, 1500), release);
+          }
+          return !caught;
+        };
+    network.addFilter(filter);
+    chaos.undoAfter(Duration.ofDays(1), () -> network.removeFilter(filter));
+  }
+
+  /** Strikes the node at one end of the next message of some kind, just after it is sent. */
+  private void ambush() {
+    Kind kind = dice.pick(KINDS);
+    boolean[] sprung = {false};
+    SimNetwork.Filter trap =
+        (from, to, message, _) -> {
+          if (!sprung[0] && kind.matches.test(message) && dice.oneIn(2)) {
+            sprung[0] = true;
+            String host = dice.oneIn(2) ? from.host() : to.host();
+            chaos.after(
+                dice.millis(0.01, 3), () -> chaos.cluster.named(host).ifPresent(chaos::strike));
+            chaos.note("ambush", host + " at a " + kind.name);
+          }
+          return true;
+        };
+    network.addFilter(trap);
+    chaos.undoAfter(Duration.ofSeconds(1), () -> network.removeFilter(trap));
+  }
+
+  private String anyHost() {
+    return dice.pick(hosts());
+  }
+
+  private List<String> nodeHosts() {
+    return chaos.cluster.members().stream().map(SimNode::name).toList();
+  }
+
+  private List<String> hosts() {
+    List<String> hosts = new ArrayList<>(nodeHosts());
+    workload.clients().stream().map(SimClient::name).forEach(hosts::add);
+    return hosts;
+  }
+
+  private static Kind kind(Class<? extends Message> type) {
+    return new Kind(type.getSimpleName(), type::isInstance);
+  }
+
+  private static Kind body(Class<? extends Body> type) {
+    return new Kind(
+        type.getSimpleName(),
+        message -> message instanceof PeerMessage.Exchange call && type.isInstance(call.body()));
+  }
+}

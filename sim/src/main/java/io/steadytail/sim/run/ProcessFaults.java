@@ -1,0 +1,98 @@
+package io.steadytail.sim.run;
+
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
+import java.time.Duration;
+import java.util.List;
+
+/** Crashes, power cuts, pauses and wrong clocks, on any number of nodes and clients at once. */
+final class ProcessFaults {
+  private final Chaos chaos;
+  private final Dice dice;
+  private final Workload workload;
+
+  private ProcessFaults(Chaos chaos, Workload workload) {
+    this.chaos = chaos;
+    this.dice = chaos.dice;
+    this.workload = workload;
+  }
+
+  static void offer(Chaos chaos, Workload workload) {
+    ProcessFaults faults = new ProcessFaults(chaos, workload);
+    chaos.offerBlow(faults::crash);
+    chaos.offerBlow(faults::cutPower);
+    chaos.offerBlow(faults::pause);
+    chaos.offer(faults::pauseClient);
+    if (chaos.dice.oneIn(2)) {
+      chaos.offer(faults::crashClient);
+      chaos.offer(faults::blackOut);
+      chaos.offer(faults::restartDuringOutage);
+    }
+    // Two wrong clocks excuse any expiry, so the check bites harder when only one is ever wrong.
+    SimNode unreliable = chaos.anyNode();
+    boolean anyClock = chaos.dice.oneIn(3);
+    chaos.offer(() -> faults.jumpClock(anyClock ? chaos.anyNode() : unreliable));
+  }
+
+  private void crash(SimNode node) {
+    if (node.isRunning()) {
+      chaos.note("crash", node);
+      node.crash();
+      chaos.undoLater(node::start);
+    }
+  }
+
+  private void cutPower(SimNode node) {
+    chaos.note("power cut", node);
+    node.cutPower();
+    chaos.undoLater(node::start);
+  }
+
+  private void blackOut() {
+    chaos.note("power cut of every node", "");
+    for (SimNode node : chaos.cluster.members()) {
+      node.cutPower();
+      chaos.undoLater(node::start);
+    }
+  }
+
+  /** One node stays away long enough to be sealed out, and meanwhile others are struck. */
+  private void restartDuringOutage() {
+    SimNode away = chaos.anyNode();
+    Duration sealAfter = chaos.cluster.blueprint().replica().sealAfter();
+    chaos.note("long outage", away);
+    away.crash();
+    chaos.undoAfter(sealAfter.plus(dice.millis(200, 1000)), away::start);
+    for (int i = dice.between(1, 2); i > 0; i--) {
+      chaos.after(sealAfter.plus(dice.millis(30, 500)), () -> chaos.strike(chaos.anyNode()));
+    }
+  }
+
+  private void pause(SimNode node) {
+    chaos.note("pause", node);
+    node.pause();
+    chaos.undoLater(node::resume);
+  }
+
+  private void pauseClient() {
+    SimClient client = dice.pick(workload.clients());
+    chaos.note("client pause", client.name());
+    client.loop().pause();
+    chaos.undoAfter(dice.millis(10, 2000), client.loop()::resume);
+  }
+
+  private void crashClient() {
+    SimClient client = dice.pick(workload.clients());
+    chaos.note("client crash", client.name());
+    workload.replace(client);
+  }
+
+  private void jumpClock(SimNode node) {
+    long errorMillis =
+        dice.spread(10, (double) Duration.ofDays(30).toMillis()) * dice.pick(List.of(-1, 1));
+    chaos.note("clock jump", node + " to an error of " + errorMillis + " ms");
+    node.setClockErrorMillis(errorMillis);
+    dice.pick(workload.clients()).loop().setClockErrorMillis(-errorMillis);
+    chaos.undoAfter(dice.millis(50, 5000), () -> node.setClockErrorMillis(0));
+  }
+}

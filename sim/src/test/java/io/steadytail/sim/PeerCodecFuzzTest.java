@@ -1,0 +1,110 @@
+package io.steadytail.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Position;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Cursor;
+import io.steadytail.replica.peer.Eras;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.PeerCodec;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.replica.peer.Standing;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** With {@code JAZZER_FUZZ=1} it searches for new inputs. Otherwise it runs fixed ones. */
+class PeerCodecFuzzTest {
+  private static final PeerCodec CODEC = new PeerCodec();
+
+  static Stream<byte[]> frames() {
+    byte[] key = {'k'};
+    Version version = new Version(3, 4, 0);
+    Placement moving = Placement.stable(1, List.of(1, 2, 3)).copying(3, 4);
+    Standing standing =
+        new Standing(moving, new Fence(2, 1, 3), 2, Eras.FIRST, false, true, true, Cursor.START);
+    Stream<Message> exchanges =
+        Stream.of(
+                new Body.Hello(),
+                new Body.News(),
+                new Body.Noted(),
+                new Body.ListChanges(new Position(5, 6), Work.REPAIR, true),
+                new Body.Fetch(List.of(key, key), Work.FOREGROUND),
+                new Body.Listing(List.of(new Entry(key, version, 9, 2)), Position.START, true),
+                new Body.Items(
+                    List.of(new Item(key, version, 9, key), Item.tombstone(key, version)), true))
+            .map(body -> new PeerMessage.Exchange(1, 7, 8, standing, body));
+    Stream<Message> others =
+        Stream.of(
+            new PeerMessage.Ping(1, 2),
+            new PeerMessage.Pong(2, 5, List.of(3, 4)),
+            new PeerMessage.Moved(7, 8, moving));
+    return Stream.concat(exchanges, others).map(PeerCodecFuzzTest::encode);
+  }
+
+  @MethodSource("frames")
+  @FuzzTest(maxDuration = "60s")
+  void anyFrameIsRejectedOrDecodesToNoMoreThanItself(byte[] frame) {
+    Message message = decode(frame);
+    if (message != null) {
+      byte[] canonical = encode(message);
+      assertThat(canonical.length).isLessThanOrEqualTo(frame.length);
+      assertThat(encode(decode(canonical))).isEqualTo(canonical);
+    }
+  }
+
+  @Test
+  void wholeFramesSurviveAndCutOnesAreRejected() {
+    frames()
+        .forEach(
+            frame -> {
+              assertThat(encode(decode(frame))).isEqualTo(frame);
+              for (int length = 0; length < frame.length; length++) {
+                assertThat(decode(Arrays.copyOf(frame, length))).isNull();
+              }
+            });
+  }
+
+  @Test
+  void mangledFramesDoNoHarm() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<byte[]> frames = frames().toList();
+    for (int i = 0; i < 50_000; i++) {
+      byte[] frame = frames.get(i % frames.size()).clone();
+      for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
+        frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      }
+      anyFrameIsRejectedOrDecodesToNoMoreThanItself(frame);
+    }
+  }
+
+  /** Null if the codec rejects it in one of the two ways that the transport expects. */
+  private static Message decode(byte[] frame) {
+    ByteBuf in = Unpooled.wrappedBuffer(frame);
+    try {
+      return CODEC.decode(in.readUnsignedByte(), in);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      return null;
+    }
+  }
+
+  private static byte[] encode(Message message) {
+    ByteBuf out = Unpooled.buffer();
+    CODEC.encode(message, out);
+    return ByteBufUtil.getBytes(out);
+  }
+}

@@ -1,0 +1,208 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.core.pace.Work;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.SimDisk;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Damage, failing disks, full disks and cleaning (R9). */
+class DiskScenariosTest extends Scene {
+  @Scenario("model: damage,damage_keeps_cursor")
+  void aDamagedDiskDoesNotTrustItsCursors() {
+    stopRepair().from(a);
+    String value = putMissing(a, KEY);
+    putMany("later", 4, 20);
+    pass(1000);
+    b.crash();
+    damageRecordOf(b, KEY);
+    b.start();
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario("pitfall 19: damage in the middle of a log taken for a torn tail")
+  void damageBeforeTheEndOfTheLogIsNotATornTail() {
+    stopRepair();
+    putMissing(c, KEY);
+    String later = putMissing(c, "written after it");
+    a.crash();
+    damageRecordOf(a, KEY);
+    Gate apart = separate(a, b);
+    a.start();
+    pass(3000);
+
+    assertRefused(tryRead(a, c, "written after it"));
+    assertThat(a.isWhole()).isFalse();
+    apart.lift();
+    assertThat(read(a, c, "written after it")).isEqualTo(later);
+  }
+
+  @Scenario("pitfall 5: a read error taken for absence")
+  void anUnreadableValueIsNeitherAbsentNorForgotten() {
+    stopRepair();
+    put(KEY);
+    String value = putMissing(c, KEY);
+    putMany("pushes it out of the cache", 20, 500);
+    long counter = entryOn(a, KEY).version().counter();
+    Gate apart = separate(a, b);
+    damageValueOf(a, KEY);
+
+    Operation read = tryRead(a, c, KEY);
+    assertThat(read.result() == Result.REFUSED || value.equals(read.value())).isTrue();
+    Gate blinkers = stop(Request.class).from(client).to(b);
+    String newer = put(KEY);
+    assertThat(entryOn(a, KEY).version().counter()).isGreaterThan(counter);
+    blinkers.lift();
+    apart.lift();
+    assertEveryPairReads(KEY, newer);
+  }
+
+  @Scenario
+  void theScrubHealsAValueThatNobodyReads() {
+    put(KEY);
+    putMany("seals the segment", 40, 500);
+    damageValueOf(a, KEY);
+
+    await(() -> a.count(Event.VALUES_HEALED) > 0);
+  }
+
+  @Scenario("pitfall 18: a failed sync is retried and believed")
+  void nothingIsAcknowledgedOnTheStrengthOfAFailedSync() {
+    stopRepair();
+    Gate third = stop(Request.Write.class).to(c);
+    dataOf(a).failSyncs(1);
+    Operation put = startPut(client, KEY);
+    pass(100);
+    assertThat(put.hasEnded()).isFalse();
+    dataOf(a).heal();
+    a.start();
+    saved(put);
+    String next = put("next");
+    third.lift();
+    a.cutPower();
+    b.crash();
+    dataOf(b).wipe();
+    a.start();
+    b.start();
+
+    assertEveryPairReads(KEY, put.value());
+    assertEveryPairReads("next", next);
+  }
+
+  @Scenario("pitfall 22: writes stay refused after space is freed")
+  void aFullDiskRefusesWritesServesReadsAndRecovers() {
+    String value = put(KEY);
+    fillDisks();
+
+    assertEveryPairReads(KEY, value);
+    cluster.members().forEach(node -> dataOf(node).heal());
+    pass(2000);
+    assertEveryPairReads(KEY, put(KEY));
+    assertThat(cluster.members()).allMatch(node -> node.starts() == 1);
+  }
+
+  @Scenario("pitfall 16: compaction short of space drops a tombstone but not its value")
+  void deletesOnANearlyFullDiskStayDeleted() {
+    putMany("old", 10, 500);
+    fillDisks();
+    for (int i = 0; i < 10; i++) {
+      delete("old" + i);
+    }
+    for (int i = 0; i < 10; i++) {
+      awaitPurge("old" + i);
+    }
+    cluster.members().forEach(this::restart);
+
+    for (int i = 0; i < 10; i++) {
+      assertEveryPairReads("old" + i, null);
+    }
+  }
+
+  @Scenario("pitfall 17: the cleaner writes back a value that was deleted and purged meanwhile")
+  void aSlowCleanerRevivesNothing() {
+    dataOf(a).latency(1_000_000, 40_000_000);
+    for (int round = 0; round < 6; round++) {
+      putMany("churn", 30, 900);
+      for (int i = round % 2; i < 30; i += 2) {
+        delete("churn" + i);
+      }
+      pass(300);
+    }
+    awaitPurge("churn1");
+    assertThat(a.cleanedBytes()).isPositive();
+    restart(a);
+    awaitWhole(a);
+
+    for (int i = 1; i < 30; i += 2) {
+      assertThat(valueOn(a, "churn" + i)).isNull();
+    }
+  }
+
+  @Scenario("pitfall 21: a cache keyed on file ids that are used again")
+  void valuesStayRightWhileSegmentsAreRecycled() {
+    Map<String, String> latest = new HashMap<>();
+    for (int i = 0; i < 400; i++) {
+      String key = "churn" + i % 7;
+      latest.put(key, saved(client.put(key, 900, Expiry.NEVER, PATIENT, NOTHING)).value());
+      String other = "churn" + i * 3 % 7;
+      assertThat(saved(client.get(other, true, PATIENT, NOTHING)).value())
+          .isEqualTo(latest.get(other));
+    }
+    await(() -> a.cleanedBytes() > 100_000);
+  }
+
+  /** Writes until one is refused. */
+  private void fillDisks() {
+    cluster.members().forEach(node -> dataOf(node).capacity(400_000));
+    for (int i = 0; ; i++) {
+      assertThat(i).as("the disks fill").isLessThan(1000);
+      Operation put =
+          finish(client.put("ballast" + i, 1000, Expiry.NEVER, Duration.ofSeconds(1), NOTHING));
+      if (put.result() == Result.REFUSED) {
+        assertThat(put.toString()).containsIgnoringCase("full");
+        return;
+      }
+    }
+  }
+
+  private void damageValueOf(SimNode node, String key) {
+    List<byte[]> value = new ArrayList<>();
+    node.storeOf(0)
+        .readValue(
+            0,
+            entryOn(node, key).key(),
+            Work.SCRUB,
+            cluster.world().nowNanos() + PATIENT.toNanos(),
+            value::add);
+    await(() -> !value.isEmpty());
+    damageRecordOf(node, new String(value.getFirst(), StandardCharsets.ISO_8859_1));
+  }
+
+  /** Flips a bit where this text last appears in each file of the log. */
+  private void damageRecordOf(SimNode node, String text) {
+    SimDisk disk = dataOf(node);
+    disk.snapshot()
+        .files()
+        .forEach(
+            (name, bytes) -> {
+              int at = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf(text);
+              if (name.startsWith("log") && at >= 0) {
+                disk.flipBit(name, 8L * at);
+                cluster.coverage().count("damaged records");
+              }
+            });
+    assertThat(cluster.coverage().times("damaged records")).isPositive();
+  }
+}

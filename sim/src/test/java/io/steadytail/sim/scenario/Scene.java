@@ -1,0 +1,245 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Expiry;
+import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimCluster;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.SimDisk;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/**
+ * The stage for a scripted history: one partition on nodes A, B and C.
+ *
+ * <p>Whatever a scenario asserts, its whole history is also checked against every promise, and the
+ * cluster must converge once its faults are lifted.
+ */
+abstract class Scene {
+  static final String KEY = "fare";
+  static final Duration PATIENT = Duration.ofMinutes(1);
+  static final Runnable NOTHING = () -> {};
+
+  private static final Duration BRIEF = Duration.ofMillis(120);
+
+  SimCluster cluster;
+  SimNode a;
+  SimNode b;
+  SimNode c;
+  SimClient client;
+
+  private final List<Gate> gates = new ArrayList<>();
+
+  Blueprint blueprint() {
+    return Blueprint.onePartition();
+  }
+
+  @BeforeEach
+  void found(RepetitionInfo repetition) {
+    cluster = new SimCluster(repetition.getCurrentRepetition(), blueprint());
+    cluster.found();
+    a = cluster.members().get(0);
+    b = cluster.members().get(1);
+    c = cluster.members().get(2);
+    client = newClient();
+  }
+
+  @AfterEach
+  void liftFaultsAndCheckEverything() {
+    gates.forEach(Gate::lift);
+    try {
+      cluster.finish();
+    } catch (AssertionError failure) {
+      throw new AssertionError(failure.getMessage() + "\n" + cluster.history().print(""), failure);
+    }
+  }
+
+  SimClient newClient() {
+    SimClient fresh = cluster.newClient(CoordinatorSettings.defaults());
+    await(fresh::hasMap);
+    return fresh;
+  }
+
+  void await(BooleanSupplier condition) {
+    cluster.world().await(condition);
+  }
+
+  void pass(int millis) {
+    cluster.world().runFor(Duration.ofMillis(millis));
+  }
+
+  Operation finish(Operation operation) {
+    await(operation::hasEnded);
+    pass(2);
+    return operation;
+  }
+
+  Gate stop(Predicate<Message> kind) {
+    Gate gate = new Gate(cluster, kind);
+    gates.add(gate);
+    return gate;
+  }
+
+  Gate stop(Class<? extends Message> kind) {
+    return stop(kind::isInstance);
+  }
+
+  /**
+   * Whole replicas no longer pull, so a write stays on exactly the replicas that it was sent to.
+   */
+  Gate stopRepair() {
+    Gate gate =
+        stop(
+            Gate.exchange(
+                call -> call.body() instanceof Body.ListChanges && call.standing().whole()));
+    pass(10);
+    return gate;
+  }
+
+  /** The two replicas can't hear each other. Clients and the map still reach both. */
+  Gate separate(SimNode one, SimNode other) {
+    return stop(PeerMessage.class).from(one, other).to(one, other);
+  }
+
+  Operation startPut(SimClient writer, String key) {
+    return writer.put(key, 20, Expiry.NEVER, PATIENT, NOTHING);
+  }
+
+  /** Puts a new value, and returns its name. */
+  String put(String key) {
+    return saved(startPut(client, key)).value();
+  }
+
+  /** A put that is acknowledged although one replica's copy is lost. */
+  String putMissing(SimNode missed, String key) {
+    Gate gate = stop(Request.Write.class).to(missed);
+    String value = put(key);
+    gate.lift();
+    return value;
+  }
+
+  /** A put that reaches one replica only, so that its outcome is unknown. */
+  String putOnlyOn(SimNode holder, String key) {
+    Gate gate = stop(Request.Write.class).to(allBut(holder));
+    Operation put = finish(client.put(key, 20, Expiry.NEVER, BRIEF, NOTHING));
+    gate.lift();
+    assertThat(put.result()).isEqualTo(Result.UNCERTAIN);
+    assertThat(valueOn(holder, key)).isEqualTo(put.value());
+    return put.value();
+  }
+
+  void putMany(String prefix, int keys, int bytes) {
+    IntStream.range(0, keys)
+        .forEach(i -> saved(client.put(prefix + i, bytes, Expiry.NEVER, PATIENT, NOTHING)));
+  }
+
+  void delete(String key) {
+    saved(client.delete(key, PATIENT, NOTHING));
+  }
+
+  Operation saved(Operation operation) {
+    assertThat(finish(operation).result()).as("%s", operation).isEqualTo(Result.OK);
+    return operation;
+  }
+
+  /** Reads with only these two replicas in reach. It may be refused. */
+  Operation tryRead(SimNode one, SimNode other, String key) {
+    return readThrough(one, other, key, BRIEF);
+  }
+
+  /** The same, but it must be answered. Returns the value's name, or null. */
+  String read(SimNode one, SimNode other, String key) {
+    return saved(readThrough(one, other, key, PATIENT)).value();
+  }
+
+  void assertRefused(Operation operation) {
+    assertThat(operation.result()).as("%s", operation).isEqualTo(Result.REFUSED);
+  }
+
+  void assertEveryPairReads(String key, String value) {
+    List<SimNode> holders = placement().members().stream().map(cluster::withId).toList();
+    for (int i = 0; i < 3; i++) {
+      assertThat(read(holders.get(i), holders.get((i + 1) % 3), key)).isEqualTo(value);
+    }
+  }
+
+  Entry entryOn(SimNode node, String key) {
+    return node.storeOf(0).get(0, key.getBytes(StandardCharsets.UTF_8));
+  }
+
+  String valueOn(SimNode node, String key) {
+    Entry entry = entryOn(node, key);
+    return entry == null || entry.isTombstone() ? null : "v" + entry.valueBytes();
+  }
+
+  void awaitPurge(String key) {
+    await(
+        () ->
+            cluster.members().stream()
+                .allMatch(node -> node.hasStarted() && entryOn(node, key) == null));
+  }
+
+  void awaitWhole(SimNode... nodes) {
+    await(() -> Arrays.stream(nodes).allMatch(SimNode::isWhole));
+    pass(5);
+  }
+
+  Placement placement() {
+    return cluster.map().placements().getFirst();
+  }
+
+  /** The folder that holds the partition. */
+  SimDisk dataOf(SimNode node) {
+    return node.disks().getLast();
+  }
+
+  void restart(SimNode node) {
+    node.cutPower();
+    node.start();
+  }
+
+  void wipe(SimNode node) {
+    node.crash();
+    node.disks().forEach(SimDisk::wipe);
+    node.start();
+  }
+
+  void rollBack(SimNode node, SimDisk.Snapshot old) {
+    node.crash();
+    dataOf(node).rollBack(old);
+    node.start();
+  }
+
+  Object[] allBut(SimNode... nodes) {
+    return cluster.members().stream().filter(node -> !List.of(nodes).contains(node)).toArray();
+  }
+
+  private Operation readThrough(SimNode one, SimNode other, String key, Duration timeout) {
+    SimClient reader = newClient();
+    Gate blinkers = stop(Request.class).from(reader).to(allBut(one, other));
+    Operation read = finish(reader.get(key, true, timeout, NOTHING));
+    blinkers.lift();
+    reader.crash();
+    return read;
+  }
+}

@@ -1,0 +1,200 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
+
+/** Going on with two members, and stopping when two disks are lost (R4). */
+class SealScenariosTest extends Scene {
+  @Scenario
+  void withOneNodeDownAnotherRestartsAndServes() {
+    Gate repair = stopRepair();
+    String onlyOnBAndC = putMissing(a, KEY);
+    c.crash();
+    repair.lift();
+    awaitSeal(a, b);
+    restart(b);
+    assertThat(read(a, b, KEY)).isEqualTo(onlyOnBAndC);
+    String newer = put(KEY);
+    restart(a);
+
+    assertThat(read(a, b, KEY)).isEqualTo(newer);
+  }
+
+  @Scenario
+  void aSealedPeerRebuildsALostShardAlone() {
+    c.crash();
+    awaitSeal(a, b);
+    String value = put(KEY);
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void agreeingThatTheThirdIsOutIsNoSealUntilThePullEnds() {
+    stopRepair();
+    Snapshot old = dataOf(b).snapshot();
+    String value = putMissing(a, KEY);
+    c.crash();
+    stop(Gate.exchange(call -> call.standing().fence().excludesSomeone())).awaitCatch().deliver();
+    pass(100);
+    rollBack(b, old);
+    pass(3000);
+
+    assertRefused(tryRead(a, b, KEY));
+    c.start();
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void theReturnOfTheThirdEndsTheSeal() {
+    c.crash();
+    awaitSeal(a, b);
+    Snapshot sealedB = dataOf(b).snapshot();
+    c.start();
+    awaitWhole(c);
+    stopRepair();
+    String value = putMissing(a, KEY);
+    c.crash();
+    rollBack(b, sealedB);
+    pass(3000);
+
+    assertRefused(tryRead(a, b, KEY));
+    c.start();
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void aNodeThatHasJustReturnedIsNotSealedOutAgain() {
+    c.crash();
+    awaitSeal(a, b);
+    Gate slowRedial = stop(PeerMessage.Pong.class).from(c);
+    c.start();
+    awaitWhole(c);
+    pass(80);
+    slowRedial.lift();
+    pass(500);
+
+    assertThat(cluster.coverage().times("replica: seals")).isEqualTo(1);
+  }
+
+  @Scenario
+  void aSealThatComesBackWithAnOldDiskIsNotTrusted() {
+    c.crash();
+    awaitSeal(a, b);
+    Snapshot sealedA = dataOf(a).snapshot();
+    c.start();
+    awaitWhole(c);
+    stopRepair();
+    String value = putMissing(b, KEY);
+    c.crash();
+    b.crash();
+    rollBack(a, sealedA);
+    b.start();
+    pass(3000);
+
+    assertRefused(tryRead(a, b, KEY));
+    c.start();
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void ofCompetingSealsAtMostOneHolds() {
+    String value = put(KEY);
+    pass(200);
+    Gate firstSeal = stop(Gate.exchange(call -> call.standing().fence().out() == c.id()));
+    Gate gossip = stop(PeerMessage.Exchange.class);
+    Gate silentC = stop(PeerMessage.Pong.class).from(c);
+    Gate staleForB =
+        stop(m -> m instanceof PeerMessage.Pong pong && !pong.silentNodes().isEmpty()).to(b);
+    firstSeal.from(a).awaitCatch();
+    silentC.lift();
+    pass(50);
+    staleForB.lift();
+    gossip.lift();
+    Gate silentA = stop(PeerMessage.class).from(a);
+    awaitSeal(b, c);
+
+    assertThat(a.isSealed()).isFalse();
+    assertThat(cluster.coverage().times("replica: competing seals")).isPositive();
+    assertThat(read(b, c, KEY)).isEqualTo(value);
+    String newer = put(KEY);
+    restart(b);
+    assertThat(read(b, c, KEY)).isEqualTo(newer);
+    silentA.lift();
+  }
+
+  @Scenario
+  void twoEmptyDisksWaitUntilAnOperatorAcceptsTheLoss() {
+    String survivor = put("on all three");
+    stopRepair();
+    putMissing(c, KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    List.of(a, b).forEach(node -> dataOf(node).wipe());
+    List.of(a, b).forEach(SimNode::start);
+
+    assertUnavailableUntilAccepted(a, b);
+    assertEveryPairReads("on all three", survivor);
+  }
+
+  @Scenario
+  void anEmptyDiskAndOneThatIsKnownToBeOldWaitToo() {
+    String survivor = put("on all three");
+    Snapshot old = dataOf(b).snapshot();
+    put("lets the peers see B advance");
+    pass(1000);
+    stopRepair();
+    putMissing(c, KEY);
+    a.crash();
+    dataOf(a).wipe();
+    rollBack(b, old);
+    a.start();
+
+    assertUnavailableUntilAccepted(a, b);
+    assertEveryPairReads("on all three", survivor);
+  }
+
+  @Scenario
+  void aRestartForgetsNoBadDisk() {
+    stopRepair();
+    putMissing(c, KEY);
+    Gate listings = stop(Gate.body(Body.Listing.class)).to(a);
+    a.crash();
+    dataOf(a).wipe();
+    a.start();
+    listings.awaitCatch();
+    a.cutPower();
+    b.crash();
+    dataOf(b).wipe();
+    listings.lift();
+    List.of(a, b).forEach(SimNode::start);
+
+    assertUnavailableUntilAccepted(a, b);
+  }
+
+  private void assertUnavailableUntilAccepted(SimNode one, SimNode other) {
+    await(() -> one.behind().stream().anyMatch(p -> p.stage() == Stage.WAITING_FOR_OPERATOR));
+    pass(5000);
+    assertRefused(tryRead(one, other, KEY));
+    assertRefused(tryRead(one, c, KEY));
+    assertRefused(tryRead(other, c, KEY));
+    assertThat(one.behind().getFirst().nodes()).containsExactlyInAnyOrder(one.id(), other.id());
+
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(one, other));
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, null);
+  }
+
+  private void awaitSeal(SimNode one, SimNode other) {
+    await(() -> one.isSealed() && other.isSealed());
+  }
+}
