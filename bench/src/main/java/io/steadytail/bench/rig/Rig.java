@@ -33,7 +33,7 @@ public final class Rig implements AutoCloseable {
     this.options = options;
     this.layout = layout;
     cores = options.cores(layout);
-    logs = Files.createDirectories(options.out.resolve(runName + "-logs")).toAbsolutePath();
+    logs = options.logs(runName);
     data = Files.createTempDirectory(Files.createDirectories(options.dir), "data").toAbsolutePath();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     if (layout.capped()) {
@@ -116,10 +116,6 @@ public final class Rig implements AutoCloseable {
 
   public List<ProcessHandle> sidecars() {
     return sidecars;
-  }
-
-  public Path logs() {
-    return logs;
   }
 
   public static long residentBytes(ProcessHandle process) throws IOException {

@@ -1,6 +1,7 @@
 package io.steadytail.bench.rig;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -48,6 +49,11 @@ public final class RigOptions {
         coresPerNode > 0 ? coresPerNode : standard.coresPerNode(),
         generatorCores > 0 ? generatorCores : standard.generatorCores(),
         standard.capped());
+  }
+
+  /** The folder for a run's logs, which this creates. */
+  public Path logs(String runName) throws IOException {
+    return Files.createDirectories(out.resolve(runName + "-logs")).toAbsolutePath();
   }
 
   Cores cores(Layout layout) throws IOException {

@@ -37,10 +37,26 @@ public final class SteadytailNodes {
       awaitListening(address);
     }
     command("init");
+    awaitHealthy();
+  }
+
+  /** Kills every running node and starts it again, so that changed settings apply. */
+  public void restartAll() throws IOException, InterruptedException {
+    for (int node = 0; node < rig.layout().slots(); node++) {
+      if (rig.process(node).isPresent()) {
+        rig.kill(node);
+        start(node);
+      }
+    }
+    awaitListening(addresses().getFirst());
+    awaitHealthy();
+  }
+
+  private void awaitHealthy() throws IOException, InterruptedException {
     for (int tries = 0; !isHealthy(); tries++) {
       rig.requireAlive();
       if (tries == 100) {
-        throw new IOException("the new cluster did not become healthy:\n" + command("status"));
+        throw new IOException("the cluster did not become healthy:\n" + command("status"));
       }
       Thread.sleep(500);
     }

@@ -3,6 +3,7 @@ package io.steadytail.bench.scenario;
 import io.steadytail.bench.driver.ClientOptions;
 import io.steadytail.bench.load.Workload;
 import io.steadytail.bench.rig.RigOptions;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +25,13 @@ public final class RunOptions {
       names = "--name",
       description = "The name of the result files (default: scenario and seed).")
   @Nullable String name;
+
+  @Option(
+      names = "--then",
+      description =
+          "A file of more scenarios to play on the same data, one with its options on each line."
+              + " Options stay in force. Those of the rig's size and of the client can't change.")
+  @Nullable Path then;
 
   @Mixin final RigOptions rig = new RigOptions();
   @Mixin final Workload workload = new Workload();

@@ -3,7 +3,11 @@ package io.steadytail.bench.scenario;
 import io.steadytail.bench.rig.Layout;
 import io.steadytail.bench.rig.Relaunch;
 import io.steadytail.bench.rig.Rig;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -28,26 +32,12 @@ public final class ScenarioCommand implements Callable<Integer> {
 
   /** Adds a subcommand for each scenario. {@code arguments} is the whole command line. */
   public static void register(CommandLine parent, List<String> arguments) {
-    for (Scenario scenario :
-        List.of(
-            new Steady(),
-            new Big(),
-            new Debt(),
-            new Storm(),
-            new Lost(),
-            new Grow(),
-            new Pause(),
-            new Brownout(),
-            new Overload(),
-            new Rolling(),
-            new HotKey(),
-            new Capacity(),
-            new SideBySide())) {
-      Command about = scenario.getClass().getAnnotation(Command.class);
+    for (Scenario scenario : scenarios()) {
       CommandSpec spec =
-          CommandSpec.forAnnotatedObject(new ScenarioCommand(about.name(), scenario, arguments));
+          CommandSpec.forAnnotatedObject(
+              new ScenarioCommand(nameOf(scenario), scenario, arguments));
       spec.addMixin("scenario", CommandSpec.forAnnotatedObject(scenario));
-      parent.addSubcommand(about.name(), spec);
+      parent.addSubcommand(nameOf(scenario), spec);
     }
   }
 
@@ -63,13 +53,77 @@ public final class ScenarioCommand implements Callable<Integer> {
     if (options.form == Form.CI) {
       options.client.bePatient();
     }
-    String runName = Objects.requireNonNullElse(options.name, name + "-" + options.workload.seed);
+    String runName = runName(name);
     System.out.printf(
         "%s: seed %d, %,d keys, %s%n", name, options.workload.seed, options.workload.keys, layout);
     try (Rig rig = new Rig(options.rig, layout, runName);
-        Stage stage = new Stage(options, plan, rig)) {
-      scenario.play(stage);
-      return new Conclusion(stage, String.join(" ", arguments)).publish(runName) ? 0 : 1;
+        Site site = new Site(options, plan, rig)) {
+      String command = String.join(" ", arguments);
+      boolean held = play(scenario, plan, site, runName, command);
+      try (BufferedReader more =
+          options.then == null
+              ? new BufferedReader(Reader.of(""))
+              : Files.newBufferedReader(options.then)) {
+        for (String line = more.readLine(); line != null; line = more.readLine()) {
+          held &= line.isBlank() || playNext(line.strip(), plan, site, command);
+        }
+      }
+      return held ? 0 : 1;
     }
+  }
+
+  /** Filling a rig takes longer than most short scenarios, so several may share one. */
+  private boolean playNext(String line, Plan plan, Site site, String firstCommand)
+      throws IOException, InterruptedException {
+    String[] words = line.split("\\s+", -1);
+    Scenario next =
+        scenarios().stream()
+            .filter(known -> nameOf(known).equals(words[0]))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("no such scenario: " + line));
+    options.name = null;
+    new CommandLine(options)
+        .addMixin("scenario", next)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(Arrays.copyOfRange(words, 1, words.length));
+    next.shape(options.workload);
+    System.out.println("then " + line);
+    if (line.contains("--set") || line.contains("--jvm")) {
+      Objects.requireNonNull(site.nodes).restartAll();
+    }
+    return play(next, plan, site, runName(words[0]), firstCommand + "; then " + line);
+  }
+
+  private boolean play(Scenario played, Plan plan, Site site, String runName, String command)
+      throws IOException, InterruptedException {
+    try (Stage stage = new Stage(options, plan, site, runName)) {
+      played.play(stage);
+      return new Conclusion(stage, command).publish(runName);
+    }
+  }
+
+  private String runName(String scenarioName) {
+    return Objects.requireNonNullElse(options.name, scenarioName + "-" + options.workload.seed);
+  }
+
+  private static String nameOf(Scenario scenario) {
+    return scenario.getClass().getAnnotation(Command.class).name();
+  }
+
+  private static List<Scenario> scenarios() {
+    return List.of(
+        new Steady(),
+        new Big(),
+        new Debt(),
+        new Storm(),
+        new Lost(),
+        new Grow(),
+        new Pause(),
+        new Brownout(),
+        new Overload(),
+        new Rolling(),
+        new HotKey(),
+        new Capacity(),
+        new SideBySide());
   }
 }

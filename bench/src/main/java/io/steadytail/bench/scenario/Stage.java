@@ -4,7 +4,6 @@ import io.steadytail.bench.driver.Alternating;
 import io.steadytail.bench.driver.ClientOptions.Via;
 import io.steadytail.bench.load.Load;
 import io.steadytail.bench.load.Requests;
-import io.steadytail.bench.load.Sweep;
 import io.steadytail.bench.result.Window;
 import io.steadytail.bench.rig.CassandraNodes;
 import io.steadytail.bench.rig.Rig;
@@ -15,7 +14,6 @@ import io.steadytail.bench.watch.Sample;
 import io.steadytail.bench.watch.Stat;
 import io.steadytail.client.Count;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,27 +47,20 @@ public final class Stage implements AutoCloseable {
   private final BitSet waived = new BitSet();
   private int end;
 
-  Stage(RunOptions options, Plan plan, Rig rig) throws IOException, InterruptedException {
+  Stage(RunOptions options, Plan plan, Site site, String runName)
+      throws IOException, InterruptedException {
     this.options = options;
     this.plan = plan;
-    this.rig = rig;
+    rig = site.rig;
+    nodes = site.nodes;
+    cassandra = site.cassandra;
+    target = site.target;
+    requests = site.requests;
     rate = options.rate > 0 ? options.rate : plan.rate();
     verdict = new Verdict(options.form);
-    cassandra = isCassandra() ? new CassandraNodes(rig) : null;
-    nodes = isCassandra() ? null : new SteadytailNodes(rig, settings());
-    poller = nodes == null ? null : new Poller(rig, nodes);
-    List<InetSocketAddress> addresses =
-        switch (options.client.via) {
-          case ECHO -> throw new IllegalArgumentException("--via echo is for load, not for a rig");
-          case JAVA, REDIS -> nodes().addresses();
-          case GATEWAY -> List.of(nodes().startGateway());
-          case CASSANDRA -> cassandra().addresses();
-        };
-    target = new Alternating(options.client.open(addresses));
-    requests = new Requests(options.workload, target, false);
-    new Sweep(requests).preload();
-    if (!isCassandra() && options.form != Form.CI) {
-      turnLogOver();
+    poller = nodes == null ? null : new Poller(rig, nodes, options.rig.logs(runName));
+    if (!site.isFilled() && !site.fill(poller)) {
+      verdict.always("cleaning has begun", false, "not after overwriting the data ten times");
     }
     warmUpSeconds = options.form == Form.CI ? 3 : isCassandra() ? 60 : 20;
     long start = Instant.now().getEpochSecond() + 2 + warmUpSeconds;
@@ -241,36 +232,8 @@ public final class Stage implements AutoCloseable {
   public void close() throws IOException {
     history.close();
     load.close();
-    target.close();
     if (poller != null) {
       poller.close();
     }
-  }
-
-  private Map<String, String> settings() {
-    double nodeBytes = options.workload.keys * options.workload.meanValueBytes() * 3 / nodeCount();
-    long cacheMib =
-        plan.cacheMib() > 0
-            ? plan.cacheMib()
-            : Math.max(8, (long) (nodeBytes / 4 / Conclusion.MIB));
-    return Map.of("cache", cacheMib + "MiB", "experiments", "true");
-  }
-
-  /** Overwrites at full speed until every node has cleaned a tenth as much as it holds. */
-  private void turnLogOver() throws IOException, InterruptedException {
-    Sweep sweep = new Sweep(requests);
-    long start = System.nanoTime();
-    for (int round = 0; round < 200; round++) {
-      Sample sample = poller().poll(-1000, Map.of());
-      if (IntStream.range(0, nodeCount())
-          .allMatch(n -> sample.of(n, Stat.CLEANED_BYTES) > sample.of(n, Stat.LIVE_BYTES) / 10)) {
-        System.out.printf("the log turned over in %.0f s%n", (System.nanoTime() - start) / 1e9);
-        return;
-      }
-      rig.requireAlive();
-      sweep.overwrite(
-          Math.max(options.workload.keys / 20, (int) (1e7 / options.workload.meanValueBytes())));
-    }
-    verdict.always("cleaning has begun", false, "not after overwriting the data ten times");
   }
 }

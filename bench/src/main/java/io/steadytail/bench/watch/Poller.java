@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +32,10 @@ public final class Poller implements AutoCloseable {
   private final double[][] latest;
   private final double[][] carried;
 
-  public Poller(Rig rig, SteadytailNodes nodes) throws IOException {
+  public Poller(Rig rig, SteadytailNodes nodes, Path logs) throws IOException {
     this.rig = rig;
     this.nodes = nodes;
-    log = Files.newBufferedWriter(rig.logs().resolve("stats.jsonl"));
+    log = Files.newBufferedWriter(logs.resolve("stats.jsonl"));
     pids = new long[rig.layout().slots()];
     latest = new double[pids.length][Stat.ALL.size()];
     carried = new double[pids.length][];

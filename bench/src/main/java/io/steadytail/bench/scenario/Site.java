@@ -1,0 +1,104 @@
+package io.steadytail.bench.scenario;
+
+import io.steadytail.bench.driver.Alternating;
+import io.steadytail.bench.driver.ClientOptions.Via;
+import io.steadytail.bench.load.Requests;
+import io.steadytail.bench.load.Sweep;
+import io.steadytail.bench.rig.CassandraNodes;
+import io.steadytail.bench.rig.Rig;
+import io.steadytail.bench.rig.SteadytailNodes;
+import io.steadytail.bench.watch.Poller;
+import io.steadytail.bench.watch.Sample;
+import io.steadytail.bench.watch.Stat;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster on a rig, its client and the record of what was written. It outlives a scenario. */
+final class Site implements AutoCloseable {
+  /** Filling is not measured, so the disks' caps are this much wider meanwhile. */
+  private static final double FILLING_CAP = 4;
+
+  final Rig rig;
+  final @Nullable SteadytailNodes nodes;
+  final @Nullable CassandraNodes cassandra;
+  final Alternating target;
+  final Requests requests;
+
+  private final RunOptions options;
+  private boolean filled;
+
+  Site(RunOptions options, Plan plan, Rig rig) throws IOException, InterruptedException {
+    this.options = options;
+    this.rig = rig;
+    boolean rival = options.client.via == Via.CASSANDRA;
+    cassandra = rival ? new CassandraNodes(rig) : null;
+    nodes = rival ? null : new SteadytailNodes(rig, settings(plan));
+    List<InetSocketAddress> addresses =
+        switch (options.client.via) {
+          case ECHO -> throw new IllegalArgumentException("--via echo is for load, not for a rig");
+          case JAVA, REDIS -> Objects.requireNonNull(nodes).addresses();
+          case GATEWAY -> List.of(Objects.requireNonNull(nodes).startGateway());
+          case CASSANDRA -> Objects.requireNonNull(cassandra).addresses();
+        };
+    target = new Alternating(options.client.open(addresses));
+    requests = new Requests(options.workload, target, false);
+  }
+
+  boolean isFilled() {
+    return filled;
+  }
+
+  /** Writes every key, and then turns the log over. Returns false if cleaning never began. */
+  boolean fill(@Nullable Poller poller) throws IOException, InterruptedException {
+    filled = true;
+    setCaps(FILLING_CAP);
+    new Sweep(requests).preload();
+    boolean cleaning = poller == null || options.form == Form.CI || turnLogOver(poller);
+    setCaps(1);
+    return cleaning;
+  }
+
+  @Override
+  public void close() throws IOException {
+    target.close();
+  }
+
+  private void setCaps(double share) throws IOException {
+    for (int node = 0; rig.layout().capped() && node < rig.layout().nodes(); node++) {
+      rig.diskCaps().set(node, share);
+    }
+  }
+
+  private Map<String, String> settings(Plan plan) {
+    double nodeBytes =
+        options.workload.keys * options.workload.meanValueBytes() * 3 / rig.layout().nodes();
+    long cacheMib =
+        plan.cacheMib() > 0
+            ? plan.cacheMib()
+            : Math.max(8, (long) (nodeBytes / 4 / Conclusion.MIB));
+    return Map.of("cache", cacheMib + "MiB", "experiments", "true");
+  }
+
+  /** Overwrites at full speed until every node has cleaned a tenth as much as it holds. */
+  private boolean turnLogOver(Poller poller) throws IOException, InterruptedException {
+    Sweep sweep = new Sweep(requests);
+    long start = System.nanoTime();
+    for (int round = 0; round < 200; round++) {
+      Sample sample = poller.poll(-1000, Map.of());
+      if (IntStream.range(0, rig.layout().nodes())
+          .allMatch(n -> sample.of(n, Stat.CLEANED_BYTES) > sample.of(n, Stat.LIVE_BYTES) / 10)) {
+        System.out.printf("the log turned over in %.0f s%n", (System.nanoTime() - start) / 1e9);
+        return true;
+      }
+      rig.requireAlive();
+      sweep.overwrite(
+          Math.max(options.workload.keys / 20, (int) (1e7 / options.workload.meanValueBytes())));
+    }
+    return false;
+  }
+}
