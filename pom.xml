@@ -22,6 +22,7 @@
     <module>cli</module>
     <module>sim</module>
     <module>bench</module>
+    <module>compat</module>
   </modules>
 
   <properties>

@@ -1,0 +1,182 @@
+package io.steadytail.compat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.RedisClient;
+
+/** Sends the same bytes to a cluster and to a real redis-server, and expects the same back. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class AgainstRedisTest {
+  private static final int OURS = TestCluster.FIRST_PORT;
+  private static final int THEIRS = TestCluster.SPARE_PORT;
+
+  private TestCluster cluster;
+  private Process redis;
+
+  @BeforeAll
+  void start(@TempDir Path dir) throws Exception {
+    cluster = TestCluster.start(dir.resolve("cluster"), OURS, 3);
+    redis =
+        Run.builder(
+                "redis-server",
+                "--bind",
+                TestCluster.HOST,
+                "--port",
+                THEIRS,
+                "--dir",
+                dir,
+                "--save",
+                "",
+                "--databases",
+                1)
+            .redirectOutput(Redirect.DISCARD)
+            .start();
+    TestCluster.awaitPort(THEIRS);
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+    redis.destroy();
+    redis.onExit().join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void repliesAndErrorsAreTheSame(int protocol) throws IOException {
+    List<String> lines = Files.readAllLines(Path.of("src/test/resources/same-as-redis.txt"));
+    compare(protocol, lines.stream().filter(line -> !line.isEmpty()).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aRandomPipelineGetsTheSameReplies(int protocol) throws IOException {
+    List<String> shapes =
+        List.of(
+            "GET K",
+            "GET K",
+            "SET K V",
+            "SET K V PXAT 4102444800123",
+            "SET K V EXAT 1",
+            "MSET K V K V K V",
+            "MGET K K K",
+            "DEL K K",
+            "UNLINK K",
+            "EXISTS K K K",
+            "STRLEN K",
+            "TYPE K",
+            "PEXPIRETIME K",
+            "EXPIRETIME K");
+    var random = new Random(protocol);
+    List<String> commands = new ArrayList<>();
+    while (commands.size() < 2000) {
+      var command = new StringBuilder();
+      for (String word : shapes.get(random.nextInt(shapes.size())).split(" ", -1)) {
+        command.append(
+            switch (word) {
+              case "K" -> "\"random\\x00\\xff" + random.nextInt(30) + "\" ";
+              case "V" -> "\"\\r\\n" + "v".repeat(random.nextInt(200)) + "\" ";
+              default -> word + " ";
+            });
+      }
+      commands.add(command.toString());
+    }
+    compare(protocol, commands);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "*x",
+        "*3000000000",
+        "*1\r\n+a",
+        "*1\r\n$-1",
+        "*1\r\n$x",
+        "*1\r\n$600000000",
+        "get \"a",
+        "get 'a'b"
+      })
+  void protocolErrorsAreTheSame(String bytes) throws IOException {
+    compare(2, List.of(bytes));
+  }
+
+  @Test
+  void patternsMatchTheSameKeys() {
+    try (var ours = RedisClient.create(TestCluster.HOST, OURS);
+        var theirs = RedisClient.create(TestCluster.HOST, THEIRS)) {
+      for (String key : List.of("", "a", "b", "c", "ab", "abc", "a*c", "a]", "a-", "^", "\\")) {
+        ours.set("p:" + key, "v");
+        theirs.set("p:" + key, "v");
+      }
+      for (String pattern :
+          List.of(
+              "*", "?", "a*", "*c", "a?c", "[ab]", "[^a]", "[c-a]*", "a\\*c", "a[\\]]", "[a",
+              "\\")) {
+        assertThat(scan(ours, "p:" + pattern)).as(pattern).isEqualTo(scan(theirs, "p:" + pattern));
+      }
+    }
+  }
+
+  @Test
+  void redisBenchmarkRunsInBothModes() {
+    for (String mode : List.of("--csv", "--cluster")) {
+      String report =
+          Run.of(
+                  "redis-benchmark",
+                  "-h",
+                  TestCluster.HOST,
+                  "-p",
+                  OURS,
+                  "-t",
+                  "set,get",
+                  "-n",
+                  5000,
+                  "-r",
+                  1000,
+                  "-P",
+                  4,
+                  "-c",
+                  10,
+                  "--csv",
+                  mode)
+              .succeeded();
+      assertThat(report).contains("\"SET\"", "\"GET\"").doesNotContain("WARNING", "Error");
+    }
+  }
+
+  private static Set<String> scan(RedisClient client, String pattern) {
+    return new TreeSet<>(client.scanIteration(1000, pattern).collect(new ArrayList<>()));
+  }
+
+  private static void compare(int protocol, List<String> commands) throws IOException {
+    try (var ours = new RawConnection(OURS);
+        var theirs = new RawConnection(THEIRS)) {
+      for (RawConnection server : List.of(ours, theirs)) {
+        server.call("HELLO " + protocol);
+        server.send(String.join("\r\n", commands) + "\r\n");
+      }
+      var all = new SoftAssertions();
+      for (String command : commands) {
+        all.assertThat(ours.reply()).as(command).isEqualTo(theirs.reply());
+      }
+      all.assertAll();
+    }
+  }
+}
