@@ -20,3 +20,7 @@ flipped bits and lost or reordered entries, and the second pass never writes an 
 
 Restore writes keys that have expired since, and lets the replicas drop them. Skipping them would
 trust the clock of the machine that runs the command, and a fast clock would lose live keys.
+
+Backup takes only what the scheduler leaves. With one of three nodes killed, a writer running and
+the machine overloaded by other work (load average above 30), 9,001 keys took 24.8 s. Its rate on a
+quiet cluster has not been measured.
