@@ -27,6 +27,10 @@ build() {
     exit 1
   fi
   echo "steadytail: building $*" >&2
+  # Maven would rewrite a jar in place, under the processes that are running from it.
+  for module in "$@"; do
+    rm -f "$root/$module"/target/steadytail-*.jar
+  done
   if ! log=$(cd "$root" && IFS=, && mvn -B -q -T1C -Dquick -DskipTests -pl "$*" -am package 2>&1 </dev/null); then
     echo "$log" >&2
     exit 1

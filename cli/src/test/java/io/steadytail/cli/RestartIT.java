@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** No acknowledged write is lost, and no old one returned, whatever a node comes back with. */
-@Timeout(600)
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RestartIT {
   private static final List<Integer> KEYS = IntStream.range(0, 200).boxed().toList();
 

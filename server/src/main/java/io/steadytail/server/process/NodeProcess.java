@@ -2,7 +2,6 @@ package io.steadytail.server.process;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.engine.EngineSettings;
-import io.steadytail.engine.files.FileDisk;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.redis.RedisFront;
 import io.steadytail.replica.ReplicaSettings;
@@ -153,7 +152,7 @@ public final class NodeProcess {
         new NettyNetwork(loop, Node.codecs(), clusterId, new Access(security.tls(), null));
     networks.put(lane, network);
     boolean direct = config.io() == NodeConfig.Io.DIRECT;
-    return new Lane(loop, network, new FileDisk(loop, folder.subfolder(name), direct));
+    return new Lane(loop, network, EpollReadiness.disk(loop, folder.subfolder(name), direct));
   }
 
   private NodeSettings settings(int shards, boolean found) {
