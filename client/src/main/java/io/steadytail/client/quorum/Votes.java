@@ -31,9 +31,27 @@ final class Votes {
    * began, and one of them holds whatever was acknowledged or returned before that.
    */
   static Version oldestAllowed(Seats seats, int quorum) {
-    return quorum == ALL_THREE
-        ? median(seats.all[0].lowest, seats.all[1].lowest, seats.all[2].lowest)
-        : newer(seats.first(quorum).lowest, seats.last(quorum).lowest);
+    Version oldest =
+        quorum == ALL_THREE
+            ? median(seats.all[0].lowest, seats.all[1].lowest, seats.all[2].lowest)
+            : newer(seats.first(quorum).lowest, seats.last(quorum).lowest);
+    for (Seat seat : seats.all) {
+      if (seat.answer instanceof Held held && mayHaveBeenRenewed(seats, quorum, held.version())) {
+        Version lapsed = held.version();
+        oldest = newer(oldest, new Version(lapsed.counter(), lapsed.writer(), lapsed.step() + 1));
+      }
+    }
+    return oldest;
+  }
+
+  /**
+   * A replica that missed a renewal expires the old value later on. Its tombstone says that the key
+   * was absent at some moment only if two replicas held nothing newer by then.
+   */
+  private static boolean mayHaveBeenRenewed(Seats seats, int quorum, Version version) {
+    return version.step() % 2 == 1
+        && (quorum & seats.where(seat -> !version.isAtLeast(seat.highest))) != 0
+        && Integer.bitCount(quorum & seats.where(seat -> seat.highest.equals(version))) < 2;
   }
 
   /** The newest one: two replicas hold it or a newer one, so no later read will go back on it. */

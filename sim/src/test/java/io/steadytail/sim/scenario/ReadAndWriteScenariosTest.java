@@ -7,6 +7,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
@@ -73,6 +74,40 @@ class ReadAndWriteScenariosTest extends Scene {
     unaware.lift();
 
     assertThat(read(a, b, KEY)).isNull();
+  }
+
+  @Scenario
+  void aValueThatWasRenewedInTimeIsNeverReadAsExpired() {
+    stopRepair();
+    saved(client.put(KEY, 20, new Expiry.After(300), PATIENT, NOTHING));
+    SimClient reader = newClient();
+    stop(Request.class).from(reader).to(b);
+    Gate lateAtC = stop(Request.class).from(reader).to(c);
+    Operation slow = reader.get(KEY, true, PATIENT, NOTHING);
+    pass(20);
+    String renewed = putMissing(c, KEY);
+    await(() -> valueOn(c, KEY) == null);
+    lateAtC.deliver();
+
+    assertThat(saved(slow).value()).isEqualTo(renewed);
+  }
+
+  @Scenario
+  void aSlowClockDoesNotShortenALifeWhileTheThirdClockIsUnknown() {
+    b.setClockErrorMillis(-100 * HOUR_MILLIS);
+    c.crash();
+    for (SimNode node : List.of(a, b)) {
+      await(() -> a.isSealed() && b.isSealed());
+      restart(node);
+      awaitWhole(node);
+    }
+    String value =
+        saved(client.put(KEY, 20, new Expiry.After(HOUR_MILLIS), PATIENT, NOTHING)).value();
+    c.start();
+    awaitWhole(c);
+    pass(500);
+
+    assertEveryPairReads(KEY, value);
   }
 
   @Scenario
