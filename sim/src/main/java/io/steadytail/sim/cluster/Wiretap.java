@@ -1,5 +1,8 @@
 package io.steadytail.sim.cluster;
 
+import io.microraft.RaftEndpoint;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
@@ -8,6 +11,7 @@ import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.History;
+import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimNetwork;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +29,8 @@ final class Wiretap implements SimNetwork.Filter {
 
   private final Map<Integer, Map<Integer, Standing>> standings = new TreeMap<>();
 
+  private final Map<List<?>, RaftEndpoint> leaders = new HashMap<>();
+
   Wiretap(Coverage coverage) {
     this.coverage = coverage;
   }
@@ -37,6 +43,8 @@ final class Wiretap implements SimNetwork.Filter {
           .put(exchange.from(), exchange.standing());
       noteFence(exchange.partition(), exchange.standing());
       noteMove(exchange.partition(), exchange.standing().placement());
+    } else if (message instanceof Control.Envelope(_, _, AppendEntriesRequest append)) {
+      checkOneLeader(append);
     } else if (message instanceof Reply.Declined declined) {
       coverage.count("declined: " + declined.reason());
     }
@@ -50,6 +58,17 @@ final class Wiretap implements SimNetwork.Filter {
             byNode.forEach(
                 (node, standing) ->
                     history.note("partition " + partition + " on node " + node + ": " + standing)));
+  }
+
+  /** The one check here: two leaders seldom do visible harm, so waiting for that misses them. */
+  private void checkOneLeader(AppendEntriesRequest append) {
+    RaftEndpoint first =
+        leaders.putIfAbsent(List.of(append.getGroupId(), append.getTerm()), append.getSender());
+    if (first == null) {
+      coverage.count("map: leaders elected");
+    } else if (!first.equals(append.getSender())) {
+      throw new Violation("two Raft leaders in term " + append.getTerm());
+    }
   }
 
   private void noteFence(int partition, Standing standing) {
