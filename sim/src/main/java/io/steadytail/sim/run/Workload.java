@@ -64,8 +64,7 @@ final class Workload {
           settings
               .withChoice(dice.pick(List.of(CoordinatorSettings.Choice.values())))
               .withKeyAffinity(dice.oneIn(2))
-              .withHedging(dice.pick(List.of(CoordinatorSettings.Hedging.values())))
-              .withDisagreement(dice.pick(List.of(CoordinatorSettings.Disagreement.values())));
+              .withHedging(dice.pick(List.of(CoordinatorSettings.Hedging.values())));
     }
     SimClient client = cluster.newClient(settings);
     clients.add(client);
