@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** How this node is doing and what it last heard, for the leader and for operators. */
 final class Condition {
@@ -26,10 +27,13 @@ final class Condition {
   /** A drain that no stop follows must not hold up moves for ever. */
   private static final long DRAIN_LIFE_NANOS = MINUTES.toNanos(10);
 
+  private static final int MAX_REPORTS_UNDER_WAY = 16;
+
   private final Site site;
   private final HeldMap maps;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private boolean started;
+  private int reportsUnderWay;
   private long drainEndNanos;
   private @Nullable Outlook outlook;
   private long ledAtNanos;
@@ -79,36 +83,46 @@ final class Condition {
   void note(Consumer<Note> to) {
     done.entrySet()
         .removeIf(e -> maps.current().placements().get(e.getKey()).epoch() > e.getValue());
-    site.node().inspect(shards -> to.accept(note(shards)));
+    boolean wasStarted = started;
+    site.node().inspect(shards -> to.accept(note(shards, wasStarted)));
   }
 
+  /** Asking costs the shards time, so a flood of questions is dropped. */
   void report(boolean withFigures, Consumer<Report> to) {
-    long version = maps.current().version();
-    boolean wasStarted = started;
-    Consumer<Object> finish =
-        figures ->
-            site.node()
-                .inspect(
-                    shards ->
-                        to.accept(
-                            new Report(
-                                maps.identity().id(),
-                                version,
-                                wasStarted,
-                                isDraining(),
-                                shards.stream().mapToInt(ShardStatus::whole).sum(),
-                                shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
-                                outlook(),
-                                NANOSECONDS.toMillis(unledNanos()),
-                                Json.tree(figures))));
+    if (reportsUnderWay == MAX_REPORTS_UNDER_WAY) {
+      return;
+    }
+    reportsUnderWay++;
     if (withFigures) {
-      site.node().figures(finish::accept);
+      site.node().figures(figures -> report(Json.tree(figures), to));
     } else {
-      finish.accept(Map.of());
+      report(Json.tree(Map.of()), to);
     }
   }
 
-  private Note note(List<ShardStatus> shards) {
+  /** The shards answer after they have seen this version, and after they opened if they had. */
+  private void report(JsonNode figures, Consumer<Report> to) {
+    long version = maps.current().version();
+    boolean wasStarted = started;
+    Consumer<List<ShardStatus>> answer =
+        shards -> {
+          reportsUnderWay--;
+          to.accept(
+              new Report(
+                  maps.identity().id(),
+                  version,
+                  wasStarted,
+                  isDraining(),
+                  shards.stream().mapToInt(ShardStatus::whole).sum(),
+                  shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
+                  outlook(),
+                  NANOSECONDS.toMillis(unledNanos()),
+                  figures));
+        };
+    site.node().inspect(answer);
+  }
+
+  private Note note(List<ShardStatus> shards, boolean wasStarted) {
     NavigableSet<Integer> behind = new TreeSet<>();
     for (ShardStatus shard : shards) {
       shard.behind().stream()
@@ -116,7 +130,7 @@ final class Condition {
           .map(Behind::partition)
           .forEach(behind::add);
     }
-    return new Note(maps.identity().id(), !started || isDraining(), behind, new TreeMap<>(done));
+    return new Note(maps.identity().id(), !wasStarted || isDraining(), behind, new TreeMap<>(done));
   }
 
   private boolean isDraining() {

@@ -95,7 +95,7 @@ public final class ControlLane implements Receiver {
       participant.stop();
     }
     site.links().closeAll();
-    identityFile.whenSaved(done);
+    site.afterSaving(identityFile, done);
   }
 
   @Override

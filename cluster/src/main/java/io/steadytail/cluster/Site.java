@@ -1,5 +1,7 @@
 package io.steadytail.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.steadytail.cluster.wire.Links;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
@@ -7,6 +9,7 @@ import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * What the parts of a control lane share.
@@ -22,12 +25,25 @@ record Site(
     ClusterSettings settings,
     LocalNode node) {
 
+  /** Runs a last task once a file is saved, but doesn't let a full disk hold it up. */
+  void afterSaving(SavedFile<?> file, Runnable task) {
+    AtomicBoolean ran = new AtomicBoolean();
+    Runnable once =
+        () -> {
+          if (!ran.getAndSet(true)) {
+            task.run();
+          }
+        };
+    loop.schedule(SECONDS.toNanos(1), once);
+    file.whenSaved(once);
+  }
+
   /** Ends the node. A removed one leaves a file, so that tools know not to start it again. */
   void end(String reason, boolean removed) {
     if (removed) {
       SavedFile<String> marker = new SavedFile<>(loop, disk, "removed", String.class);
       marker.save(reason);
-      marker.whenSaved(() -> node.fail(reason));
+      afterSaving(marker, () -> node.fail(reason));
     } else {
       node.fail(reason);
     }

@@ -5,10 +5,12 @@ import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.protocol.map.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -26,7 +28,8 @@ final class StatusText {
     lines.addAll(problems(status.warnings()));
     lines.add("");
     lines.addAll(table(status));
-    status.nodes().forEach(node -> addRemarks(node, lines));
+    status.nodes().stream().flatMap(StatusText::shedding).forEach(lines::add);
+    hottestKey(status).ifPresent(lines::add);
     return lines.stream().map(StatusText::plain).collect(Collectors.joining("\n"));
   }
 
@@ -64,7 +67,10 @@ final class StatusText {
     List<List<String>> rows = new ArrayList<>();
     rows.add(
         List.of("NODE", "ZONE", "ADDRESS", "STATE", "PARTITIONS", "WHOLE", "KEYS", "DATA", "MAP"));
-    for (NodeStatus node : status.nodes()) {
+    Comparator<NodeStatus> byName =
+        Comparator.<NodeStatus>comparingInt(node -> node.name().length())
+            .thenComparing(NodeStatus::name);
+    for (NodeStatus node : status.nodes().stream().sorted(byName).toList()) {
       if (node.state() != Member.Status.REMOVED || node.partitions() > 0) {
         boolean up = node.serving();
         rows.add(
@@ -99,21 +105,28 @@ final class StatusText {
     return node.draining() ? "draining" : "up";
   }
 
-  private static void addRemarks(NodeStatus node, List<String> lines) {
+  private static Stream<String> shedding(NodeStatus node) {
     JsonNode scheduler = figure(node, "scheduler");
-    if (node.serving() && !scheduler.path("shedding").asString().equals("NOTHING")) {
-      lines.add(node.name() + ": " + scheduler.path("explanation").asString());
-    }
-    JsonNode hottest = figure(node, "hotKeys").path(0);
-    if (hottest.path("share").asDouble(0) >= HOT_SHARE) {
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "%s: the key \"%s\" takes %.0f%% of its shard's reads",
-              node.name(),
-              hottest.path("key").asString(),
-              100 * hottest.path("share").asDouble()));
-    }
+    return node.serving() && !scheduler.path("shedding").asString().equals("NOTHING")
+        ? Stream.of(node.name() + ": " + scheduler.path("explanation").asString())
+        : Stream.empty();
+  }
+
+  private static Optional<String> hottestKey(ClusterStatus status) {
+    return status.nodes().stream()
+        .max(Comparator.comparingDouble(StatusText::hottestShare))
+        .filter(node -> hottestShare(node) >= HOT_SHARE)
+        .map(
+            node ->
+                "Hottest key: \"%s\", with %d%% of one shard's reads on %s"
+                    .formatted(
+                        figure(node, "hotKeys").path(0).path("key").asString(),
+                        Math.round(100 * hottestShare(node)),
+                        node.name()));
+  }
+
+  private static double hottestShare(NodeStatus node) {
+    return figure(node, "hotKeys").path(0).path("share").asDouble(0);
   }
 
   private static JsonNode figure(NodeStatus node, String name) {

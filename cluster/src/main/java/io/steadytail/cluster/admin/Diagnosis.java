@@ -52,6 +52,7 @@ final class Diagnosis {
       moving += placement.phase() == Phase.STABLE ? 0 : 1;
       swapped += placement.phase() == Phase.SWAPPED ? 1 : 0;
     }
+    examineLosses();
     census.map.members().values().forEach(this::examine);
     if (swapped > 0) {
       problems.add(
@@ -80,6 +81,30 @@ final class Diagnosis {
         problems,
         warnings,
         census.map.members().values().stream().map(this::nodeStatus).toList());
+  }
+
+  /** One command ends all these waits, so they are one problem. */
+  private void examineLosses() {
+    List<Behind> waiting =
+        census.reports.values().stream()
+            .flatMap(report -> report.behind().stream())
+            .filter(behind -> behind.stage() == Stage.WAITING_FOR_OPERATOR)
+            .toList();
+    if (!waiting.isEmpty()) {
+      List<Integer> lost =
+          waiting.stream().flatMap(behind -> behind.nodes().stream()).distinct().sorted().toList();
+      problems.add(
+          new Problem(
+              "two copies are bad or gone, on " + census.names(lost, ", "),
+              (int) waiting.stream().mapToInt(Behind::partition).distinct().count(),
+              longest(waiting),
+              "go on without the writes that only they held: steadytail accept-loss "
+                  + census.names(lost, " ")));
+    }
+  }
+
+  private static long longest(List<Behind> waits) {
+    return waits.stream().mapToLong(Behind::forMillis).max().orElse(0);
   }
 
   private void examine(Member node) {
@@ -118,42 +143,36 @@ final class Diagnosis {
   }
 
   private boolean holdsUpPartition(Member node, Behind behind) {
-    return behind.stage() == Stage.WAITING_FOR_OPERATOR
-        || census.map.placements().get(behind.partition()).voters().contains(node.id());
+    return behind.stage() != Stage.WAITING_FOR_OPERATOR
+        && census.map.placements().get(behind.partition()).voters().contains(node.id());
   }
 
   private static List<Object> cause(Behind behind) {
-    boolean waits =
-        behind.stage() == Stage.WAITING_FOR_PEERS || behind.stage() == Stage.WAITING_FOR_OPERATOR;
+    boolean waits = behind.stage() == Stage.WAITING_FOR_PEERS;
     return List.of(behind.stage(), waits ? behind.nodes() : List.of());
   }
 
   private Problem describe(Member node, List<Behind> group) {
     Behind first = group.getFirst();
-    long millis = group.stream().mapToLong(Behind::forMillis).max().orElse(0);
+
     long missing = group.stream().mapToLong(Behind::missingKeys).sum();
     String names = census.names(first.nodes(), " and ");
     List<Integer> down =
         first.nodes().stream().filter(n -> !census.reports.containsKey(n)).toList();
     String what =
         switch (first.stage()) {
-          case WAITING_FOR_PEERS ->
+          case WAITING_FOR_PEERS, WAITING_FOR_OPERATOR ->
               "can't vote until it hears from " + (names.isEmpty() ? "its peers" : names);
-          case WAITING_FOR_OPERATOR ->
-              "can't vote, since the disks of " + names + " are bad or gone";
+
           case LISTING_VERSIONS -> "is finding out what it missed";
           case FETCHING_VALUES -> "is fetching " + (missing > 0 ? missing + " values" : "values");
           case MOVING -> "is taking over from a move";
         };
-    String remedy = BY_ITSELF;
-    if (first.stage() == Stage.WAITING_FOR_OPERATOR) {
-      remedy =
-          "go on without the writes that only they held: steadytail accept-loss "
-              + census.names(first.nodes(), " ");
-    } else if (first.stage() == Stage.WAITING_FOR_PEERS && !down.isEmpty()) {
-      remedy = startOrRemove(census.names(down, " "));
-    }
-    return new Problem(node.name() + " " + what, group.size(), millis, remedy);
+    String remedy =
+        first.stage() == Stage.WAITING_FOR_PEERS && !down.isEmpty()
+            ? startOrRemove(census.names(down, " "))
+            : BY_ITSELF;
+    return new Problem(node.name() + " " + what, group.size(), longest(group), remedy);
   }
 
   private void examineLeader() {

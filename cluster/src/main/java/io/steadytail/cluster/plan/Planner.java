@@ -23,6 +23,9 @@ public final class Planner {
   /** Enough that a node's failure adds a few percent to each peer, and few enough to stay cheap. */
   public static final int PEERS = 20;
 
+  /** For starting in the middle of a run. Even shards outweigh it only where runs are short. */
+  private static final double SPLIT_COST = 0.2;
+
   private static final double SAME_HOST_COST = 50;
   private static final double VACANCY_BONUS = 1000;
   private static final int SCANS_PER_STEP = 16;
@@ -146,8 +149,10 @@ public final class Planner {
     int first = VACANT;
     int bestCopy = 0;
     for (int partition = 0; partition < layout.partitions; partition++) {
+      double split = partition > 0 && sameHolders(partition - 1, partition) ? SPLIT_COST : 0;
       for (int copy = 0; copy < COPIES; copy++) {
-        double cost = canTake(taker, partition, copy) ? cost(taker, partition, copy) : bestCost;
+        double cost =
+            canTake(taker, partition, copy) ? cost(taker, partition, copy) + split : bestCost;
         if (cost < bestCost) {
           bestCost = cost;
           first = partition;

@@ -75,19 +75,14 @@ public final class MapCodec implements Codec {
   }
 
   private static Member readMember(ByteBuf in) {
-    Member member =
-        new Member(
-            in.readInt(),
-            readText(in),
-            readText(in),
-            readText(in),
-            in.readUnsignedShort(),
-            in.readUnsignedShort(),
-            Member.Status.values()[in.readUnsignedByte()]);
-    if (member.shards() == 0) {
-      throw new IllegalArgumentException("a member has no shards");
-    }
-    return member;
+    return new Member(
+        in.readInt(),
+        readText(in),
+        readText(in),
+        readText(in),
+        in.readUnsignedShort(),
+        in.readUnsignedShort(),
+        Member.Status.values()[in.readUnsignedByte()]);
   }
 
   private static String readText(ByteBuf in) {

@@ -56,7 +56,8 @@ public record MapDelta(
     }
     return clusterId.equals(map.clusterId())
         && to > map.version()
-        && (from == NOTHING || from == map.version());
+        && (from == NOTHING || from == map.version())
+        && placements.tailMap(map.placements().size()).isEmpty();
   }
 
   /** The map that results. Unchanged parts are shared with the old one. */

@@ -13,6 +13,19 @@ public record Member(
   /** Stands for no node. */
   public static final int NONE = 0;
 
+  private static final int MAX_TEXT_LENGTH = 255;
+
+  public Member {
+    if (shards < 1 || shards > 0xffff || port < 0 || port > 0xffff) {
+      throw new IllegalArgumentException(
+          "a node can't have port " + port + " and " + shards + " shards");
+    }
+    if (Math.max(name.length(), Math.max(zone.length(), host.length())) > MAX_TEXT_LENGTH) {
+      throw new IllegalArgumentException(
+          "a name, zone or host has at most " + MAX_TEXT_LENGTH + " characters");
+    }
+  }
+
   /** Whether a node should hold data. */
   public enum Status {
     ACTIVE,

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A whole node. Its methods may be called from any thread unless they say otherwise. */
 public final class Node {
   private final NodeSettings settings;
+  private final Member self;
   private final Lane control;
   private final NodeListener listener;
   private final Scheduler scheduler;
@@ -47,6 +48,15 @@ public final class Node {
     this.settings = settings;
     this.control = control;
     this.listener = listener;
+    self =
+        new Member(
+            Member.NONE,
+            settings.name(),
+            settings.zone(),
+            settings.host(),
+            settings.port(),
+            lanes.size(),
+            Member.Status.ACTIVE);
     scheduler = new Scheduler(settings.scheduler());
     lanes.forEach(lane -> shards.add(new ShardLane(shards.size(), lane, settings, scheduler)));
   }
@@ -118,15 +128,6 @@ public final class Node {
   }
 
   private void startControlLane() {
-    Member self =
-        new Member(
-            Member.NONE,
-            settings.name(),
-            settings.zone(),
-            settings.host(),
-            settings.port(),
-            shards.size(),
-            Member.Status.ACTIVE);
     controlLane =
         new ControlLane(
             control.loop(),
@@ -175,11 +176,11 @@ public final class Node {
     private boolean failed;
 
     @Override
-    public void open(ClusterMap first, Member self, boolean founding, Runnable opened) {
-      id = self.id();
+    public void open(ClusterMap first, Member member, boolean founding, Runnable opened) {
+      id = member.id();
       listener.identified(first.clusterId(), id);
       onMap(first);
-      unopened = self.shards();
+      unopened = member.shards();
       Runnable countOne =
           () -> {
             if (--unopened == 0) {
@@ -189,7 +190,7 @@ public final class Node {
           };
       Consumer<String> onFailure = reason -> loop.execute(() -> fail(reason));
       // Lanes beyond the number that it joined with only coordinate.
-      for (ShardLane shard : shards.subList(0, self.shards())) {
+      for (ShardLane shard : shards.subList(0, member.shards())) {
         shard
             .loop()
             .execute(

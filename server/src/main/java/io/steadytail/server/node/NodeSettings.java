@@ -7,7 +7,6 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.scheduler.SchedulerSettings;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * All that a node is told.
@@ -29,11 +28,4 @@ public record NodeSettings(
     ReplicaSettings replica,
     SchedulerSettings scheduler,
     CoordinatorSettings coordinator,
-    ClusterSettings cluster) {
-
-  public NodeSettings {
-    if (Stream.of(name, zone, host).anyMatch(text -> text.isEmpty() || text.length() > 255)) {
-      throw new IllegalArgumentException("a name, zone or host has 1 to 255 characters");
-    }
-  }
-}
+    ClusterSettings cluster) {}
