@@ -6,10 +6,12 @@ import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
+import io.steadytail.cluster.wire.Links;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.server.node.Node;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
@@ -107,6 +109,15 @@ final class Datacentre {
     return maps.lastEntry().getValue();
   }
 
+  void split(List<Machine> side, List<Machine> otherSide) {
+    for (Machine machine : side) {
+      for (Machine other : otherSide) {
+        network.cut(machine.host, other.host);
+        network.cut(other.host, machine.host);
+      }
+    }
+  }
+
   void runFor(int seconds) {
     world.runFor(Duration.ofSeconds(seconds));
   }
@@ -122,6 +133,20 @@ final class Datacentre {
     network.reset(host);
     assertThat(result).isDone();
     return result.join();
+  }
+
+  /** Starts a command, and doesn't wait for it. */
+  void begin(Function<AdminClient, CompletableFuture<?>> command) {
+    SimLoop loop = world.newLoop();
+    var _ =
+        command.apply(
+            new AdminClient(loop, network.attach(loop, "operator-" + operators++), seeds()));
+  }
+
+  void tellAll(Message message) {
+    SimLoop loop = world.newLoop();
+    Links links = new Links(loop, network.attach(loop, "operator-" + operators++), (_, _) -> {});
+    machines.forEach(machine -> links.send(machine.control(), message));
   }
 
   void remove(Machine... nodes) {

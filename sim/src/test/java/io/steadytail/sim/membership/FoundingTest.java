@@ -7,7 +7,6 @@ import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control.Charter;
-import io.steadytail.cluster.wire.Links;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.testkit.SimDisk;
@@ -63,13 +62,11 @@ class FoundingTest {
     centre.found(3);
     Charter first = charters.getFirst();
     centre.machines.forEach(Machine::kill);
-    SimLoop loop = centre.world.newLoop();
-    var links = new Links(loop, centre.network.attach(loop, "init"), (_, _) -> {});
     for (Machine machine : centre.machines) {
       machine.wipe();
       machine.start();
       centre.runFor(1);
-      links.send(machine.control(), first);
+      centre.tellAll(first);
     }
     centre.runFor(10);
 
