@@ -60,7 +60,7 @@ final class Coverage {
         answered.values().stream()
             .filter(peer -> peer.whole() && !partition.missedPurge(peer))
             .count();
-    return whole >= 2 || (whole == 1 && lost.size() == 2 && tolerable);
+    return whole >= 2 || (lost.size() >= 2 && tolerable && whole + lost.size() >= 3);
   }
 
   /**
