@@ -1,5 +1,7 @@
 package io.steadytail.transport;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -12,9 +14,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
 
 /** Epoll on Linux, whose timers are finer than a millisecond, and NIO elsewhere. */
-final class Sockets {
+public final class Sockets {
+  private static final byte[] RENO = "reno".getBytes(US_ASCII);
+  private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", 6, 13, RENO.length);
+
   private Sockets() {}
 
   static IoHandlerFactory ioHandlers() {
@@ -29,7 +37,11 @@ final class Sockets {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
-  static void tune(Channel channel) {
+  /** Sets a socket up for many small messages that must not wait. */
+  public static void tune(Channel channel) {
+    // BBR paces bursts, and cuts the window to four packets for 200 ms every ten seconds. Reno does
+    // neither, and is the one algorithm that Linux lets every user choose. NIO ignores the option.
+    channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     // A few reads a turn, so that one bulk sender can't hold up the others.

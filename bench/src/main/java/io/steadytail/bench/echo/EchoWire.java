@@ -3,9 +3,9 @@ package io.steadytail.bench.echo;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.Sockets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ abstract class EchoWire extends ByteToMessageDecoder {
   EchoWire(NettyLoop loop, Channel channel) {
     this.loop = loop;
     this.channel = channel;
-    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    Sockets.tune(channel);
   }
 
   abstract void onFrame(int replyBytes);
