@@ -4,7 +4,6 @@ import io.steadytail.bench.echo.EchoTarget;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.CoordinatorSettings.Choice;
-import io.steadytail.client.CoordinatorSettings.Disagreement;
 import io.steadytail.client.CoordinatorSettings.Hedging;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -38,7 +37,7 @@ public final class ClientOptions {
   @Option(names = "--timeout-millis", description = "When a request fails (default: 1000).")
   int timeoutMillis = 1000;
 
-  @Option(names = "--choice", description = "Java: peak_ewma, c3 or fixed replica order.")
+  @Option(names = "--choice", description = "Java: peak_ewma or fixed replica order.")
   @Nullable Choice choice;
 
   @Option(names = "--affinity", arity = "1", description = "Java: key affinity, true or false.")
@@ -46,9 +45,6 @@ public final class ClientOptions {
 
   @Option(names = "--hedging", description = "Java: budgeted, off or unbudgeted.")
   @Nullable Hedging hedging;
-
-  @Option(names = "--disagreement", description = "Java: median or write_back.")
-  @Nullable Disagreement disagreement;
 
   @Option(names = "--connections", description = "Redis: connections in all (default: 24).")
   int connections = 24;
@@ -111,7 +107,6 @@ public final class ClientOptions {
     CoordinatorSettings settings = CoordinatorSettings.defaults();
     settings = choice == null ? settings : settings.withChoice(choice);
     settings = affinity == null ? settings : settings.withKeyAffinity(affinity);
-    settings = hedging == null ? settings : settings.withHedging(hedging);
-    return disagreement == null ? settings : settings.withDisagreement(disagreement);
+    return hedging == null ? settings : settings.withHedging(hedging);
   }
 }

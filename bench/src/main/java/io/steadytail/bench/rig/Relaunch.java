@@ -48,6 +48,15 @@ public final class Relaunch {
             System.getProperty("java.class.path"),
             "io.steadytail.bench.Bench"));
     command.addAll(arguments);
-    return new ProcessBuilder(command).inheritIO().start().waitFor();
+    Process generator = new ProcessBuilder(command).inheritIO().start();
+    // An interrupted run must not return before its rig is gone.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  generator.destroy();
+                  generator.onExit().join();
+                }));
+    return generator.waitFor();
   }
 }
