@@ -8,7 +8,9 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.steadytail.cluster.wire.Change;
@@ -184,6 +186,11 @@ public final class MapLog {
   private final class AfterSave implements Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+      // MicroRaft counts a candidate's own vote even if it is no member, so one never asks.
+      if ((message instanceof PreVoteRequest || message instanceof VoteRequest)
+          && !seats().contains(store.seat())) {
+        return;
+      }
       Envelope envelope = new Envelope((Seat) target, store.starts(), message);
       store.whenSaved(() -> host.send(envelope.to().node(), envelope));
     }
