@@ -15,16 +15,18 @@ final class DiskFaults {
   private final Chaos chaos;
   private final Dice dice;
   private final LossBudget losses;
+  private final boolean mayLoseData;
   private final Map<String, List<Backup>> backups = new HashMap<>();
 
-  private DiskFaults(Chaos chaos, LossBudget losses) {
+  private DiskFaults(Chaos chaos, LossBudget losses, boolean mayLoseData) {
+    this.mayLoseData = mayLoseData;
     this.chaos = chaos;
     this.dice = chaos.dice;
     this.losses = losses;
   }
 
   static void offer(Chaos chaos, LossBudget losses, boolean mayLoseData) {
-    DiskFaults faults = new DiskFaults(chaos, losses);
+    DiskFaults faults = new DiskFaults(chaos, losses, mayLoseData);
     chaos.offerBlow(faults::slowDown);
     if (chaos.dice.oneIn(2)) {
       chaos.offerBlow(faults::failOperations);
@@ -53,6 +55,13 @@ final class DiskFaults {
     SimDisk disk = dice.pick(node.disks());
     double rate = dice.pick(List.of(0.05, 0.3, 1.0));
     String which = dice.pick(List.of("reads", "writes", "syncs"));
+    if (which.equals("reads")) {
+      // A node can't tell data that it fails to read from data that is damaged.
+      if (!mayLoseData || !losses.tryLose(node)) {
+        return;
+      }
+      losses.setMayHideDamage(true);
+    }
     chaos.note("failed " + which, node + " folder " + node.disks().indexOf(disk) + " at " + rate);
     switch (which) {
       case "reads" -> disk.failReads(rate);
