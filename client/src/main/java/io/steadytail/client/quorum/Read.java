@@ -29,9 +29,8 @@ public final class Read extends Operation<@Nullable Found> {
   private final boolean withValue;
 
   private int valueAsks;
-  private boolean begun;
+
   private boolean compared;
-  private boolean versionsFirst;
 
   private Read(
       Context context,
@@ -122,11 +121,10 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   private void seekQuorum(Seats seats, long now) {
-    boolean inFlux = !begun && usesMedian() && context.flux.isInFlux(slot);
-    begun = true;
+
     // A value read before the versions are known may be wasted. When disks are short, don't risk
     // it.
-    versionsFirst |= inFlux && context.patience.disksAreShort(now);
+    boolean versionsFirst = context.patience.disksAreShort(now) && context.flux.isInFlux(slot);
     if (withValue
         && !versionsFirst
         && seats.awaitedValues() == 0
@@ -134,10 +132,6 @@ public final class Read extends Operation<@Nullable Found> {
       askForValue(seats, seats.free(now), cause, now);
     }
     gather(seats, now);
-    Seat third = inFlux ? seats.pick(seats.responsive(now), Kind.VERSION, now) : null;
-    if (third != null) {
-      ask(third, false, Count.THIRD_REPLIES, now);
-    }
   }
 
   /** Asks the third replica about a disagreement, and says whether its reply is still timely. */
