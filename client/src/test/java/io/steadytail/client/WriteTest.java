@@ -126,6 +126,18 @@ class WriteTest {
   }
 
   @Test
+  void aLargeValueTravelsOnLinksOfItsOwn() {
+    rig.put("small").success();
+    assertThat(rig.network.connections("client")).isEqualTo(4);
+    rig.put("x".repeat(100_000)).success();
+    assertThat(rig.network.connections("client")).isEqualTo(7);
+    assertThat(rig.get()).hasSize(100_000);
+    rig.coordinator.close();
+    rig.world.runFor(Duration.ofSeconds(1));
+    assertThat(rig.network.connections("client")).isZero();
+  }
+
+  @Test
   void deletingWhatTwoReplicasAgreeIsGoneStoresNothing() {
     assertThat(rig.delete().success()).isFalse();
     assertThat(rig.heard(Request.Write.class)).isEmpty();

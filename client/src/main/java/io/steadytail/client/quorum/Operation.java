@@ -24,6 +24,9 @@ abstract class Operation<T extends @Nullable Object> {
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
+  /** A large value gets the time that it takes at 10 MB/s before it is sent again. */
+  private static final long NANOS_PER_BYTE = 100;
+
   final Context context;
   final int slot;
   final boolean background;
@@ -66,6 +69,11 @@ abstract class Operation<T extends @Nullable Object> {
   /** The bytes that it keeps alive. */
   int bytes() {
     return 0;
+  }
+
+  /** Whether its current step uses the links for large values. */
+  boolean isBulky() {
+    return false;
   }
 
   boolean mayHaveApplied() {
@@ -261,7 +269,9 @@ abstract class Operation<T extends @Nullable Object> {
         continue;
       }
       long waited = now - call.sentNanos();
-      long lostNanos = patience.lostNanos() << (Math.min(seat.asks - 1, 3) + (background ? 2 : 0));
+      long lostNanos =
+          (patience.lostNanos() + NANOS_PER_BYTE * bytes())
+              << (Math.min(seat.asks - 1, 3) + (background ? 2 : 0));
       seat.peer.noteLate(call, now);
       if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.isDead(now))) {
         cause = Count.REPLACEMENTS;

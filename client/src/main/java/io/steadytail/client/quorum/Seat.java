@@ -42,7 +42,7 @@ final class Seat implements Call.Caller {
     this.seats = seats;
     this.operation = operation;
     this.index = index;
-    peer = seats.route.voter(index);
+    peer = operation.isBulky() ? seats.route.voter(index).bulk() : seats.route.voter(index);
     restUntilNanos = now;
   }
 

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The item and its era are fixed once. Choosing again could make one value take effect twice.
  */
 public final class Write extends Operation<Boolean> {
+  private static final int BULKY_BYTES = 64 << 10;
+
   private final byte[] key;
   private final byte @Nullable [] value;
   private final Expiry expiry;
@@ -61,6 +63,11 @@ public final class Write extends Operation<Boolean> {
   @Override
   int bytes() {
     return value == null ? 0 : value.length;
+  }
+
+  @Override
+  boolean isBulky() {
+    return item != null && bytes() >= BULKY_BYTES;
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class Peer {
 
   private final int nodeId;
   private final Loop loop;
+  private final Network network;
   private final Patience patience;
   private final Counters counters;
   private final OpenCalls calls;
@@ -42,7 +43,9 @@ public final class Peer {
 
   private long probedAtNanos;
   private long busyAtNanos = NEVER;
-  private boolean wasDown;
+  private boolean down;
+  private boolean exited;
+  private @Nullable Peer bulk;
 
   Peer(
       int nodeId,
@@ -54,6 +57,7 @@ public final class Peer {
     this.nodeId = nodeId;
     this.endpoint = endpoint;
     this.loop = loop;
+    this.network = network;
     this.patience = patience;
     this.counters = counters;
     long now = loop.nowNanos();
@@ -72,6 +76,14 @@ public final class Peer {
 
   public boolean isUp() {
     return link.isUp();
+  }
+
+  /** A second link to the same shard, so that reads don't queue behind large values. */
+  public Peer bulk() {
+    if (bulk == null) {
+      bulk = new Peer(nodeId, endpoint, loop, network, patience, counters);
+    }
+    return bulk;
   }
 
   /** The id that the next request must carry. */
@@ -148,12 +160,15 @@ public final class Peer {
   }
 
   boolean seemsDown(long now) {
-    return link.isUp() ? isDead(now) : wasDown;
+    return link.isUp() ? isDead(now) : down;
   }
 
   void close() {
     link.close();
     dropCalls();
+    if (bulk != null) {
+      bulk.close();
+    }
   }
 
   private void hear(Reply reply) {
@@ -216,14 +231,19 @@ public final class Peer {
 
     @Override
     public void onUp(Link up) {
-      if (wasDown) {
+      down = false;
+      if (exited) {
         ramp.restart(loop.nowNanos());
       }
     }
 
     @Override
-    public void onDown(Link down) {
-      wasDown = true;
+    public void onDown(Link lost) {
+      if (!down) {
+        // A node that fell silent first was frozen or cut off, and comes back with a warm cache.
+        exited = !isDead(loop.nowNanos());
+      }
+      down = true;
       dropCalls();
     }
   }

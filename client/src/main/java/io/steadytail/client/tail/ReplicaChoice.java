@@ -14,10 +14,12 @@ public final class ReplicaChoice {
   public static final int NONE = -1;
 
   private static final int WELL = 0;
-  private static final int WARMING = 1;
-  private static final int SILENT = 2;
-  private static final int NOT_VOTING = 3;
-  private static final int DEAD = 4;
+  private static final int SILENT = 1;
+  private static final int NOT_VOTING = 2;
+  private static final int DEAD = 3;
+
+  /** A replica that is warming up gets more than its share only if the others are swamped. */
+  private static final double WARMING_COST_NANOS = 40e6;
 
   private static final double AFFINITY_FACTOR = 4;
   private static final double AFFINITY_SLACK_NANOS = 2e6;
@@ -56,11 +58,12 @@ public final class ReplicaChoice {
     double costToBeat = 0;
     for (int step = 0, index = slot % size; step < size; step++) {
       if ((eligible & (1 << index)) != 0) {
-        int standing = standing(route, index, slot, now);
+        int standing = standing(route, index, now);
         if (standing <= bestStanding) {
           Peer peer = route.voter(index);
           int inFlight = peer.inFlight(kind, now);
           double cost = trickle && inFlight == 0 ? 0 : cost(peer.latency(kind), inFlight, now);
+          cost += peer.ramp.admits(slot, now) ? 0 : WARMING_COST_NANOS;
           if (standing < bestStanding || cost < costToBeat) {
             best = index;
             bestStanding = standing;
@@ -84,15 +87,12 @@ public final class ReplicaChoice {
         : latency.peakCost(inFlight, now);
   }
 
-  private static int standing(Route route, int index, int slot, long now) {
+  private static int standing(Route route, int index, long now) {
     Peer peer = route.voter(index);
     if (peer.isSilent(now)) {
       // A replica that has only just gone quiet is a better bet than one that can't vote.
       return peer.isDead(now) ? DEAD : SILENT;
     }
-    if (route.avoids(index, now)) {
-      return NOT_VOTING;
-    }
-    return peer.ramp.admits(slot, now) ? WELL : WARMING;
+    return route.avoids(index, now) ? NOT_VOTING : WELL;
   }
 }
