@@ -100,7 +100,7 @@ class SecureClusterIT {
   void onlyAnAdminChangesMembership() {
     String password = "--password-file=" + passwordFile("write");
     cluster.run("status", "--user=write", password).succeeded();
-    assertThat(cluster.run("node", "remove", "node-2", "--user=write", password).failed())
+    assertThat(cluster.run("node", "drain", "node-2", "--user=write", password).failed())
         .containsIgnoringCase("admin");
   }
 
