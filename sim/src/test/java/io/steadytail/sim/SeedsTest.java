@@ -30,7 +30,8 @@ class SeedsTest {
             "declined: OLD_ERA",
             "declined: DISK_FULL",
             "client: operations UNCERTAIN",
-            "client: whole scans");
+            "client: whole scans",
+            "operator: losses accepted");
   }
 
   @Test

@@ -3,20 +3,16 @@ package io.steadytail.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
-import io.steadytail.client.Expiry;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.node.Node;
 import io.steadytail.sim.history.History;
-import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.sim.history.Violation;
-import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimNetwork;
 import io.steadytail.testkit.SimWorld;
-import io.steadytail.testkit.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class SimCluster {
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final Duration CALM_TIMEOUT = Duration.ofSeconds(2);
 
   final Clocks clocks = new Clocks();
   final Values values = new Values();
+  final List<SimClient> clients = new ArrayList<>();
   final Expiries expiries;
 
   private final Blueprint blueprint;
@@ -44,7 +40,6 @@ public final class SimCluster {
   private final Coverage coverage = new Coverage();
   private final Wiretap wiretap = new Wiretap(coverage);
   private final List<SimNode> nodes = new ArrayList<>();
-  private final List<SimClient> clients = new ArrayList<>();
   private final NavigableMap<Long, ClusterMap> maps = new TreeMap<>();
 
   public SimCluster(long seed, Blueprint blueprint) {
@@ -87,22 +82,14 @@ public final class SimCluster {
    * every key, and has kept its promises throughout.
    */
   public void finish() {
-    heal();
-    expiries.resolve();
-    history.check();
-    Convergence convergence = new Convergence(this);
-    awaitNo(() -> operator.isIdle() ? Optional.empty() : Optional.of("a command never works"));
-    awaitNo(
-        () ->
-            clients.stream()
-                .filter(client -> !client.isIdle())
-                .map(client -> client.name() + " never gets its answer")
-                .findFirst());
-    replenish();
-    awaitNo(convergence::whatIsNotWhole);
-    readAndWrite(false);
-    awaitNo(() -> convergence.whatIsNotSettled().or(convergence::whatIsUnreadable));
-    readAndWrite(true);
+    finish(false);
+  }
+
+  /**
+   * @param mayNeedOperator whether partitions may wait for a loss to be accepted, which it then is
+   */
+  public void finish(boolean mayNeedOperator) {
+    new Aftermath(this).run(mayNeedOperator);
     nodes.forEach(SimNode::tally);
     for (Result result : Result.values()) {
       coverage.count("client: operations " + result, history.count(result));
@@ -191,54 +178,7 @@ public final class SimCluster {
     return nodes.getLast();
   }
 
-  private void heal() {
-    network.heal();
-    network.setWeather(Weather.CALM);
-    for (SimNode node : members()) {
-      node.disks().forEach(SimDisk::heal);
-      node.setClockErrorMillis(0);
-      node.resume();
-      node.start();
-    }
-    // Stores look at their free space only once a tick.
-    world.runFor(Duration.ofNanos(blueprint.engine().tickNanos()));
-  }
-
-  /** Giving up on a node while another drains can leave too few to take the partitions over. */
-  private void replenish() {
-    long staying =
-        members().stream()
-            .map(node -> memberNamed(node.name()))
-            .filter(member -> member == null || member.status() == Member.Status.ACTIVE)
-            .count();
-    for (; staying < 3; staying++) {
-      addNode();
-    }
-  }
-
-  /** Reads every key, perhaps writes one too, and checks the history so far. */
-  private void readAndWrite(boolean settled) {
-    SimClient client = newClient(CoordinatorSettings.defaults());
-    world.await(client::hasMap);
-    Duration timeout = settled ? CALM_TIMEOUT : PATIENCE;
-    List<Operation> operations = new ArrayList<>();
-    for (String key : List.copyOf(history.keys())) {
-      operations.add(client.get(key, true, timeout, () -> {}));
-    }
-    if (settled) {
-      operations.add(client.put("last", 10, Expiry.NEVER, timeout, () -> {}));
-    }
-    world.runUntil(client::isIdle, timeout.plus(LOOK_EVERY));
-    client.crash();
-    history.check();
-    for (Operation operation : operations) {
-      if (operation.result() != Result.OK) {
-        throw new Violation(operation.key(), "fails although the faults have ended: " + operation);
-      }
-    }
-  }
-
-  private void awaitNo(Supplier<Optional<String>> trouble) {
+  void awaitNo(Supplier<Optional<String>> trouble) {
     long endNanos = world.nowNanos() + PATIENCE.toNanos();
     for (Optional<String> found = trouble.get(); found.isPresent(); found = trouble.get()) {
       if (world.nowNanos() > endNanos) {

@@ -59,6 +59,7 @@ public final class History {
   /** Forgets a key's past, once an operator has accepted that it may be lost. */
   public void excuseLoss(String key) {
     byKey.remove(key);
+    scans.clear();
   }
 
   public void note(Object text) {

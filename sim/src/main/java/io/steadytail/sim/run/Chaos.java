@@ -47,9 +47,13 @@ final class Chaos {
   /** Offers a fault that hits one node, and so can also be aimed by {@link #strike}. */
   void offerBlow(Consumer<SimNode> blow) {
     if (dice.oneIn(2)) {
-      blows.add(blow);
-      include(() -> blow.accept(anyNode()));
+      includeBlow(blow);
     }
+  }
+
+  void includeBlow(Consumer<SimNode> blow) {
+    blows.add(blow);
+    include(() -> blow.accept(anyNode()));
   }
 
   void strike(SimNode node) {

@@ -1,6 +1,7 @@
 package io.steadytail.sim.run;
 
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.run.LossBudget.Policy;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,24 +16,25 @@ final class DiskFaults {
   private final Chaos chaos;
   private final Dice dice;
   private final LossBudget losses;
-  private final boolean mayLoseData;
+
   private final Map<String, List<Backup>> backups = new HashMap<>();
 
-  private DiskFaults(Chaos chaos, LossBudget losses, boolean mayLoseData) {
-    this.mayLoseData = mayLoseData;
+  private DiskFaults(Chaos chaos, LossBudget losses) {
     this.chaos = chaos;
     this.dice = chaos.dice;
     this.losses = losses;
   }
 
-  static void offer(Chaos chaos, LossBudget losses, boolean mayLoseData) {
-    DiskFaults faults = new DiskFaults(chaos, losses, mayLoseData);
+  static void offer(Chaos chaos, LossBudget losses) {
+    DiskFaults faults = new DiskFaults(chaos, losses);
     chaos.offerBlow(faults::slowDown);
     if (chaos.dice.oneIn(2)) {
       chaos.offerBlow(faults::failOperations);
       chaos.offerBlow(faults::fillUp);
     }
-    if (mayLoseData) {
+    if (losses.policy() == Policy.ANY_THAT_SHOW) {
+      chaos.includeBlow(faults::wipeShards);
+    } else if (losses.policy() == Policy.ONE_AT_A_TIME) {
       chaos.offerBlow(faults::wipe);
       // Backups would carry damage past the wipe that the budget takes to have ended it.
       if (chaos.dice.oneIn(3)) {
@@ -57,7 +59,7 @@ final class DiskFaults {
     String which = dice.pick(List.of("reads", "writes", "syncs"));
     if (which.equals("reads")) {
       // A node can't tell data that it fails to read from data that is damaged.
-      if (!mayLoseData || !losses.tryLose(node)) {
+      if (losses.policy() != Policy.ONE_AT_A_TIME || !losses.tryLose(node)) {
         return;
       }
       losses.setMayHideDamage(true);
@@ -90,6 +92,14 @@ final class DiskFaults {
       }
       chaos.undoLater(node::start);
     }
+  }
+
+  /** The control folder stays, since the map's Raft group survives only one lost disk. */
+  private void wipeShards(SimNode node) {
+    chaos.note("wipe beyond the fault model", node);
+    node.crash();
+    node.disks().stream().skip(1).forEach(SimDisk::wipe);
+    chaos.undoLater(node::start);
   }
 
   private void backUp() {

@@ -13,18 +13,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class LossBudget {
   private final SimCluster cluster;
+  private final Policy policy;
   private @Nullable SimNode loser;
   private boolean mayHideDamage;
   private boolean forGood;
 
-  LossBudget(SimCluster cluster) {
+  /** Which losses a run may have. */
+  enum Policy {
+    NONE,
+    ONE_AT_A_TIME,
+    /** Any number, but only those that show: emptied shards, and nodes that are given up. */
+    ANY_THAT_SHOW
+  }
+
+  LossBudget(SimCluster cluster, Policy policy) {
     this.cluster = cluster;
+    this.policy = policy;
+  }
+
+  Policy policy() {
+    return policy;
   }
 
   /** Whether the node may lose data now. If so, it is taken to do so. */
   boolean tryLose(SimNode node) {
     if (node != loser) {
-      if (loser != null && !hasRecovered(loser)) {
+      if (policy == Policy.ONE_AT_A_TIME && loser != null && !hasRecovered(loser)) {
         return false;
       }
       loser = node;

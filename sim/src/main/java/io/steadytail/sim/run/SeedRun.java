@@ -5,6 +5,7 @@ import io.steadytail.sim.cluster.Coverage;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.history.History;
 import io.steadytail.sim.history.Violation;
+import io.steadytail.sim.run.LossBudget.Policy;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -60,11 +61,15 @@ public record SeedRun(
       cluster.found();
       Workload workload = new Workload(cluster, dice);
       Chaos chaos = new Chaos(cluster, dice);
-      LossBudget losses = new LossBudget(cluster);
+      // The timer may give up a node at any moment, which spends the one loss that is allowed.
+      Policy policy =
+          replacesSilentNodes
+              ? Policy.NONE
+              : dice.oneIn(10) ? Policy.ANY_THAT_SHOW : Policy.ONE_AT_A_TIME;
+      LossBudget losses = new LossBudget(cluster, policy);
       ProcessFaults.offer(chaos, workload);
       NetworkFaults.offer(chaos, workload);
-      // The timer may give up a node at any moment, which spends the one loss that is allowed.
-      DiskFaults.offer(chaos, losses, !replacesSilentNodes);
+      DiskFaults.offer(chaos, losses);
       if (membership) {
         MembershipFaults.start(chaos, losses, replacesSilentNodes);
       }
@@ -72,7 +77,7 @@ public record SeedRun(
       cluster.world().runFor(dice.millis(2000, 4000));
       workload.stop();
       chaos.end();
-      cluster.finish();
+      cluster.finish(policy == Policy.ANY_THAT_SHOW);
     } catch (RuntimeException | AssertionError thrown) {
       failure = thrown;
     }

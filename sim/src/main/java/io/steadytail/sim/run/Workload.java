@@ -35,7 +35,7 @@ final class Workload {
     readPercent = dice.pick(List.of(30, 60, 80));
     deleteOneIn = dice.pick(List.of(2, 3, 10));
     expiringOneIn = dice.pick(List.of(2, 8, Integer.MAX_VALUE));
-    largestValueBytes = dice.pick(List.of(50, 600, 6000));
+    largestValueBytes = dice.pick(List.of(50, 600, 600, 6000, 6000, 40_000));
     longestThinkMillis = dice.pick(List.of(100, 200, 400));
     for (int i = dice.between(2, 4); i > 0; i--) {
       startClient();

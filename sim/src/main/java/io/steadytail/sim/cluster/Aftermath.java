@@ -1,0 +1,133 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.sim.history.History;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Violation;
+import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimWorld;
+import io.steadytail.testkit.Weather;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** What follows the faults: the cluster must converge, serve every key, and have told no lie. */
+final class Aftermath {
+  private static final Duration WHILE_CATCHING_UP = Duration.ofMinutes(1);
+  private static final Duration ONCE_SETTLED = Duration.ofSeconds(2);
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final History history;
+  private final Convergence convergence;
+
+  Aftermath(SimCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+    history = cluster.history();
+    convergence = new Convergence(cluster);
+  }
+
+  /**
+   * @param mayNeedOperator whether two disks of one partition were lost at once
+   */
+  void run(boolean mayNeedOperator) {
+    heal();
+    cluster.expiries.resolve();
+    history.check();
+    cluster.awaitNo(this::whatIsUnanswered);
+    replenish();
+    cluster.awaitNo(
+        () -> {
+          if (mayNeedOperator) {
+            acceptAnyLoss();
+          }
+          return convergence.whatIsNotWhole().or(this::whatIsUnanswered);
+        });
+    requireSuccess(readEveryKey(WHILE_CATCHING_UP, false));
+    cluster.awaitNo(() -> convergence.whatIsNotSettled().or(convergence::whatIsUnreadable));
+    requireSuccess(readEveryKey(ONCE_SETTLED, true));
+  }
+
+  private void heal() {
+    cluster.network().heal();
+    cluster.network().setWeather(Weather.CALM);
+    for (SimNode node : cluster.members()) {
+      node.disks().forEach(SimDisk::heal);
+      node.setClockErrorMillis(0);
+      node.resume();
+      node.start();
+    }
+    // Stores look at their free space only once a tick.
+    world.runFor(Duration.ofNanos(cluster.blueprint().engine().tickNanos()));
+  }
+
+  private Optional<String> whatIsUnanswered() {
+    if (!cluster.operator().isIdle()) {
+      return Optional.of("an operator's command never works");
+    }
+    return cluster.clients.stream()
+        .filter(client -> !client.isIdle())
+        .map(client -> client + " never gets its answer")
+        .findFirst();
+  }
+
+  /** Giving up on a node while another drains can leave too few to take the partitions over. */
+  private void replenish() {
+    long staying =
+        cluster.members().stream()
+            .map(node -> cluster.memberNamed(node.name()))
+            .filter(member -> member == null || member.status() == Member.Status.ACTIVE)
+            .count();
+    for (; staying < 3; staying++) {
+      cluster.addNode();
+    }
+  }
+
+  /** Does as the nodes' status says, having first checked that they refuse rather than guess. */
+  private void acceptAnyLoss() {
+    List<SimNode> lost =
+        cluster.members().stream()
+            .flatMap(node -> node.behind().stream())
+            .filter(partition -> partition.stage() == ShardStatus.Stage.WAITING_FOR_OPERATOR)
+            .flatMap(partition -> partition.nodes().stream())
+            .distinct()
+            .map(cluster::withId)
+            .toList();
+    if (!lost.isEmpty() && cluster.operator().isIdle()) {
+      readEveryKey(Duration.ofMillis(300), false);
+      List.copyOf(history.keys()).forEach(history::excuseLoss);
+      cluster.coverage().count("operator: losses accepted");
+      cluster.operator().acceptLoss(lost);
+    }
+  }
+
+  /** Also checks the history so far. */
+  private List<Operation> readEveryKey(Duration timeout, boolean alsoWrite) {
+    SimClient client = cluster.newClient(CoordinatorSettings.defaults());
+    world.await(client::hasMap);
+    List<Operation> operations = new ArrayList<>();
+    for (String key : List.copyOf(history.keys())) {
+      operations.add(client.get(key, true, timeout, () -> {}));
+    }
+    if (alsoWrite) {
+      operations.add(client.put("last", 10, Expiry.NEVER, timeout, () -> {}));
+    }
+    world.runUntil(client::isIdle, timeout.multipliedBy(2));
+    client.crash();
+    history.check();
+    return operations;
+  }
+
+  private static void requireSuccess(List<Operation> operations) {
+    for (Operation operation : operations) {
+      if (operation.result() != Operation.Result.OK) {
+        throw new Violation(operation.key(), "fails although the faults have ended: " + operation);
+      }
+    }
+  }
+}
