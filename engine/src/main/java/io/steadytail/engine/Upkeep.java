@@ -10,6 +10,7 @@ final class Upkeep {
   private static final int SOON_TICKS = 4;
 
   private static final int EVENTUALLY_TICKS = 60;
+  private static final long TRIM_PAUSE_NANOS = 5_000_000;
   private static final double NORMAL_URGENCY = 0.3;
 
   /** Higher would refuse every write. A full store refuses only values, and does so itself. */
@@ -20,6 +21,7 @@ final class Upkeep {
   private long diskErrors;
   private long polledAtCommit;
   private boolean sweeping;
+  private boolean trimming;
 
   Upkeep(Parts parts) {
     this.parts = parts;
@@ -64,7 +66,9 @@ final class Upkeep {
     long errors = parts.device.counters.diskErrors;
     parts.space.tick();
     parts.space.measure(() -> {});
-    parts.index.trim();
+    if (!trimming) {
+      trimMemory();
+    }
     parts.supply.tick(parts.space.isFull() && errors > diskErrors);
     diskErrors = errors;
     parts.log.tick();
@@ -77,6 +81,13 @@ final class Upkeep {
     sweepDropped();
     compact();
     parts.device.after(parts.settings.tickNanos(), this::tick);
+  }
+
+  private void trimMemory() {
+    trimming = parts.index.trim();
+    if (trimming) {
+      parts.device.after(TRIM_PAUSE_NANOS, this::trimMemory);
+    }
   }
 
   private void flush() {

@@ -1,5 +1,6 @@
 package io.steadytail.engine.format;
 
+import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.format.Manifest.Checkpoint;
 import io.steadytail.engine.format.Manifest.Run;
@@ -51,6 +52,7 @@ public final class Catalog {
   }
 
   public int takeNumber() {
+    Invariant.check(nextNumber < Integer.MAX_VALUE, "file numbers last as long as the folder");
     return nextNumber++;
   }
 

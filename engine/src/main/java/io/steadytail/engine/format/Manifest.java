@@ -32,7 +32,7 @@ public record Manifest(
   public static final int MAX_BYTES = 64 << 20;
 
   private static final int MAX_BLOCK_SECTORS = 2048;
-  private static final int MAX_RUN_SECTORS = Integer.MAX_VALUE / Sectors.BYTES;
+  private static final int MAX_RUN_SECTORS = 1 << 30;
   private static final int MAX_ROW_BYTES = 32;
 
   /**

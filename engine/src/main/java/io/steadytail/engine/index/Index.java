@@ -17,7 +17,7 @@ public final class Index {
   public static final int NONE = Pages.NONE;
 
   private static final int CHUNKS_PER_SLICE = 128;
-  private static final int SLABS_PER_TRIM = 32;
+  private static final int SLABS_PER_TRIM = 2;
 
   /** Hears which stored values the index points to. */
   public interface Usage {
@@ -223,10 +223,12 @@ public final class Index {
     return cache.heldBytes();
   }
 
-  /** Gives some unused memory back. */
-  public void trim() {
+  /** Gives a little unused memory back, and says whether there was any. */
+  public boolean trim() {
+    long before = heldBytes() + cacheBytes();
     pages.trim(SLABS_PER_TRIM);
     cache.trim(SLABS_PER_TRIM);
+    return heldBytes() + cacheBytes() < before;
   }
 
   public void close() {

@@ -12,8 +12,17 @@ import java.util.function.Consumer;
  * One use of a file, read and written a slice at a time so that other requests get in between.
  * Sector n carries {@code stamp + n}, which ties it to this use and to its place.
  */
-public record SectorFile(Device device, DiskFile file, long stamp) {
+public record SectorFile(Device device, DiskFile file, long stamp, long originBytes) {
   private static final int READ_ATTEMPTS = 4;
+
+  public SectorFile(Device device, DiskFile file, long stamp) {
+    this(device, file, stamp, 0);
+  }
+
+  /** The part from a sector onward, which reaches places too far for an offset. */
+  public SectorFile from(int sector) {
+    return new SectorFile(device, file, stamp + sector, originBytes + (long) sector * Sectors.BYTES);
+  }
 
   /** Reads payload. Errors end up in the span's verdicts. */
   public void read(int offset, int length, Pace pace, Consumer<Span> done) {
@@ -69,8 +78,7 @@ public record SectorFile(Device device, DiskFile file, long stamp) {
     private void start(int bytes) {
       Buffer buffer = device.buffers.take(bytes);
       span.diskReads++;
-      file.read(
-          (long) sector * Sectors.BYTES,
+      file.read(originBytes + (long) sector * Sectors.BYTES,
           buffer.memory().asSlice(0, bytes),
           pace.work(),
           device.then(
@@ -144,7 +152,7 @@ public record SectorFile(Device device, DiskFile file, long stamp) {
 
     private void start(int bytes) {
       Buffer buffer = device.buffers.take(bytes);
-      long offset = (long) sector * Sectors.BYTES;
+      long offset = originBytes + (long) sector * Sectors.BYTES;
       for (int at = 0; at < bytes; at += Sectors.BYTES) {
         int part = Math.min(payload.limit() - taken, Sectors.PAYLOAD);
         device.sectors.frame(buffer.bytes(), at, payload, taken, part, stamp + sector++);

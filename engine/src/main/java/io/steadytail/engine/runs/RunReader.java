@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** Reads a run's blocks in order. Damage to one doesn't affect the others. */
 public final class RunReader {
   /** A block as it was read. */
-  public record Block(Span span, int offset, int length) {
+  public record Block(Span span, int length) {
     public boolean isIntact() {
       return span.worst() == Sectors.Verdict.INTACT;
     }
 
     /** Null if it is damaged. */
     @Nullable List<Change> changes() {
-      ByteBuffer bytes = span.view(offset, length);
+      ByteBuffer bytes = span.view(0, length);
       int used = bytes.getInt();
       if (!isIntact() || used < 0 || used > bytes.remaining()) {
         return null;
@@ -68,16 +68,15 @@ public final class RunReader {
       device.soon(() -> done.accept(sector >= run.endSector()));
       return;
     }
-    int offset = sector * Sectors.PAYLOAD;
+    
     int length = Math.min(run.blockSectors(), run.endSector() - sector) * Sectors.PAYLOAD;
-    file.read(
-        offset,
+    file.from(sector).read(0,
         length,
         pace,
         span -> {
           // The next read starts first, so that the disk and the loop overlap.
           read(file, sector + run.blockSectors());
-          each.accept(new Block(span, offset, length));
+          each.accept(new Block(span, length));
         });
   }
 }
