@@ -10,17 +10,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** An open file whose calls are made by {@link IoThreads}. Its fields belong to the loop. */
+/**
+ * An open file, whose fields belong to the loop. Reads go through the ring if there is one. Writes
+ * always take a thread: the kernel updates the file's times in the caller, and that may block.
+ */
 final class ChannelFile implements DiskFile {
   private static final int BLOCK_BYTES = 4096;
-
-  /** An experiment: the log's writes through the ring too. */
-  private static final boolean RING_WRITES = Boolean.getBoolean("steadytail.ringWrites");
 
   private final IoThreads threads;
   private final FileChannel channel;
   private final @Nullable Ring ring;
+
+  /** The same file again, for the ring, since a channel hides its descriptor. */
   private final int descriptor;
+
   private long sizeBytes;
   private int inFlight;
   private boolean closing;
@@ -42,7 +45,7 @@ final class ChannelFile implements DiskFile {
   @Override
   public void read(long offset, MemorySegment into, Work work, Completion<Integer> done) {
     if (ring != null && ring.hasRoom()) {
-      ring.submit(Ring.READ, 0, descriptor, offset, into, tracked(0, done));
+      ring.read(descriptor, offset, into, tracked(0, done));
       return;
     }
     threads.read(
@@ -62,31 +65,6 @@ final class ChannelFile implements DiskFile {
   @Override
   public void write(
       long offset, MemorySegment from, boolean sync, Work work, Completion<Boolean> done) {
-    if (RING_WRITES && ring != null && ring.hasRoom() && work == Work.FOREGROUND) {
-      Completion<Boolean> tracked = tracked(offset + from.byteSize(), done);
-      ring.submit(
-          Ring.WRITE,
-          sync ? Ring.DSYNC : 0,
-          descriptor,
-          offset,
-          from,
-          new Completion<>() {
-            @Override
-            public void succeeded(Integer bytes) {
-              if (bytes == from.byteSize()) {
-                tracked.succeeded(true);
-              } else {
-                failed(new IOException("short write"));
-              }
-            }
-
-            @Override
-            public void failed(IOException cause) {
-              tracked.failed(cause);
-            }
-          });
-      return;
-    }
     threads.write(
         work,
         () -> {

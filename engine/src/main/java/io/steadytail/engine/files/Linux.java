@@ -27,7 +27,7 @@ final class Linux {
   private static final long IO_URING_SETUP = 425;
   private static final long IO_URING_ENTER = 426;
   private static final long AT_FDCWD = -100;
-  private static final long O_RDWR = 2;
+  private static final long O_RDONLY = 0;
   private static final long O_DIRECT = X86 ? 0x4000 : 0x10000;
   private static final long O_CLOEXEC = 0x80000;
   private static final long PROT_READ_WRITE = 3;
@@ -53,7 +53,7 @@ final class Linux {
   int openDirect(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(file.toString()).address();
-      return (int) checked(call(OPENAT, AT_FDCWD, name, O_RDWR | O_DIRECT | O_CLOEXEC, 0, 0, 0));
+      return (int) checked(call(OPENAT, AT_FDCWD, name, O_RDONLY | O_DIRECT | O_CLOEXEC, 0, 0, 0));
     }
   }
 

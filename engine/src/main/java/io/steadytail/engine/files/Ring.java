@@ -19,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * through the loop's own wait, so no other thread wakes.
  */
 final class Ring {
-  static final byte READ = 22;
-  static final byte WRITE = 23;
-  static final int DSYNC = 2;
+
   private static final int ENTRIES = 256;
 
   // From linux/io_uring.h. Deferring keeps the kernel from interrupting the loop (Linux 6.1).
   private static final int SINGLE_ISSUER_DEFER_TASKRUN = (1 << 12) | (1 << 13);
   private static final int GET_EVENTS = 1;
+  private static final byte READ = 22;
   private static final long REQUESTS_OFFSET = 0x1000_0000;
   private static final int REQUEST_BYTES = 64;
   private static final int RESULT_BYTES = 16;
@@ -83,22 +82,16 @@ final class Ring {
     return freeCount > 0 && !closing;
   }
 
-  void submit(
-      byte operation,
-      int flags,
-      int file,
-      long offset,
-      MemorySegment buffer,
-      Completion<Integer> done) {
+  void read(int file, long offset, MemorySegment buffer, Completion<Integer> done) {
     int slot = freeSlots[--freeCount];
     inFlight[slot] = new Request(buffer, done);
     long at = (long) (requestTail & (ENTRIES - 1)) * REQUEST_BYTES;
-    requests.set(JAVA_BYTE, at, operation);
+    requests.set(JAVA_BYTE, at, READ);
     requests.set(JAVA_INT, at + 4, file);
     requests.set(JAVA_LONG, at + 8, offset);
     requests.set(JAVA_LONG, at + 16, buffer.address());
     requests.set(JAVA_INT, at + 24, (int) buffer.byteSize());
-    requests.set(JAVA_INT, at + 28, flags);
+
     requests.set(JAVA_LONG, at + 32, slot);
     INT.setRelease(queues, requestTailAt, ++requestTail);
     if (unsubmitted++ == 0) {
