@@ -39,7 +39,7 @@ public record EngineSettings(
         cacheBytes,
         indexBytes,
         true,
-        256 * KIB,
+        512 * KIB,
         128 * KIB,
         256 * KIB,
         16 * MIB,

@@ -82,7 +82,9 @@ class FootprintTest {
     assertThat(rig.disk.usedBytes()).isLessThan(3 * MIB);
     assertThat(rig.store.stats().diskBytes()).isBetween(rig.disk.usedBytes() - 8192, 3L * MIB);
     assertThat(rig.store.stats().indexBytes()).isZero();
-    assertThat(rig.store.stats().cacheBytes()).isLessThan(MIB);
+    assertThat(rig.store.stats().cacheBytes())
+        .as("the slab under each ring's hand")
+        .isLessThanOrEqualTo(MIB);
   }
 
   @Test

@@ -45,7 +45,9 @@ class FormatTest {
     assertThat(rig.scanAll(2, 10)).as("dropped").isEmpty();
     assertThat(rig.store.recoveredStates()).containsOnlyKeys(700);
     assertThat(rig.store.recoveredStates().get(700)).isEqualTo(bytes("state"));
-    assertThat(KeyOrder.hash(bytes("rider:1"))).as("moves name keys by hash").isEqualTo(8373650942914476953L);
+    assertThat(KeyOrder.hash(bytes("rider:1")))
+        .as("moves name keys by hash")
+        .isEqualTo(8373650942914476953L);
   }
 
   @Test
@@ -77,7 +79,8 @@ class FormatTest {
     rig.store.putState(700, bytes("state"));
     rig.sync();
     for (var file : rig.disk.snapshot().files().entrySet()) {
-      Files.write(Files.createDirectories(Path.of(args[0])).resolve(file.getKey()), file.getValue());
+      Files.write(
+          Files.createDirectories(Path.of(args[0])).resolve(file.getKey()), file.getValue());
     }
   }
 

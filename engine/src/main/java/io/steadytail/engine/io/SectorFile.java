@@ -21,7 +21,8 @@ public record SectorFile(Device device, DiskFile file, long stamp, long originBy
 
   /** The part from a sector onward, which reaches places too far for an offset. */
   public SectorFile from(int sector) {
-    return new SectorFile(device, file, stamp + sector, originBytes + (long) sector * Sectors.BYTES);
+    return new SectorFile(
+        device, file, stamp + sector, originBytes + (long) sector * Sectors.BYTES);
   }
 
   /** Reads payload. Errors end up in the span's verdicts. */
@@ -78,7 +79,8 @@ public record SectorFile(Device device, DiskFile file, long stamp, long originBy
     private void start(int bytes) {
       Buffer buffer = device.buffers.take(bytes);
       span.diskReads++;
-      file.read(originBytes + (long) sector * Sectors.BYTES,
+      file.read(
+          originBytes + (long) sector * Sectors.BYTES,
           buffer.memory().asSlice(0, bytes),
           pace.work(),
           device.then(

@@ -68,15 +68,17 @@ public final class RunReader {
       device.soon(() -> done.accept(sector >= run.endSector()));
       return;
     }
-    
+
     int length = Math.min(run.blockSectors(), run.endSector() - sector) * Sectors.PAYLOAD;
-    file.from(sector).read(0,
-        length,
-        pace,
-        span -> {
-          // The next read starts first, so that the disk and the loop overlap.
-          read(file, sector + run.blockSectors());
-          each.accept(new Block(span, length));
-        });
+    file.from(sector)
+        .read(
+            0,
+            length,
+            pace,
+            span -> {
+              // The next read starts first, so that the disk and the loop overlap.
+              read(file, sector + run.blockSectors());
+              each.accept(new Block(span, length));
+            });
   }
 }
