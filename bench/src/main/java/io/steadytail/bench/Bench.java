@@ -1,6 +1,7 @@
 package io.steadytail.bench;
 
 import io.steadytail.bench.echo.EchoCommand;
+import io.steadytail.bench.rocks.EngineCommand;
 import io.steadytail.bench.scenario.ScenarioCommand;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -15,7 +16,13 @@ import picocli.CommandLine.ScopeType;
     description = "Load, rigs and scenarios.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {LoadCommand.class, EchoCommand.class, MergeCommand.class, CompareCommand.class})
+    subcommands = {
+      LoadCommand.class,
+      EchoCommand.class,
+      MergeCommand.class,
+      CompareCommand.class,
+      EngineCommand.class
+    })
 public final class Bench {
   private Bench() {}
 

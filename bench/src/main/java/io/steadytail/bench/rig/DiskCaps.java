@@ -16,7 +16,7 @@ public final class DiskCaps implements AutoCloseable {
   private final String device;
   private final List<Path> groups = new ArrayList<>();
 
-  DiskCaps(Path data) throws IOException, InterruptedException {
+  public DiskCaps(Path data) throws IOException, InterruptedException {
     String number =
         Shell.run(List.of("findmnt", "-no", "MAJ:MIN", "--target", data.toString())).strip();
     Path block = Path.of("/sys/dev/block", number);
@@ -30,7 +30,7 @@ public final class DiskCaps implements AutoCloseable {
   }
 
   /** Makes the next node's group, at the full cap. */
-  void add() throws IOException {
+  public void add() throws IOException {
     String name = "steadytail-bench-" + ProcessHandle.current().pid() + "-" + groups.size();
     groups.add(Files.createDirectory((version1 ? ROOT.resolve("blkio") : ROOT).resolve(name)));
     set(groups.size() - 1, 1);
@@ -55,7 +55,7 @@ public final class DiskCaps implements AutoCloseable {
   }
 
   /** Words that run the rest of a command inside a node's group. */
-  List<String> enter(int node) {
+  public List<String> enter(int node) {
     String members = groups.get(node).resolve("cgroup.procs").toString();
     return List.of("sh", "-c", "echo $$ > \"$0\" && exec \"$@\"", members);
   }
