@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,7 +63,10 @@ final class RemoveCommand implements Callable<Integer> {
         idlePolls = 0;
         System.out.println(left + (removed ? " copies left to restore" : " copies left to move"));
       }
-      List<Problem> stuck = status.problems().stream().filter(Problem::needsOperator).toList();
+      List<Problem> stuck =
+          Stream.concat(status.problems().stream(), status.warnings().stream())
+              .filter(Problem::needsOperator)
+              .toList();
       if (idlePolls >= POLLS_BEFORE_STUCK && !stuck.isEmpty()) {
         StatusText.problems(stuck).forEach(System.out::println);
         throw new CommandFailure("the removal is held up, and goes on once that is put right");

@@ -23,6 +23,8 @@ import tools.jackson.databind.JsonNode;
 /** Works out from a census what is wrong, and what would put it right. */
 final class Diagnosis {
 
+  private static final String ADD_A_NODE = "add a node, so that there are three";
+
   private final Census census;
   private final Optional<Outlook> outlook;
   private final List<Problem> problems = new ArrayList<>();
@@ -60,6 +62,10 @@ final class Diagnosis {
     }
     problems.sort(Comparator.comparing(problem -> !problem.needsOperator()));
     examineLeader();
+    if (!hasSpareNode()
+        && census.map.present().stream().anyMatch(m -> m.status() == Member.Status.LEAVING)) {
+      warnings.add(new Problem("a leaving node has nowhere to move its data", 0, null, ADD_A_NODE));
+    }
     boolean healthy = whole == placements.size() && problems.isEmpty();
     Integer movesLeft = outlook.map(Outlook::movesLeft).filter(left -> left >= 0).orElse(null);
     boolean planIsCurrent =
@@ -112,7 +118,7 @@ final class Diagnosis {
     Report report = census.reports.get(node.id());
     if (node.status() == Member.Status.REMOVED) {
       if (held > 0) {
-        String remedy = hasSpareNode() ? BY_ITSELF : "add a node, so that there are three";
+        String remedy = hasSpareNode() ? BY_ITSELF : ADD_A_NODE;
         problems.add(new Problem("a copy was lost with " + node.name(), held, null, remedy));
       }
     } else if (report == null) {

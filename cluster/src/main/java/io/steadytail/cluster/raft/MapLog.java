@@ -8,6 +8,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
@@ -50,6 +51,7 @@ public final class MapLog {
   private final ImageStore store;
   private final SeatHolder.Host host;
   private final RaftNode node;
+  private final TrueMajority majority = new TrueMajority();
   private @Nullable ClusterMap map;
   private long firstIndexAsLeader = Long.MAX_VALUE;
   private int leadingTerm = -1;
@@ -127,7 +129,11 @@ public final class MapLog {
   }
 
   void handle(RaftMessage message) {
-    node.handle(message);
+    if (message instanceof AppendEntriesSuccessResponse ack) {
+      majority.admit(ack, node.getTerm().getTerm(), seats()).forEach(node::handle);
+    } else {
+      node.handle(message);
+    }
   }
 
   /** As abrupt as a crash, which Raft tolerates. */

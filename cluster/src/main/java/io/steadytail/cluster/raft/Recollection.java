@@ -15,7 +15,7 @@ import java.util.TreeSet;
 /**
  * What a seat does after every start, before it votes or acknowledges (R6).
  *
- * <p>It asks enough of the other seats to meet every quorum that it may have been part of, twice:
+ * <p>It asks a majority of the other seats, which meets every quorum that it was part of, twice:
  * first for the highest number that any start of this node took, and then to record a higher one
  * and hand over their term and log. Without the number, a vote or an acknowledgement from before
  * the start could still complete a quorum with a seat that had already answered.
@@ -97,10 +97,9 @@ final class Recollection {
     }
   }
 
-  /** With an even number of seats MicroRaft commits on half of them, which this allows for. */
   private boolean hasHeardEnoughOf(List<Seat> seats) {
     List<Seat> others = seats.stream().filter(seat -> seat.node() != store.seat().node()).toList();
     long heard = others.stream().filter(seat -> answered.contains(seat.node())).count();
-    return heard >= Math.min(others.size(), seats.size() / 2 + 1);
+    return others.isEmpty() || 2 * heard > others.size();
   }
 }

@@ -7,6 +7,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
 import io.steadytail.cluster.wire.Control.Envelope;
+import io.steadytail.cluster.wire.Control.Invite;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.testkit.SimNetwork;
@@ -125,6 +126,29 @@ class MapQuorumTest {
     centre.network.heal();
     centre.await(status -> status.balanced() && status.nodes().size() == 7);
     assertThat(first.node.id()).isNotEqualTo(second.node.id());
+  }
+
+  @Test
+  void twoOfFourSeatsCommitNothing() {
+    Datacentre centre = Datacentre.of(5);
+    Machine leader = centre.leader();
+    List<Machine> others = new ArrayList<>(centre.machines);
+    others.remove(leader);
+    centre.network.addFilter((_, _, message, _) -> !(message instanceof Invite));
+    others.getFirst().kill();
+    others.getFirst().controlDisk.wipe();
+    others.getFirst().start();
+    centre.runFor(10);
+    assertThat(centre.seated()).hasSize(4).contains(leader);
+
+    others.subList(1, 3).forEach(Machine::freeze);
+    Machine joiner = centre.build(1).getFirst();
+    joiner.start(List.of(leader.control()), List.of());
+    centre.runFor(10);
+    assertThat(centre.map().named(joiner.name)).isNull();
+
+    others.get(1).thaw();
+    centre.world.await(() -> joiner.started);
   }
 
   @Test
