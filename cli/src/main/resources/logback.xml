@@ -15,7 +15,7 @@
   </appender>
   <logger name="io.netty" level="WARN"/>
   <logger name="io.microraft" level="${STEADYTAIL_RAFT_LOG:-ERROR}"/>
-  <root level="${STEADYTAIL_LOG:-INFO}">
+  <root level="${STEADYTAIL_LOG:-${steadytail.log:-INFO}}">
     <appender-ref ref="queued"/>
   </root>
 </configuration>

@@ -114,6 +114,20 @@ class SecureClusterIT {
     }
   }
 
+  @Test
+  void aNodeWhoseCertificateCannotWorkSaysSoAtItsStart() throws IOException {
+    String good = Files.readString(cluster.file(0, ".conf"));
+    for (String bad :
+        List.of(
+            good.replace("node-0.key", "node-1.key"),
+            good.replace("ca.pem", "node-1.pem"),
+            good + "advertise = 127.0.0.2")) {
+      Path file = Files.writeString(dir.resolve("bad.conf"), bad);
+      assertThat(Shell.run(Shell.STEADYTAIL, "server", "--config", file).failed())
+          .contains("don't work for a node at");
+    }
+  }
+
   private static void expectRefusal(Access access, String reason) {
     assertThatThrownBy(() -> cluster.client(access).close()).hasMessageContaining(reason);
   }

@@ -1,7 +1,11 @@
 package io.steadytail.transport;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -62,6 +66,41 @@ public final class Tls {
       throw new IllegalStateException("listening needs a certificate and a key");
     }
     return accepting.newHandler(allocator);
+  }
+
+  /**
+   * Dials itself in memory, so that a wrong key, host or authority, or an expired certificate, is
+   * found at the start and not by puzzled peers.
+   */
+  public void checkIsNodeAt(String host) throws SSLException {
+    SslHandler dialler = dialling.newHandler(ByteBufAllocator.DEFAULT, host, 1);
+    var near = new EmbeddedChannel(dialler);
+    var far = new EmbeddedChannel(accept(ByteBufAllocator.DEFAULT));
+    String problem = null;
+    try {
+      while (pass(near, far) || pass(far, near)) {
+        near.runPendingTasks();
+      }
+      if (!peerIsNode(near) || !peerIsNode(far)) {
+        problem = "it needs OU=" + NODE_UNIT + " in its subject, and both server and client use";
+      }
+    } catch (DecoderException failure) {
+      problem = requireNonNullElse(failure.getCause(), failure).getMessage();
+    }
+    if (problem != null) {
+      throw new SSLException(
+          "the certificate, key and authority don't work for a node at " + host + ": " + problem);
+    }
+    near.finishAndReleaseAll();
+    far.finishAndReleaseAll();
+  }
+
+  private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
+    Object bytes = from.readOutbound();
+    if (bytes != null) {
+      to.writeInbound(bytes);
+    }
+    return bytes != null;
   }
 
   static boolean peerIsNode(Channel channel) {

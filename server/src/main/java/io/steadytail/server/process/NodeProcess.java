@@ -1,5 +1,7 @@
 package io.steadytail.server.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
@@ -116,7 +118,9 @@ public final class NodeProcess {
       return Security.OFF;
     }
     NodeConfig.SecurityFiles files = config.security().get();
-    return Security.load(files.authority(), files.certificate(), files.key(), files.users());
+    var loaded = Security.load(files.authority(), files.certificate(), files.key(), files.users());
+    requireNonNull(loaded.tls()).checkIsNodeAt(config.addresses().advertise());
+    return loaded;
   }
 
   private InetSocketAddress address() throws IOException {

@@ -5,7 +5,9 @@ import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ public record Security(@Nullable Tls tls, Authenticator authenticator) {
 
   public static Security load(Path authority, Path certificate, Path key, Path users)
       throws IOException {
+    for (Path file : List.of(authority, certificate, key)) {
+      file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+    }
     try {
       return new Security(
           Tls.serving(authority, certificate, key), new PasswordCheck(Users.read(users)));
