@@ -57,7 +57,9 @@ public final class Load implements AutoCloseable {
     timeline = new Timeline(System.nanoTime() + untilStartMillis * 1_000_000, workload.lookupKeys);
     probe = new NoiseProbe(timeline, setting.probeFolder());
     rates.put(Integer.MIN_VALUE, rate);
-    SplittableRandom random = new SplittableRandom(workload.seed * 1009 + workload.generator);
+    SplittableRandom random =
+        new SplittableRandom(
+            workload.seed * 1009 + workload.generator + ((long) workload.loadsSoFar++ << 48));
     for (int i = 0; i < setting.threads(); i++) {
       Draws draws = new Draws(workload, random.split());
       arrivals.add(

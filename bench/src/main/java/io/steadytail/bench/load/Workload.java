@@ -75,6 +75,9 @@ public final class Workload {
       description = "Default: a new one. Generators that share keys need the same.")
   public long seed = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
 
+  /** How many loads have run on this data. Repeating their draws would flatter the caches. */
+  int loadsSoFar;
+
   /** Fills in the key count, and rejects what makes no sense. */
   public void complete(int defaultKeys) {
     keys = keys == 0 ? defaultKeys : keys;
