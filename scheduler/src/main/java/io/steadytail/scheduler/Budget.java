@@ -20,6 +20,8 @@ final class Budget {
   private final Buckets[] floors = new Buckets[Tally.WORKS.size()];
   private final Rates prepaid = new Rates(0);
   private final Rates charged = new Rates(0);
+  private final Rates[] granted = new Rates[Tally.WORKS.size()];
+  private final Rates[] grantedLately = new Rates[Tally.WORKS.size()];
   private final Tally tally;
   private long refilledAtNanos;
 
@@ -27,6 +29,8 @@ final class Budget {
     this.tally = tally;
     for (Work work : Tally.WORKS) {
       floors[work.ordinal()] = new Buckets();
+      granted[work.ordinal()] = new Rates(0);
+      grantedLately[work.ordinal()] = new Rates(0);
     }
     scrub.rates.set(Resource.READ_BYTES, SCRUB_BYTES_PER_SECOND);
   }
@@ -37,6 +41,11 @@ final class Budget {
 
   Rates floor(Work work) {
     return floors[work.ordinal()].rates;
+  }
+
+  /** What a kind of work has lately been granted in a second. */
+  Rates granted(Work work) {
+    return grantedLately[work.ordinal()];
   }
 
   /** Pays for a slice and returns zero, or says how long until it may be worth asking again. */
@@ -57,6 +66,7 @@ final class Budget {
       floor.take(resource, forFloor == 0 ? amount : 0);
       scrub.take(resource, work == Work.SCRUB ? amount : 0);
       prepaid.add(resource, amount);
+      granted[work.ordinal()].add(resource, amount);
       charge(resource, amount);
     }
     tally.count(forFloor == 0 ? Event.SLICES_AT_FLOOR : Event.SLICES_ABOVE_FLOOR);
@@ -83,6 +93,10 @@ final class Budget {
     for (Resource resource : Resource.ALL) {
       spent.blend(resource, charged.get(resource) / seconds);
       charged.set(resource, 0);
+      for (int work = 0; work < granted.length; work++) {
+        grantedLately[work].blend(resource, granted[work].get(resource) / seconds);
+        granted[work].set(resource, 0);
+      }
       prepaid.set(resource, PREPAID_DECAY * prepaid.get(resource));
     }
   }

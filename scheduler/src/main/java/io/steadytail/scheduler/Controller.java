@@ -4,7 +4,6 @@ import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,7 +29,6 @@ final class Controller {
   private final Ladder ladder = new Ladder();
   private final Budget budget = new Budget(total);
   private final Planner planner;
-  private final boolean[] asked = new boolean[Tally.WORKS.size()];
   private volatile Orders orders;
   private volatile long holdNanos;
   private long windowStartNanos;
@@ -54,7 +52,7 @@ final class Controller {
 
   synchronized int addShard() {
     shards.add(new Demand());
-    planner.plan(Demand.of(shards), asked, shards.size());
+    planner.plan(Demand.of(shards), shards.size());
     return shards.size() - 1;
   }
 
@@ -63,7 +61,6 @@ final class Controller {
     if (work == Work.COMPACTION && isHoldingCompaction()) {
       return WINDOW_NANOS;
     }
-    asked[work.ordinal()] = true;
     boolean mayExceedFloor =
         settings.followsLatency() && !diskIsSlow && ladder.step() == Shedding.NOTHING;
     return budget.request(work, cost, mayExceedFloor, nowNanos);
@@ -113,7 +110,7 @@ final class Controller {
       pressure.observe(window, ladder.step().includes(Shedding.HEDGES));
       planner.observe(window, lengthNanos / 1e9, demand, suffering != null, shards.size());
     }
-    planner.plan(demand, asked, shards.size());
+    planner.plan(demand, shards.size());
     ladder.moveToward(demand.needed);
     orders =
         new Orders(
@@ -123,7 +120,6 @@ final class Controller {
             planner.pieceBytes(),
             pressure.slowNanos());
     window.clear();
-    Arrays.fill(asked, false);
     saveLimits();
   }
 

@@ -21,6 +21,12 @@ final class DeviceModel {
   private static final int HISTORY_WINDOWS = 10;
   private static final int SUSTAINED_WINDOWS = 5;
   private static final double SATURATED_SHARE = 0.2;
+
+  /** The usual rate is a mean over about ten seconds, and a new height is this far above it. */
+  private static final double USUAL_WEIGHT = 0.01;
+
+  private static final double NEW_HEIGHT = 1.15;
+
   private static final double PEAK_DECAY = 0.9995;
 
   /** Operations this large meet a byte limit long before an operation limit. */
@@ -29,6 +35,7 @@ final class DeviceModel {
   private final Limit[] limits = {new Limit(), new Limit(), new Limit(), new Limit()};
   private final double[][] history = new double[limits.length][HISTORY_WINDOWS];
   private final Rates calmPeak = new Rates(0);
+  private final Rates usual = new Rates(0);
   private final int[] saturatedWindows = new int[Direction.values().length];
   private final int[] calmWindows = new int[Direction.values().length];
   private int windows;
@@ -50,18 +57,19 @@ final class DeviceModel {
       boolean large = recent(direction.bytes) > LARGE_OP_BYTES * recent(direction.ops);
       for (Resource resource : pair) {
         double rate = recent(resource);
-        if (window.stalledShare(direction) == 0) {
+        usual.add(resource, USUAL_WEIGHT * (rate - usual.get(resource)));
+        if (!isHit(direction, window)) {
           if (calmWindows[direction.ordinal()] >= SUSTAINED_WINDOWS) {
             calmPeak.set(resource, Math.max(rate, PEAK_DECAY * calmPeak.get(resource)));
             boolean binding = spent.get(resource) >= 0.7 * room(resource, foreground);
             limit(resource).calm(rate, binding, urgent, seconds);
           }
         } else if (rate > 0 && !(large && resource == direction.ops)) {
-          boolean alone = window.stalledShare(direction.other()) == 0;
+          boolean alone = !window.hasStalled(direction.other());
           if (isSaturated(direction)) {
             limit(resource).met(rate, true);
             calmPeak.set(resource, rate);
-          } else if (alone && pushing && rate >= 0.9 * calmPeak.get(resource)) {
+          } else if (alone && pushing && isHigh(resource, rate)) {
             limit(resource).met(rate, false);
           }
         }
@@ -107,13 +115,23 @@ final class DeviceModel {
 
   private void trackSaturation(Direction direction, Tally window) {
     int at = direction.ordinal();
-    double stalled = window.stalledShare(direction);
-    calmWindows[at] = stalled > 0 ? 0 : Math.min(calmWindows[at] + 1, HISTORY_WINDOWS);
-    if (stalled < SATURATED_SHARE) {
+    calmWindows[at] = isHit(direction, window) ? 0 : Math.min(calmWindows[at] + 1, HISTORY_WINDOWS);
+    if (window.blockedShare(direction) < SATURATED_SHARE) {
       saturatedWindows[at] = Math.max(0, saturatedWindows[at] - 2);
     } else if (window.usedInAll(direction.ops) > 0) {
       saturatedWindows[at] = Math.min(saturatedWindows[at] + 1, HISTORY_WINDOWS);
     }
+  }
+
+  /** A short stall says something about the disk only if the cores were not crowded as well. */
+  private static boolean isHit(Direction direction, Tally window) {
+    return window.blockedShare(direction) > 0
+        || (window.hasStalled(direction) && window.slowWaits(Wait.LOOP_LAG) == 0);
+  }
+
+  private boolean isHigh(Resource resource, double rate) {
+    return rate >= 0.9 * calmPeak.get(resource)
+        && (rate >= NEW_HEIGHT * usual.get(resource) || limit(resource).isNear(rate));
   }
 
   private static boolean isPushing(Resource resource, Rates spent, Rates allowed) {

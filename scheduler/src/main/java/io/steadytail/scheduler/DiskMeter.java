@@ -87,7 +87,7 @@ final class DiskMeter {
       // A late loop also collects its completions late, which is not the disk's fault.
       long waitNanos = of(direction).oldestNanos(nowNanos) - 2 * lagNanos;
       if (controller.orders().isStall(direction, waitNanos)) {
-        tally.stalled(direction);
+        tally.stalled(direction, controller.orders().isBlocked(direction, waitNanos));
         readQueueNanos = Math.max(readQueueNanos, direction == Direction.READ ? waitNanos : 0);
       }
     }

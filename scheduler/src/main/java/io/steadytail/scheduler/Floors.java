@@ -18,10 +18,10 @@ final class Floors {
   /** The floor at full urgency: it restores 1 GB a minute from five peers. */
   static double fullFloor(Resource resource, int shards) {
     return switch (resource) {
-      case READ_OPS -> 4_000;
+      case READ_OPS -> 5_000;
       case WRITE_OPS -> 2_000;
-      case WRITE_BYTES -> 20e6;
-      case READ_BYTES, NETWORK_BYTES -> 24e6;
+      case WRITE_BYTES -> 24e6;
+      case READ_BYTES, NETWORK_BYTES -> 28e6;
       case CPU_NANOS -> 0.25e9 * shards;
     };
   }

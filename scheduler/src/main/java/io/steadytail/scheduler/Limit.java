@@ -16,8 +16,8 @@ final class Limit {
 
   private static final double PROBE_GROWTH = 1.01;
 
-  /** A probe that gets this far beyond the limit shows that it is gone. */
-  private static final double DISPROVED = 1.6;
+  /** A calm second this far beyond the limit shows that it is gone. */
+  private static final double DISPROVED = 1.2;
 
   private double found;
   private double assumed;
@@ -30,6 +30,10 @@ final class Limit {
 
   boolean isConfirmed() {
     return sightings > 1;
+  }
+
+  boolean isNear(double rate) {
+    return isKnown() && Math.abs(rate - found) <= SAME_PLACE * found;
   }
 
   /** Where it was last met. */
@@ -52,7 +56,7 @@ final class Limit {
    * @param sustained whether the disk has been saturated for long enough to leave no doubt
    */
   void met(double rate, boolean sustained) {
-    boolean samePlace = isKnown() && Math.abs(rate - found) <= SAME_PLACE * found;
+    boolean samePlace = isNear(rate);
     if (!samePlace) {
       sightings = 1;
     } else if (assumed > found) {
@@ -81,7 +85,7 @@ final class Limit {
       assumed *= PROBE_GROWTH;
     }
     assumed = Math.max(assumed, rate);
-    if (assumed > DISPROVED * found) {
+    if (rate > DISPROVED * found) {
       sightings = 0;
     }
   }

@@ -13,6 +13,13 @@ record Orders(
     long[] slowNanos) {
   private static final int STALL_MULTIPLE = 3;
 
+  /** A cap holds operations for the rest of its interval. A busy core holds them for less. */
+  private static final long BLOCKED_NANOS = 15_000_000;
+
+  boolean isBlocked(Direction direction, long nanos) {
+    return isSlow(direction.wait, nanos - BLOCKED_NANOS);
+  }
+
   boolean isSlow(Wait wait, long nanos) {
     return nanos > slowNanos[wait.ordinal()];
   }

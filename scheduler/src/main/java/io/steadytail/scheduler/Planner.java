@@ -2,6 +2,7 @@ package io.steadytail.scheduler;
 
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerSettings.Policy;
+import java.util.List;
 
 /** Turns each window's measurements into the rates of the {@link Budget}, as the policy says. */
 final class Planner {
@@ -10,6 +11,11 @@ final class Planner {
   /** A foreground read may find this much of the background's time ahead of it on the disk. */
   private static final double PIECE_SECONDS = 0.002;
 
+  /** Work is expected to want this much more than it lately had. */
+  private static final double HEADROOM = 1.25;
+
+  private static final double CUT = 0.07;
+  private static final int MOST_CUTS = 80;
   private static final int LEAST_PIECE_BYTES = 64 << 10;
   private static final int MOST_PIECE_BYTES = 1 << 20;
 
@@ -37,13 +43,10 @@ final class Planner {
     ceiling.adjust(spent, suffering, shards);
   }
 
-  /**
-   * @param active for each kind of work, whether it has lately asked to run
-   */
-  void plan(Demand demand, boolean[] active, int shards) {
+  void plan(Demand demand, int shards) {
     for (Resource resource : Resource.ALL) {
       if (settings.followsLatency()) {
-        adapt(resource, demand, active, shards);
+        adapt(resource, demand, shards);
       } else if (settings.policy() == Policy.FIXED) {
         fix(resource);
       }
@@ -65,7 +68,7 @@ final class Planner {
         && spent.get(resource) >= 0.7 * device.room(resource, foreground);
   }
 
-  private void adapt(Resource resource, Demand demand, boolean[] active, int shards) {
+  private void adapt(Resource resource, Demand demand, int shards) {
     boolean modelled = settings.policy() == Policy.ADAPTIVE;
     double allowed = ceiling.get(resource, shards);
     if (modelled) {
@@ -74,22 +77,36 @@ final class Planner {
     budget.ceiling().set(resource, allowed);
 
     double ingest = foreground.get(Resource.WRITE_BYTES);
-    double sum = 0;
     double urgency = 0;
     for (Work work : Tally.WORKS) {
       double floor = Floors.of(work, resource, demand.urgency(work), ingest, allowed, shards);
       budget.floor(work).set(resource, floor);
-      if (active[work.ordinal()]) {
-        sum += floor;
-        urgency = Math.max(urgency, demand.urgency(work));
-      }
+      urgency = Math.max(urgency, demand.urgency(work));
     }
-    double room = modelled ? device.roomForFloors(resource, foreground, urgency) : sum;
-    if (sum > room) {
-      // Upkeep is spared: it only matches clients' writes, which a wrong limit must not slow.
-      for (Work work : Tally.WORKS.subList(1, Tally.WORKS.size())) {
-        budget.floor(work).set(resource, budget.floor(work).get(resource) * room / sum);
+    if (modelled) {
+      fitFloors(resource, device.roomForFloors(resource, foreground, urgency));
+    }
+  }
+
+  /**
+   * Cuts the floors in proportion until what is taken of them fits, so one that goes unused takes
+   * nothing from the others. Upkeep is spared: it only matches clients' writes, which a limit that
+   * was learned too low must not slow.
+   */
+  private void fitFloors(Resource resource, double room) {
+    List<Work> others = Tally.WORKS.subList(1, Tally.WORKS.size());
+    double left = Math.max(room / 4, room - budget.granted(Work.FOREGROUND).get(resource));
+    for (int cuts = 0; cuts < MOST_CUTS; cuts++) {
+      double taken = 0;
+      for (Work work : others) {
+        double wanted = HEADROOM * budget.granted(work).get(resource);
+        taken += Math.min(wanted, budget.floor(work).get(resource));
       }
+      if (taken <= left) {
+        return;
+      }
+      others.forEach(
+          work -> budget.floor(work).add(resource, -CUT * budget.floor(work).get(resource)));
     }
   }
 

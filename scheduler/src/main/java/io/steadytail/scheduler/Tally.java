@@ -11,7 +11,8 @@ final class Tally {
 
   private static final int USED = Event.values().length;
   private static final int STALLED = USED + WORKS.size() * Resource.ALL.size();
-  private static final int WAITS = STALLED + Direction.values().length;
+  private static final int BLOCKED = STALLED + Direction.values().length;
+  private static final int WAITS = BLOCKED + Direction.values().length;
   private static final int SLOW = WAITS + Wait.ALL.size();
   private static final int BUCKETS = SLOW + Wait.ALL.size();
 
@@ -75,14 +76,19 @@ final class Tally {
     return Arrays.stream(sums, from, from + SchedulerStats.BUCKETS).boxed().toList();
   }
 
-  /** Notes that a tick found this direction stalled. */
-  void stalled(Direction direction) {
+  /** Notes that a tick found this direction stalled, and whether for long. */
+  void stalled(Direction direction, boolean blocked) {
     sums[STALLED + direction.ordinal()]++;
+    sums[BLOCKED + direction.ordinal()] += blocked ? 1 : 0;
   }
 
-  /** For how much of the time a direction was stalled. Each tick leaves one sample of loop lag. */
-  double stalledShare(Direction direction) {
-    return (double) sums[STALLED + direction.ordinal()] / Math.max(1, waits(Wait.LOOP_LAG));
+  boolean hasStalled(Direction direction) {
+    return sums[STALLED + direction.ordinal()] > 0;
+  }
+
+  /** For how much of the time a direction was blocked. Each tick leaves one sample of loop lag. */
+  double blockedShare(Direction direction) {
+    return (double) sums[BLOCKED + direction.ordinal()] / Math.max(1, waits(Wait.LOOP_LAG));
   }
 
   void add(Tally other) {
