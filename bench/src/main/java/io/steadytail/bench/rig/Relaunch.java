@@ -35,7 +35,9 @@ public final class Relaunch {
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:+UseZGC",
-            "-Xms" + layout.generatorCores() * 512 + "m",
+            // A heap that grows takes page faults on the client's loops, and they look like tail.
+            "-Xms" + layout.generatorCores() + "g",
+            "-Xmx" + layout.generatorCores() + "g",
             "-XX:+AlwaysPreTouch",
             "-XX:+PerfDisableSharedMem",
             "--enable-native-access=ALL-UNNAMED",
