@@ -53,14 +53,15 @@ class DiskScenariosTest extends Scene {
   void anUnreadableValueIsNeitherAbsentNorForgotten() {
     stopRepair();
     put(KEY);
-    String value = putMissing(c, KEY);
-    putMany("pushes it out of the cache", 20, 500);
+    putMissing(c, KEY);
+    putMany("moves it out of the log that a start replays", 40, 500);
+    restart(a);
+    awaitWhole(a);
     long counter = entryOn(a, KEY).version().counter();
     Gate apart = separate(a, b);
     damageValueOf(a, KEY);
 
-    Operation read = tryRead(a, c, KEY);
-    assertThat(read.result() == Result.REFUSED || value.equals(read.value())).isTrue();
+    assertRefused(tryRead(a, c, KEY));
     Gate blinkers = stop(Request.class).from(client).to(b);
     String newer = put(KEY);
     assertThat(entryOn(a, KEY).version().counter()).isGreaterThan(counter);

@@ -27,6 +27,17 @@ class SealScenariosTest extends Scene {
   }
 
   @Scenario
+  void aSealedPairServesAfterBothLosePower() {
+    c.crash();
+    awaitSeal(a, b);
+    String value = put(KEY);
+    List.of(a, b).forEach(SimNode::cutPower);
+    List.of(a, b).forEach(SimNode::start);
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
   void aSealedPeerRebuildsALostShardAlone() {
     c.crash();
     awaitSeal(a, b);

@@ -1,0 +1,41 @@
+# What the simulator found
+
+Seeds replay only at the commit that they failed on, so each finding also has a scenario or a check of its own.
+
+## In the product
+
+| Symptom | Cause | Cure | Now guarded by |
+|---|---|---|---|
+| A value with 12 hours to live was gone in 0.7 s, with one wrong clock (membership seed 183 of the first 600) | With the third member's clock unknown, the "median" is the lower of two. That is the safe side for expiring, and the unsafe side for starting a relative life | Two bounds. Pongs echo the ping's time, so a peer's clock is known as an interval. Lives start at the median of the upper ends, and end by the median of the lower | `aSlowClockDoesNotShortenALifeWhileTheThirdClockIsUnknown` |
+| A key that was renewed in time was read as absent (seed 188) | A replica that missed the renewal expired the old value later. A slow read returned that tombstone, because two replicas held "it or something newer". That is right for a write, which can be ordered anywhere within its call, but an expiry can't come before its time | An expiry's tombstone is returned only if two replicas hold exactly it. R3 and R7 as written allow the bad read | `aValueThatWasRenewedInTimeIsNeverReadAsExpired` |
+| Two placements had one epoch, and a move never ended (membership seed 335) | A Raft seat that had been removed restarted, took a log that left it out, and stood for election. MicroRaft 0.9 counted its own vote, so one real vote of three made it leader, and it overwrote committed maps | A seat that is not in its own newest configuration sends no vote request | The check of one leader a term |
+| Tombstones stayed for ever (26 of the first 600 membership seeds) | A rescan cleared the cursors that purge proofs rest on. With that cured, 14 still failed: it also pulled back tombstones just purged here, under new sequence numbers | A rescan is an extra pass that moves no cursor and takes no tombstone for an absent key | Seeds that rescan every 0.7 s |
+| A node was sealed out again 7 ms after it had caught up | The others judged its silence by their own links to it, which were still waiting to redial | Silence counts from the start of the term, which every member took part in | `aNodeThatHasJustReturnedIsNotSealedOutAgain` |
+
+The Raft bug did visible harm in one seed of several thousand. It surfaced a second time by accident: the replay test failed,
+because one process ran with `-ea` and the other without. MicroRaft had asserted that it had a second leader, and swallowed the
+error. That was in one of only 40 seeds. My first guess had been an iteration order. The lesson is that a protocol's own
+invariant, checked on the wire, is far more sensitive than the harm it leads to.
+
+## In the simulator
+
+Four failures were the simulator's own.
+
+| Failure | Why the product was right | Change |
+|---|---|---|
+| A partition waited for an operator after one wipe | Another node's reads were failing at the time. It can't tell that from damage, so two disks were bad | Failing reads spend the budget of one lost disk |
+| The last write was refused as "disk full" | It came within 100 ms of the space being freed, before the store had looked again | The end of a run waits for one tick of the engine, and for the flag to clear |
+| A drain never ended | A node was given up meanwhile, which left two to hold three copies | The end of a run adds a node if fewer than three are staying |
+| A scenario passed with R2 broken | Its damaged value was served from the cache, and it accepted either outcome | It restarts the node first, and demands a refusal |
+
+## How it is built, and why
+
+- **The checker sees only what clients saw.** Checking the order of versions would be linear in time, but would trust the very
+  mechanism under test, and would have passed the renewed key above. The search stays small because values are unique and
+  unknown deletes are interchangeable. It agrees with trying every order on 30,000 random histories.
+- **Each seed uses about half of the kinds of fault,** and some are aimed: they drop or hold one kind of message, or strike a
+  node just after a step of a fence or a move. I did not measure uniform faults against this.
+- **Outside the fault model, only losses that show are injected.** A tenth of the seeds wipe shards freely. Those must refuse
+  rather than guess, and must recover once the loss that their status names is accepted. Two old copies can't be detected, so no
+  seed has them.
+- **Membership seeds run four times slower in virtual time,** since elections and moves take seconds whatever the settings.
