@@ -10,19 +10,12 @@ package io.steadytail.client;
  * @param maxPendingBytes the same for the values being written
  */
 public record CoordinatorSettings(
-    Choice choice,
-    boolean keyAffinity,
-    Hedging hedging,
-    Disagreement disagreement,
-    int maxPending,
-    long maxPendingBytes) {
+    Choice choice, boolean keyAffinity, Hedging hedging, int maxPending, long maxPendingBytes) {
 
   /** How replicas are ranked. */
   public enum Choice {
     /** Recent peak latency times requests in flight. */
     PEAK_EWMA,
-    /** Mean service time times the cube of the estimated queue. */
-    C3,
     /** The map's order, whatever the replicas do. */
     FIXED
   }
@@ -34,12 +27,6 @@ public record CoordinatorSettings(
     UNBUDGETED
   }
 
-  /** What a read does first when two replicas disagree. */
-  public enum Disagreement {
-    MEDIAN,
-    WRITE_BACK
-  }
-
   public CoordinatorSettings {
     if (maxPending < 1 || maxPendingBytes < 1) {
       throw new IllegalArgumentException("the limits on pending work must be positive");
@@ -47,32 +34,22 @@ public record CoordinatorSettings(
   }
 
   public static CoordinatorSettings defaults() {
-    return new CoordinatorSettings(
-        Choice.PEAK_EWMA, true, Hedging.BUDGETED, Disagreement.MEDIAN, 32_768, 64L << 20);
+    return new CoordinatorSettings(Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20);
   }
 
   public CoordinatorSettings withChoice(Choice choice) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 
   public CoordinatorSettings withKeyAffinity(boolean keyAffinity) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 
   public CoordinatorSettings withHedging(Hedging hedging) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
-  }
-
-  public CoordinatorSettings withDisagreement(Disagreement disagreement) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 
   public CoordinatorSettings withMaxPending(int maxPending, long maxPendingBytes) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, disagreement, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 }

@@ -1,6 +1,5 @@
 package io.steadytail.client;
 
-import io.steadytail.client.CoordinatorSettings.Choice;
 import io.steadytail.client.CoordinatorSettings.Hedging;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
@@ -87,8 +86,6 @@ final class ChoiceModel {
     var variants = new LinkedHashMap<String, CoordinatorSettings>();
     variants.put("default", defaults);
     variants.put("spread", defaults.withKeyAffinity(false));
-    variants.put("C3", defaults.withChoice(Choice.C3));
-    variants.put("C3-spread", defaults.withChoice(Choice.C3).withKeyAffinity(false));
     variants.put("no-hedges", defaults.withHedging(Hedging.OFF));
     variants.put("no-budget", defaults.withHedging(Hedging.UNBUDGETED));
     if (args.length > 3) {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.CoordinatorSettings.Choice;
-import io.steadytail.client.CoordinatorSettings.Disagreement;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Version;
@@ -53,7 +52,7 @@ class LinearizabilityTest {
           }
           return true;
         });
-    List<Coordinator> coordinators = coordinators(rig, random);
+    List<Coordinator> coordinators = coordinators(rig);
     misbehave(rig, random);
 
     List<Rig.Heard<Found>> reads = new ArrayList<>();
@@ -106,14 +105,11 @@ class LinearizabilityTest {
     }
   }
 
-  private static List<Coordinator> coordinators(Rig rig, RandomGenerator random) {
+  private static List<Coordinator> coordinators(Rig rig) {
     List<Coordinator> coordinators = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       SimLoop loop = rig.world.newLoop();
-      var settings =
-          CoordinatorSettings.defaults()
-              .withChoice(Choice.values()[i])
-              .withDisagreement(Disagreement.values()[random.nextInt(2)]);
+      var settings = CoordinatorSettings.defaults().withChoice(Choice.values()[i % 2]);
       coordinators.add(
           new Coordinator(loop, rig.network.attach(loop, "client-" + i), rig.maps, settings));
     }

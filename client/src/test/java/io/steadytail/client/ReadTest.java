@@ -6,7 +6,6 @@ import static io.steadytail.client.Rig.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.steadytail.client.CoordinatorSettings.Disagreement;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Item;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest {
   private final Rig rig = new Rig(IN_ORDER);
@@ -189,9 +189,12 @@ class ReadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Disagreement.class)
-  void aKeyThatChangesBetweenAnyTwoRequestsIsStillRead(Disagreement disagreement) {
-    Rig hot = new Rig(IN_ORDER.withDisagreement(disagreement));
+  @ValueSource(booleans = {false, true})
+  void aKeyThatChangesBetweenAnyTwoRequestsIsStillRead(boolean thirdIsDown) {
+    Rig hot = new Rig(IN_ORDER);
+    if (thirdIsDown) {
+      hot.kill(3);
+    }
     int[] counter = {0};
     for (ScriptedReplica node : hot.voters()) {
       node.declines =

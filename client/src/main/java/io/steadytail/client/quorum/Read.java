@@ -1,6 +1,5 @@
 package io.steadytail.client.quorum;
 
-import io.steadytail.client.CoordinatorSettings.Disagreement;
 import io.steadytail.client.Count;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
@@ -136,10 +135,7 @@ public final class Read extends Operation<@Nullable Found> {
 
   /** Asks the third replica about a disagreement, and says whether its reply is still timely. */
   private boolean awaitsThird(Seats seats, int quorum, long now) {
-    if (!usesMedian()
-        || seats.all.length < 3
-        || quorum == Votes.ALL_THREE
-        || Votes.agree(seats, quorum)) {
+    if (seats.all.length < 3 || quorum == Votes.ALL_THREE || Votes.agree(seats, quorum)) {
       return false;
     }
     Seat third = seats.first(~quorum);
@@ -161,7 +157,6 @@ public final class Read extends Operation<@Nullable Found> {
     if (holder != null && holder.answer instanceof Held candidate) {
       // The median's value needs no sync, unlike a write-back.
       if (withValue
-          && usesMedian()
           && quorum == Votes.ALL_THREE
           && valueAsks < 3
           && seats.awaitedValues() == 0
@@ -216,10 +211,6 @@ public final class Read extends Operation<@Nullable Found> {
     } else if (!ask(seat, true, why, now)) {
       askForValue(seats, eligible & ~seat.bit(), why, now);
     }
-  }
-
-  private boolean usesMedian() {
-    return context.settings.disagreement() == Disagreement.MEDIAN;
   }
 
   private static @Nullable Found found(Held held) {

@@ -21,20 +21,16 @@ final class LatencyEstimate {
   private static final long LONGEST_SAMPLE_NANOS = 200_000_000;
 
   private double peakNanos;
-  private double meanNanos;
-  private double queueNanos;
   private long decayedAtNanos;
 
   LatencyEstimate(long now) {
     decayedAtNanos = now;
   }
 
-  void record(long latencyNanos, long queuedNanos, long now) {
+  void record(long latencyNanos, long now) {
     raise(latencyNanos, now);
     long sample = Math.min(latencyNanos, LONGEST_SAMPLE_NANOS);
     peakNanos += SAMPLE_WEIGHT * (sample - peakNanos);
-    meanNanos += 0.3 * (sample - meanNanos);
-    queueNanos += 0.3 * (Math.min(queuedNanos, sample) - queueNanos);
   }
 
   /** Takes in a wait that has not ended, or one that the replica predicts. */
@@ -48,26 +44,12 @@ final class LatencyEstimate {
     return peakNanos;
   }
 
-  double peakCost(int inFlight, long now) {
-    decay(now);
-    return peakNanos * (inFlight + 1);
-  }
-
-  double c3Cost(int inFlight, long now) {
-    decay(now);
-    double service = Math.max(meanNanos - queueNanos, 20_000);
-    double queue = 1 + inFlight + queueNanos / service;
-    return meanNanos - service + queue * queue * queue * service;
-  }
-
   private void decay(long now) {
     long elapsed = now - decayedAtNanos;
     if (elapsed >= DECAY_STEP_NANOS) {
       double kept = 1 / (1 + elapsed / DECAY_NANOS);
       peakNanos =
           kept * Math.max(Math.min(peakNanos, ORDINARY_NANOS), peakNanos - elapsed / GRUDGE);
-      meanNanos *= kept;
-      queueNanos *= kept;
       decayedAtNanos = now;
     }
   }

@@ -189,9 +189,8 @@ public final class Peer {
 
   private void learn(Kind kind, Reply reply, long latencyNanos, long now) {
     if (reply instanceof Reply.Held held) {
-      long queuedNanos = 1000L * held.queueMicros();
-      latency(kind).record(latencyNanos, queuedNanos, now);
-      valueLatency.raise(queuedNanos, now);
+      latency(kind).record(latencyNanos, now);
+      valueLatency.raise(1000L * held.queueMicros(), now);
       patience.record(kind, latencyNanos);
       report.record(latencyNanos);
       if (report.isDue(now)) {

@@ -62,7 +62,8 @@ public final class ReplicaChoice {
         if (standing <= bestStanding) {
           Peer peer = route.voter(index);
           int inFlight = peer.inFlight(kind, now);
-          double cost = trickle && inFlight == 0 ? 0 : cost(peer.latency(kind), inFlight, now);
+          double cost =
+              trickle && inFlight == 0 ? 0 : peer.latency(kind).peakNanos(now) * (inFlight + 1);
           cost += peer.ramp.admits(slot, now) ? 0 : WARMING_COST_NANOS;
           if (standing < bestStanding || cost < costToBeat) {
             best = index;
@@ -79,12 +80,6 @@ public final class ReplicaChoice {
   /** Whether a request that an operation could do without is likely to be answered. */
   public boolean isResponsive(Route route, int index, long now) {
     return !route.avoids(index, now) && !route.voter(index).isSilent(now);
-  }
-
-  private double cost(LatencyEstimate latency, int inFlight, long now) {
-    return settings.choice() == Choice.C3
-        ? latency.c3Cost(inFlight, now)
-        : latency.peakCost(inFlight, now);
   }
 
   private static int standing(Route route, int index, long now) {
