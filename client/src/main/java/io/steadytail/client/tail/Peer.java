@@ -192,7 +192,7 @@ public final class Peer {
       latency(kind).record(latencyNanos, now);
       valueLatency.raise(1000L * held.queueMicros(), now);
       patience.record(kind, latencyNanos);
-      report.record(latencyNanos);
+      report.record(latencyNanos, now);
       if (report.isDue(now)) {
         link.send(new Request.Latency(report.takeMicros(now)));
       }
