@@ -23,6 +23,7 @@
     <module>sim</module>
     <module>bench</module>
     <module>compat</module>
+    <module>faults</module>
   </modules>
 
   <properties>

@@ -1,0 +1,33 @@
+package io.steadytail.faults;
+
+import io.steadytail.faults.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Where a local cluster runs. */
+final class ClusterOptions {
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "A new folder, for the nodes, their logs and the record.")
+  Path dir = Path.of("");
+
+  @Option(names = "--port", description = "The first of 600 ports (default: ${DEFAULT-VALUE}).")
+  int port = 22_000;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A line for each node's config.")
+  List<String> settings = new ArrayList<>();
+
+  LocalCluster create(boolean firewalled) throws IOException {
+    Files.createDirectories(dir.toAbsolutePath().resolve("..").normalize());
+    return new LocalCluster(Files.createDirectory(dir), port, settings, firewalled);
+  }
+
+  Path record() {
+    return dir.resolve("record");
+  }
+}

@@ -1,0 +1,44 @@
+package io.steadytail.faults;
+
+import io.steadytail.faults.history.Note;
+import io.steadytail.faults.history.Recorder;
+import io.steadytail.faults.load.Load;
+import io.steadytail.faults.local.LocalCluster;
+import io.steadytail.faults.local.Operator;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+
+/** Starts a cluster and the load, lets a subclass disturb them, and checks the record. */
+abstract class LocalRun {
+  @Mixin ClusterOptions where = new ClusterOptions();
+  @Mixin LoadOptions clients = new LoadOptions();
+
+  abstract void disturb(LocalCluster cluster, Recorder recorder, Load load)
+      throws IOException, InterruptedException;
+
+  final int run(boolean firewalled) throws IOException, InterruptedException {
+    try (LocalCluster cluster = where.create(firewalled);
+        var recorder = new Recorder(where.record())) {
+      cluster.found(3);
+      var operator = new Operator(cluster, recorder);
+      operator.awaitHealthy();
+      try (var load =
+          new Load(
+              recorder,
+              cluster::addresses,
+              List.of(cluster.gateway().address()),
+              clients.rate,
+              clients.seed)) {
+        try {
+          operator.awaitHealed();
+          disturb(cluster, recorder, load);
+        } catch (IOException e) {
+          recorder.note(Note.Kind.BROKEN, e.toString());
+        }
+        load.finish();
+      }
+    }
+    return CheckCommand.check(where.record(), true);
+  }
+}

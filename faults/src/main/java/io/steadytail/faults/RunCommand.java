@@ -1,0 +1,67 @@
+package io.steadytail.faults;
+
+import io.steadytail.faults.history.Recorder;
+import io.steadytail.faults.load.Load;
+import io.steadytail.faults.local.Fault;
+import io.steadytail.faults.local.Firewall;
+import io.steadytail.faults.local.LocalCluster;
+import io.steadytail.faults.local.Nemesis;
+import io.steadytail.faults.local.Shell;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "run",
+    description =
+        "Runs recorded load on a local cluster under random faults, and checks the record.")
+final class RunCommand extends LocalRun implements Callable<Integer> {
+  private static final String IN_OWN_NETWORK = "STEADYTAIL_FAULTS_OWN_NETWORK";
+
+  @Option(
+      names = "--seconds",
+      description =
+          "How long to go on, once each fault has had a turn (default: ${DEFAULT-VALUE}).")
+  int seconds = 300;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      description =
+          "Some of ${COMPLETION-CANDIDATES} (default: all). CUT needs root, iproute2 and nftables.")
+  Set<Fault> faults = EnumSet.allOf(Fault.class);
+
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    boolean cuts = faults.contains(Fault.CUT);
+    if (!cuts || System.getenv(IN_OWN_NETWORK) != null) {
+      return run(cuts);
+    }
+    List<String> again = new ArrayList<>(Shell.steadytail("faults"));
+    again.addAll(Objects.requireNonNull(spec).root().commandLine().getParseResult().originalArgs());
+    var builder = new ProcessBuilder(Firewall.inNewNetwork(again)).inheritIO();
+    builder.environment().put(IN_OWN_NETWORK, "yes");
+    Process inner = builder.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy));
+    return inner.waitFor();
+  }
+
+  @Override
+  void disturb(LocalCluster cluster, Recorder recorder, Load load)
+      throws IOException, InterruptedException {
+    new Nemesis(cluster, recorder, load, EnumSet.copyOf(faults), clients.seed)
+        .run(Duration.ofSeconds(seconds));
+  }
+}

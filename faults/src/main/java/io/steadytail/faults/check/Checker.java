@@ -1,0 +1,96 @@
+package io.steadytail.faults.check;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.steadytail.faults.history.History;
+import io.steadytail.faults.history.Note;
+import io.steadytail.faults.history.Op;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Checks a whole record against every promise. */
+public final class Checker {
+  private static final int SHOWN = 5;
+
+  private final History history;
+  private final int keys;
+  private final List<Violation> violations = new ArrayList<>();
+
+  /** Expiry may be late unless {@code clocksRight}, but is never early and never undone. */
+  public Checker(History history, boolean clocksRight) {
+    this.history = history;
+    Map<String, List<Op>> byKey = history.ops().stream().collect(groupingBy(Op::key));
+    keys = byKey.size();
+    violations.addAll(
+        byKey.values().parallelStream()
+            .flatMap(ops -> new KeyCheck(ops, clocksRight).firstViolation().stream())
+            .toList());
+    checkNotes();
+  }
+
+  /** At most one for each key. */
+  public List<Violation> violations() {
+    return List.copyOf(violations);
+  }
+
+  private void checkNotes() {
+    Note planned = null;
+    for (Note note : history.notes()) {
+      if (note.kind() == Note.Kind.BROKEN) {
+        violations.add(new Violation(Promise.HEALS, note.toString(), List.of()));
+      } else if (note.kind() == Note.Kind.PLANNED) {
+        planned = note;
+      } else if (note.kind() == Note.Kind.PLANNED_END && planned != null) {
+        checkNoFailure(planned, note.time());
+      }
+    }
+    if (notes(Note.Kind.END).findAny().isEmpty()) {
+      violations.add(new Violation(Promise.HEALS, "the record has no last reading", List.of()));
+    }
+  }
+
+  private void checkNoFailure(Note change, long end) {
+    List<Op> failed =
+        history.ops().stream()
+            .filter(op -> !op.ok() && op.start() >= change.time() && op.end() <= end)
+            .toList();
+    if (!failed.isEmpty()) {
+      violations.add(
+          new Violation(
+              Promise.PLANNED_CHANGES,
+              failed.size() + " failed after " + change,
+              failed.stream().limit(SHOWN).toList()));
+    }
+  }
+
+  /** Prints what the record holds, and each promise's verdict. */
+  public void report(PrintStream out) {
+    out.printf("%,d operations on %,d keys%n", history.ops().size(), keys);
+    out.println("Outcomes: " + count(history.ops().stream(), op -> op.kind() + " " + op.outcome()));
+    out.println("Succeeded via: " + count(history.ops().stream().filter(Op::ok), Op::via));
+    out.println("Faults: " + count(notes(Note.Kind.FAULT), note -> note.text().split(" ", 2)[0]));
+    out.println("Planned changes: " + notes(Note.Kind.PLANNED).count());
+    for (Promise promise : Promise.values()) {
+      List<Violation> found = violations.stream().filter(v -> v.promise() == promise).toList();
+      out.printf("%-12s %s%n", found.isEmpty() ? "held" : "BROKEN " + found.size(), promise.text());
+      for (Violation violation : found.subList(0, Math.min(SHOWN, found.size()))) {
+        out.println("  " + violation.reason());
+        violation.evidence().forEach(op -> out.println("    " + op));
+      }
+    }
+  }
+
+  private Stream<Note> notes(Note.Kind kind) {
+    return history.notes().stream().filter(note -> note.kind() == kind);
+  }
+
+  private static <T> Map<String, Long> count(Stream<T> items, Function<T, String> label) {
+    return items.collect(groupingBy(label, TreeMap::new, counting()));
+  }
+}

@@ -1,0 +1,22 @@
+package io.steadytail.faults.check;
+
+/** What a record is checked against. */
+public enum Promise {
+  NOTHING_INVENTED("Nothing returned was never written"),
+  REFUSED_NOT_APPLIED("A refused write is never read"),
+  WRITES_SURVIVE("A read returns the last acknowledged write, or a newer one"),
+  DELETES_STAY("Deleted and expired keys never reappear"),
+  LINEARIZABLE("Operations on one key are linearizable"),
+  PLANNED_CHANGES("Planned changes fail no request"),
+  HEALS("The cluster heals by itself, and every key can be read at the end");
+
+  private final String text;
+
+  Promise(String text) {
+    this.text = text;
+  }
+
+  public String text() {
+    return text;
+  }
+}

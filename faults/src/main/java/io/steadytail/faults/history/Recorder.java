@@ -1,0 +1,61 @@
+package io.steadytail.faults.history;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** Writes a record, one line for each operation or note. Thread-safe. */
+public final class Recorder implements AutoCloseable {
+  private final long origin = System.nanoTime();
+  private final Writer out;
+  private long succeeded;
+  private long failed;
+
+  public Recorder(Path file) throws IOException {
+    out = Files.newBufferedWriter(file);
+    note(Note.Kind.INFO, "began at " + Instant.now());
+  }
+
+  public long now() {
+    return System.nanoTime() - origin;
+  }
+
+  public synchronized void add(Op op) {
+    if (op.ok()) {
+      succeeded++;
+    } else {
+      failed++;
+    }
+    write(op.toString());
+  }
+
+  public synchronized void note(Note.Kind kind, String text) {
+    write(new Note(now(), kind, text).toString());
+    System.out.printf(
+        "%7.1f s  %,d ok, %,d failed  %s %s%n", now() / 1e9, succeeded, failed, kind, text);
+  }
+
+  public synchronized long succeeded() {
+    return succeeded;
+  }
+
+  public synchronized long failed() {
+    return failed;
+  }
+
+  private void write(String line) {
+    try {
+      out.append(line).append('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    out.close();
+  }
+}

@@ -1,0 +1,72 @@
+package io.steadytail.faults.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.client.RefusedException;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.faults.history.Op;
+import io.steadytail.faults.history.Recorder;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Records scans and backups as reads that last from the listing's start to its end. */
+record Listings(Recorder recorder, Workload workload) {
+  private static final int BACKUP_HEADER_BYTES = 32;
+
+  /**
+   * A key that exists throughout is listed once. So one that is left out counts as read absent, and
+   * one that is listed twice as garbled. Returns whether the scan was completed.
+   */
+  boolean scan(SteadytailClient client, BooleanSupplier goOn) {
+    List<String> keys = workload.lastingKeys();
+    long start = recorder.now();
+    Map<String, Integer> listed = new HashMap<>();
+    for (long cursor = 0; goOn.getAsBoolean(); LockSupport.parkNanos(20_000_000)) {
+      try {
+        var page = client.scan(cursor, 500);
+        page.keys().forEach(key -> listed.merge(new String(key, UTF_8), 1, Integer::sum));
+        cursor = page.nextCursor();
+      } catch (RefusedException _) {
+        continue; // A cursor stays valid.
+      }
+      if (cursor == 0) {
+        for (String key : keys) {
+          if (listed.getOrDefault(key, 0) != 1) {
+            read(key, listed.containsKey(key) ? Op.GARBLED : Op.ABSENT, start, "scan");
+          }
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Each key in a backup has a value that it held at some time during the run. */
+  void backup(Path file, long start) throws IOException {
+    Map<String, Long> saved = new HashMap<>();
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      in.skipNBytes(BACKUP_HEADER_BYTES);
+      for (int keyBytes = in.readShort(); keyBytes >= 0; keyBytes = in.readShort()) {
+        int valueBytes = in.readInt();
+        in.skipNBytes(Long.BYTES); // The expiry.
+        String key = new String(in.readNBytes(keyBytes), UTF_8);
+        saved.put(key, Values.numberOf(key, in.readNBytes(valueBytes)));
+        in.skipNBytes(Integer.BYTES); // The check.
+      }
+    }
+    workload.allKeys().forEach(key -> saved.putIfAbsent(key, Op.ABSENT));
+    saved.forEach((key, value) -> read(key, value, start, "backup"));
+  }
+
+  private void read(String key, long value, long start, String via) {
+    recorder.add(new Op(Op.Kind.GET, key, value, Op.Outcome.OK, start, recorder.now(), 0, via));
+  }
+}

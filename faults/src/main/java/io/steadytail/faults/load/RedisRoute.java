@@ -1,0 +1,121 @@
+package io.steadytail.faults.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.faults.history.Op.Kind;
+import io.steadytail.faults.history.Op.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Protocol.Command;
+import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** The Redis protocol, on one bare connection at a time, with the requests pipelined. */
+final class RedisRoute implements Route {
+  private static final int TIMEOUT_MILLIS = 3_000;
+
+  private final String name;
+  private final Supplier<List<String>> addresses;
+  private String address = "";
+  private @Nullable Connection connection;
+
+  RedisRoute(String name, Supplier<List<String>> addresses) {
+    this.name = name;
+    this.addresses = addresses;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public List<Answer> send(List<Request> requests) {
+    Outcome ifBroken = Outcome.REFUSED;
+    try {
+      Connection open = connect();
+      ifBroken = Outcome.UNCERTAIN;
+      requests.forEach(request -> write(open, request));
+      List<Object> replies = open.getMany(requests.size());
+      return IntStream.range(0, requests.size())
+          .mapToObj(i -> answer(requests.get(i), replies.get(i)))
+          .toList();
+    } catch (JedisConnectionException e) {
+      close();
+      return Collections.nCopies(requests.size(), Answer.failed(ifBroken, e));
+    }
+  }
+
+  private Connection connect() {
+    List<String> choices = addresses.get();
+    var random = ThreadLocalRandom.current();
+    if (connection == null || !choices.contains(address) || random.nextInt(500) == 0) {
+      close();
+      address = choices.get(random.nextInt(choices.size()));
+      connection = new Connection(HostAndPort.from(address));
+      connection.connect();
+      connection.setSoTimeout(TIMEOUT_MILLIS);
+    }
+    return connection;
+  }
+
+  private static void write(Connection connection, Request request) {
+    List<byte[]> arguments = new ArrayList<>();
+    for (int i = 0; i < request.keys().size(); i++) {
+      arguments.add(request.key(i));
+      if (request.kind() == Kind.PUT) {
+        arguments.add(request.value(i));
+      }
+    }
+    if (request.ttlMillis() > 0) {
+      arguments.add("PX".getBytes(UTF_8));
+      arguments.add(Long.toString(request.ttlMillis()).getBytes(UTF_8));
+    }
+    boolean one = request.keys().size() == 1;
+    Command command =
+        switch (request.kind()) {
+          case GET -> one ? Command.GET : Command.MGET;
+          case PUT -> one ? Command.SET : Command.MSET;
+          case DELETE -> Command.DEL;
+        };
+    connection.sendCommand(command, arguments.toArray(byte[][]::new));
+  }
+
+  private static Answer answer(Request request, @Nullable Object reply) {
+    if (reply instanceof JedisDataException error) {
+      return switch (String.valueOf(error.getMessage()).split(" ", 2)[0]) {
+        case "TRYAGAIN" -> Answer.failed(Outcome.REFUSED, error);
+        case "UNCERTAIN" -> Answer.failed(Outcome.UNCERTAIN, error);
+        default -> throw new IllegalStateException("an undocumented reply to " + request, error);
+      };
+    }
+    if (request.kind() != Kind.GET) {
+      return Answer.ok(List.of());
+    }
+    List<?> values = reply instanceof List<?> several ? several : Collections.singletonList(reply);
+    return Answer.ok(
+        IntStream.range(0, request.keys().size())
+            .mapToObj(i -> Values.numberOf(request.keys().get(i), (byte[]) values.get(i)))
+            .toList());
+  }
+
+  @Override
+  public void close() {
+    Connection old = connection;
+    connection = null;
+    try {
+      if (old != null) {
+        old.close();
+      }
+    } catch (JedisConnectionException _) {
+      // It was broken already, and its requests are recorded as uncertain.
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.steadytail.faults.load;
+
+import io.steadytail.faults.history.Op.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses requests. Each family of keys exposes something else. Thread-safe.
+ *
+ * <ul>
+ *   <li>{@code race}: all clients put, delete, expire and read the same few keys, which move on.
+ *   <li>{@code kept}: the same without removals, so that no uncertain delete can excuse a loss.
+ *   <li>{@code once}: written once, so that no later write can hide a loss.
+ *   <li>{@code gone}: written, then deleted or expired, and now and then written again much later,
+ *       when the tombstone has been purged.
+ *   <li>{@code own}: one client's pipelines, whose order is then known.
+ * </ul>
+ */
+final class Workload {
+  private static final int RACED_KEYS = 1_000;
+  private static final long FOCUS_NANOS = 200_000_000;
+
+  private final String prefix;
+  private final int clients;
+  private final AtomicLong values = new AtomicLong(1);
+  private final AtomicInteger once = new AtomicInteger(1);
+  private final AtomicInteger gone = new AtomicInteger(1);
+
+  Workload(String prefix, int clients) {
+    this.prefix = prefix;
+    this.clients = clients;
+  }
+
+  /** One request, or a pipeline of them on the client's own key. */
+  List<Request> next(int client, boolean multiKeyWrites, RandomGenerator random) {
+    int dice = random.nextInt(100);
+    if (dice < 3) {
+      return pipeline(key("own", client), random);
+    }
+    if (dice < 60) {
+      return List.of(race(dice < 40, multiKeyWrites, random));
+    }
+    return List.of(dice < 80 ? once(random) : gone(random));
+  }
+
+  private List<Request> pipeline(String key, RandomGenerator random) {
+    List<String> keys = List.of(key);
+    Request second = random.nextBoolean() ? delete(keys) : put(keys, 0);
+    return List.of(put(keys, 0), second, Request.get(keys), put(keys, 0), Request.get(keys));
+  }
+
+  private Request race(boolean removes, boolean multiKeyWrites, RandomGenerator random) {
+    int dice = random.nextInt(100);
+    boolean reads = dice < 55;
+    int count = (reads || multiKeyWrites) && random.nextInt(8) == 0 ? random.nextInt(2, 5) : 1;
+    long first =
+        random.nextInt(5) == 0
+            ? random.nextInt(RACED_KEYS)
+            : System.nanoTime() / FOCUS_NANOS + random.nextInt(2);
+    List<String> keys =
+        IntStream.range(0, count)
+            .mapToObj(i -> key(removes ? "race" : "kept", Math.floorMod(first + i, RACED_KEYS)))
+            .toList();
+    if (reads) {
+      return Request.get(keys);
+    }
+    if (removes && dice < 67) {
+      return delete(keys);
+    }
+    return put(keys, removes && dice < 77 && count == 1 ? timeToLive(random) : 0);
+  }
+
+  private Request once(RandomGenerator random) {
+    return random.nextInt(3) == 0
+        ? put(List.of(key("once", once.getAndIncrement())), 0)
+        : Request.get(List.of(key("once", earlier(once, random))));
+  }
+
+  private Request gone(RandomGenerator random) {
+    int dice = random.nextInt(20);
+    if (dice < 5) {
+      return put(List.of(key("gone", gone.getAndIncrement())), dice < 2 ? timeToLive(random) : 0);
+    }
+    List<String> keys = List.of(key("gone", earlier(gone, random)));
+    if (dice < 10) {
+      return delete(keys);
+    }
+    return dice == 10 ? put(keys, 0) : Request.get(keys);
+  }
+
+  /** Half of the time a recent key, and otherwise one of any age. */
+  private static int earlier(AtomicInteger counter, RandomGenerator random) {
+    int count = counter.get();
+    return count - 1 - random.nextInt(random.nextBoolean() ? Math.min(count, 300) : count);
+  }
+
+  /** Some values outlive the run, to show an expiry that a wrong clock brings forward. */
+  private static long timeToLive(RandomGenerator random) {
+    return switch (random.nextInt(4)) {
+      case 0 -> random.nextLong(1, 100);
+      case 1 -> random.nextLong(100, 3_000);
+      case 2 -> random.nextLong(3_000, 60_000);
+      default -> 12 * 3_600_000;
+    };
+  }
+
+  private Request put(List<String> keys, long ttlMillis) {
+    return new Request(Kind.PUT, keys, values.getAndAdd(keys.size()), ttlMillis);
+  }
+
+  private static Request delete(List<String> keys) {
+    return new Request(Kind.DELETE, keys, 0, 0);
+  }
+
+  /** The keys so far that nothing ever removes. */
+  List<String> lastingKeys() {
+    return Stream.concat(family("kept", RACED_KEYS), family("once", once.get())).toList();
+  }
+
+  List<String> allKeys() {
+    List<String> keys = new ArrayList<>(lastingKeys());
+    family("race", RACED_KEYS).forEach(keys::add);
+    family("gone", gone.get()).forEach(keys::add);
+    family("own", clients).forEach(keys::add);
+    return keys;
+  }
+
+  private Stream<String> family(String name, int count) {
+    return IntStream.range(0, count).mapToObj(i -> key(name, i));
+  }
+
+  private String key(String family, int number) {
+    return prefix + family + "/" + number;
+  }
+}

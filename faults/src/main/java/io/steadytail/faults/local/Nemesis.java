@@ -1,0 +1,176 @@
+package io.steadytail.faults.local;
+
+import io.steadytail.faults.history.Note;
+import io.steadytail.faults.history.Recorder;
+import io.steadytail.faults.load.Load;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Deals out faults in shuffled rounds. The cluster must heal after each, so at most one disk is
+ * ever lost. Outages, which lose no disk, also strike while it is healing.
+ */
+public final class Nemesis {
+  private static final int MOST_NODES = 6;
+
+  private final LocalCluster cluster;
+  private final Recorder recorder;
+  private final Load load;
+  private final Set<Fault> kinds;
+  private final Random random;
+  private final Operator operator;
+  private final Outages outages;
+
+  public Nemesis(LocalCluster cluster, Recorder recorder, Load load, Set<Fault> kinds, long seed) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.load = load;
+    this.kinds = kinds;
+    random = new Random(seed);
+    operator = new Operator(cluster, recorder);
+    outages = new Outages(cluster, operator, recorder, random);
+  }
+
+  /** Runs for about this long, but always completes the first round. */
+  public void run(Duration length) throws IOException, InterruptedException {
+    long end = recorder.now() + length.toNanos();
+    List<Fault> round = new ArrayList<>(kinds);
+    for (int i = 0; i < round.size() || recorder.now() < end; i++) {
+      if (i % round.size() == 0) {
+        Collections.shuffle(round, random);
+      }
+      inject(round.get(i % round.size()));
+      operator.awaitHealed();
+    }
+  }
+
+  private void inject(Fault fault) throws IOException, InterruptedException {
+    switch (fault) {
+      case KILL -> outages.kill();
+      case KILL_ALL -> outages.killAll();
+      case FREEZE -> outages.freeze();
+      case CUT -> outages.cut();
+      case OVERLAP -> outages.overlap();
+      case WIPE, ROLLBACK, DAMAGE -> loseDisk(fault);
+      case RESIZE -> resize();
+      case LOSE -> loseNode();
+      case RESTART -> restart();
+      case BACKUP -> backUp();
+    }
+  }
+
+  private void perhapsAnOutage() throws IOException, InterruptedException {
+    List<Fault> possible =
+        kinds.stream().filter(kind -> kind.compareTo(Fault.OVERLAP) <= 0).toList();
+    if (!possible.isEmpty() && random.nextInt(3) > 0) {
+      outages.pause(4_000);
+      inject(possible.get(random.nextInt(possible.size())));
+    }
+  }
+
+  private void loseDisk(Fault fault) throws IOException, InterruptedException {
+    Server node = outages.anyNode();
+    Path copy = node.file("copy");
+    // A copy from an earlier round may be minutes old, and so from before a purge or a move.
+    if (fault == Fault.ROLLBACK && !Files.exists(copy)) {
+      takeCopy(node);
+      outages.pause(8_000);
+    }
+    // With all nodes down together, the others can't have noticed what this one had.
+    List<Server> stopped = random.nextInt(4) == 0 ? cluster.members() : List.of(node);
+    operator.stop(stopped, true);
+    String detail = "";
+    if (fault == Fault.WIPE) {
+      Folders.delete(node.folder());
+    } else if (fault == Fault.ROLLBACK) {
+      Folders.delete(node.folder());
+      Files.move(copy, node.folder());
+    } else {
+      for (int i = random.nextInt(3); i >= 0; i--) {
+        detail += "; " + Folders.damage(node.folder(), random);
+      }
+    }
+    recorder.note(Note.Kind.FAULT, fault + " " + node + " with " + stopped + " stopped" + detail);
+    operator.start(stopped);
+    perhapsAnOutage();
+    if (fault == Fault.ROLLBACK) {
+      operator.awaitHealthy();
+      takeCopy(outages.anyNode());
+    }
+  }
+
+  private void takeCopy(Server node) throws IOException, InterruptedException {
+    node.signal("STOP");
+    Thread.sleep(200); // For system calls under way.
+    Folders.copy(node.folder(), node.file("copy"));
+    node.signal("CONT");
+  }
+
+  private void resize() throws IOException, InterruptedException {
+    int size = cluster.members().size();
+    if (size == LocalCluster.ZONES || (size < MOST_NODES && random.nextBoolean())) {
+      recorder.note(
+          Note.Kind.FAULT, "JOIN " + cluster.add(random.nextInt(1, MOST_NODES - size + 1)));
+    } else {
+      Server node = operator.spare(random);
+      recorder.note(Note.Kind.FAULT, "LEAVE " + node);
+      operator.remove(node);
+    }
+    perhapsAnOutage();
+    perhapsAnOutage();
+  }
+
+  private void loseNode() throws IOException, InterruptedException {
+    if (cluster.members().size() == LocalCluster.ZONES) {
+      recorder.note(Note.Kind.FAULT, "JOIN " + cluster.add(1));
+      operator.awaitHealthy();
+    }
+    Server node = operator.spare(random);
+    recorder.note(Note.Kind.FAULT, "LOSE " + node);
+    operator.stop(List.of(node), true);
+    operator.remove(node);
+    perhapsAnOutage();
+    cluster.start(node);
+    operator.awaitHealthy();
+    for (int i = 0; i < 60 && node.isRunning(); i++) {
+      Thread.sleep(1_000);
+    }
+    if (node.isRunning()) {
+      throw new IOException(node + " came back after its removal, and keeps running");
+    }
+    Folders.delete(node.folder());
+  }
+
+  private void restart() throws IOException, InterruptedException {
+    Server node = outages.anyNode();
+    recorder.note(Note.Kind.PLANNED, "restart " + node);
+    operator.restartGently(node);
+    recorder.note(Note.Kind.PLANNED_END, "restart " + node);
+  }
+
+  private void backUp() throws IOException, InterruptedException {
+    Path file = cluster.dir().resolve("backup");
+    recorder.note(Note.Kind.FAULT, "BACKUP");
+    long start = recorder.now();
+    var backup = new FutureTask<>(() -> cluster.admin("backup", file.toString()));
+    Thread.startVirtualThread(backup);
+    Thread.sleep(2_000);
+    outages.kill();
+    try {
+      backup.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    load.recordBackup(file, start);
+    Files.delete(file);
+  }
+}

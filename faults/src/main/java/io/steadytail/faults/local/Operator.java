@@ -1,0 +1,128 @@
+package io.steadytail.faults.local;
+
+import io.steadytail.faults.history.Note;
+import io.steadytail.faults.history.Recorder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** What an operator does: starts and stops processes, changes the membership, and waits. */
+public final class Operator {
+  private static final long HEALING_NANOS = 300_000_000_000L;
+  private static final int QUIET_TRIES = 60;
+
+  private final LocalCluster cluster;
+  private final Recorder recorder;
+
+  public Operator(LocalCluster cluster, Recorder recorder) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+  }
+
+  void stop(List<Server> servers, boolean forcibly) throws InterruptedException {
+    servers.forEach(this::noteIfDead);
+    servers.forEach(server -> server.end(forcibly));
+    for (Server server : servers) {
+      server.awaitEnd();
+    }
+  }
+
+  void start(List<Server> servers) throws IOException {
+    for (Server server : servers) {
+      cluster.start(server);
+    }
+  }
+
+  private boolean noteIfDead(Server server) {
+    boolean died = server.hasDied();
+    if (died) {
+      recorder.note(Note.Kind.BROKEN, server + " ended by itself: see " + server.file("log"));
+    }
+    return died;
+  }
+
+  /** Waits until the status is healthy and balanced, and shows exactly the expected nodes. */
+  public void awaitHealthy() throws IOException, InterruptedException {
+    long start = recorder.now();
+    String last = "";
+    while (recorder.now() - start < HEALING_NANOS) {
+      List<Server> servers = new ArrayList<>(cluster.members());
+      servers.add(cluster.gateway());
+      if (servers.stream().anyMatch(Server::hasDied)) {
+        throw new IOException(servers.stream().filter(Server::hasDied).toList() + " ended unasked");
+      }
+      try {
+        JsonNode status = cluster.status();
+        List<String> serving =
+            status
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("serving").asBoolean())
+                .map(node -> node.path("name").asString())
+                .sorted()
+                .toList();
+        if (status.path("healthy").asBoolean()
+            && status.path("balanced").asBoolean()
+            && serving.equals(cluster.members().stream().map(Server::toString).sorted().toList())) {
+          recorder.note(
+              Note.Kind.INFO,
+              "%d nodes healthy after %.1f s"
+                  .formatted(serving.size(), (recorder.now() - start) / 1e9));
+          cluster.publish();
+          return;
+        }
+        last =
+            serving
+                + " serve, "
+                + status.path("movesLeft")
+                + " moves left, "
+                + status.path("problems");
+      } catch (IOException e) {
+        last = e.toString();
+      }
+      Thread.sleep(500);
+    }
+    throw new IOException("not healthy after five minutes: " + last);
+  }
+
+  /** Also waits for a second in which requests succeed and none fails, whichever way they go. */
+  public void awaitHealed() throws IOException, InterruptedException {
+    awaitHealthy();
+    for (int i = 0; i < QUIET_TRIES; i++) {
+      long failed = recorder.failed();
+      long succeeded = recorder.succeeded();
+      Thread.sleep(1_000);
+      if (recorder.failed() == failed && recorder.succeeded() > succeeded) {
+        return;
+      }
+    }
+    throw new IOException("requests still fail a minute after the status became healthy");
+  }
+
+  /** A node from the fullest zone, so that every zone keeps one. */
+  Server spare(RandomGenerator random) {
+    int zone =
+        cluster.members().stream()
+            .map(Server::zone)
+            .max(Comparator.comparingInt(z -> cluster.zone(z).size()))
+            .orElseThrow();
+    return cluster.zone(zone).get(random.nextInt(cluster.zone(zone).size()));
+  }
+
+  /** Starts to move a node's data away. From now on it may end at any time. */
+  void remove(Server node) throws IOException, InterruptedException {
+    cluster.forget(node);
+    cluster.admin("node", "remove", "--no-wait", node.toString());
+  }
+
+  void restartGently(Server node) throws IOException, InterruptedException {
+    cluster.unpublish(node);
+    cluster.admin("node", "drain", node.toString());
+    stop(List.of(node), false);
+    cluster.start(node);
+    awaitHealthy();
+  }
+}

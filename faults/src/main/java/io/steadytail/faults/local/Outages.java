@@ -1,0 +1,111 @@
+package io.steadytail.faults.local;
+
+import io.steadytail.faults.history.Note;
+import io.steadytail.faults.history.Recorder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Faults that lose no disk. Each is undone before its method returns. */
+record Outages(LocalCluster cluster, Operator operator, Recorder recorder, Random random) {
+  void kill() throws IOException, InterruptedException {
+    kill("KILL", List.of(random.nextInt(6) == 0 ? cluster.gateway() : anyNode()), 6_000);
+  }
+
+  void killAll() throws IOException, InterruptedException {
+    kill("KILL_ALL", cluster.members(), 1_000);
+  }
+
+  private void kill(String name, List<Server> servers, int mostMillis)
+      throws IOException, InterruptedException {
+    recorder.note(Note.Kind.FAULT, name + " " + servers);
+    operator.stop(servers, true);
+    pause(mostMillis);
+    operator.start(servers);
+  }
+
+  void freeze() throws IOException, InterruptedException {
+    List<Server> servers =
+        random.nextInt(6) == 0
+            ? List.of(cluster.gateway())
+            : shuffled().subList(0, random.nextInt(1, 3));
+    recorder.note(Note.Kind.FAULT, "FREEZE " + servers);
+    for (Server server : servers) {
+      server.signal("STOP");
+    }
+    pause(8_000);
+    for (Server server : servers) {
+      server.signal("CONT");
+    }
+  }
+
+  void overlap() throws IOException, InterruptedException {
+    List<Server> first = shuffled().subList(0, 2);
+    recorder.note(Note.Kind.FAULT, "OVERLAP " + first);
+    operator.stop(first.subList(0, 1), true);
+    Thread.sleep(2_000);
+    pause(6_000);
+    operator.stop(first.subList(1, 2), true);
+    // Either may come back first: the one that missed writes, or the one that has them.
+    for (Server node : random.nextBoolean() ? first : first.reversed()) {
+      cluster.start(node);
+      pause(8_000);
+    }
+  }
+
+  void cut() throws IOException, InterruptedException {
+    var firewall = new Firewall();
+    // One cut follows another at once, so that no healing comes between.
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      recorder.note(Note.Kind.FAULT, "CUT " + planCut(firewall));
+      firewall.apply();
+      Thread.sleep(500);
+      pause(7_000);
+      recorder.note(Note.Kind.INFO, "the cut dropped " + firewall.packetsDropped() + " packets");
+    }
+    firewall.apply();
+  }
+
+  private String planCut(Firewall firewall) {
+    List<Server> nodes = shuffled();
+    int victim = nodes.getFirst().port();
+    List<Integer> others = new ArrayList<>(nodes.stream().skip(1).map(Server::port).toList());
+    int reach = random.nextInt(4);
+    if (reach == 0) {
+      others.subList(1, others.size()).clear();
+    } else if (reach == 1) {
+      others.addAll(List.of(Firewall.CLIENTS, cluster.gateway().port()));
+    } else if (reach == 2) {
+      // The Java clients and the gateway now see different pairs of replicas.
+      firewall.drop(Firewall.CLIENTS, others.getFirst(), 100);
+      others.add(cluster.gateway().port());
+    }
+    String way = List.of("both ways", "both ways", "outward", "inward").get(random.nextInt(4));
+    int percent = random.nextInt(5) == 0 ? 20 : 100;
+    for (int other : others) {
+      if (!way.equals("inward")) {
+        firewall.drop(victim, other, percent);
+      }
+      if (!way.equals("outward")) {
+        firewall.drop(other, victim, percent);
+      }
+    }
+    return "%s from ports %s, %d%% %s".formatted(nodes.getFirst(), others, percent, way);
+  }
+
+  Server anyNode() {
+    return shuffled().getFirst();
+  }
+
+  private List<Server> shuffled() {
+    List<Server> nodes = new ArrayList<>(cluster.members());
+    Collections.shuffle(nodes, random);
+    return nodes;
+  }
+
+  void pause(int mostMillis) throws InterruptedException {
+    Thread.sleep(random.nextInt(mostMillis));
+  }
+}

@@ -1,0 +1,38 @@
+package io.steadytail.faults.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs other programs. */
+public final class Shell {
+  private Shell() {}
+
+  /** A command line of the product's launcher. */
+  public static List<String> steadytail(String... arguments) {
+    String launcher =
+        Path.of(System.getProperty("steadytail.home"), "bin", "steadytail").toString();
+    return Stream.concat(Stream.of(launcher), Stream.of(arguments)).toList();
+  }
+
+  static String run(String... command) throws IOException, InterruptedException {
+    return run(List.of(command));
+  }
+
+  /** Returns what the command printed, or throws if it fails or takes ten minutes. */
+  static String run(List<String> command) throws IOException, InterruptedException {
+    List<String> limited = Stream.concat(Stream.of("timeout", "600"), command.stream()).toList();
+    Process process = new ProcessBuilder(limited).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException(
+          String.join(" ", command)
+              + " failed: "
+              + output.substring(Math.max(0, output.length() - 1_000)));
+    }
+    return output;
+  }
+}
