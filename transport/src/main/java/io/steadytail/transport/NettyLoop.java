@@ -32,7 +32,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public NettyLoop(String threadName, Consumer<Throwable> onFatal) {
     this.onFatal = onFatal;
     turns = new Turns(threadName);
-    turns.execute(() -> {}); // Netty starts the thread at its first task.
+    turns.execute(ShortSlices::request); // Netty starts the thread at its first task.
   }
 
   @Override
