@@ -87,6 +87,13 @@ final class DialledLink implements Link {
     }
   }
 
+  /** As the kernel measures it, or zero if the link has been too quiet to tell. */
+  long recentRoundTripNanos() {
+    return attempt != null && isUp() && attempt.silentTicks <= 1
+        ? Sockets.roundTripNanos(attempt.channel)
+        : 0;
+  }
+
   /** Looking up a name can block, so it happens away from the loop. */
   void dial() {
     CompletableFuture.supplyAsync(

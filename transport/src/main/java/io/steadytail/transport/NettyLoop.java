@@ -26,6 +26,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
   private final Consumer<Throwable> onFatal;
+  private final FlushSpacing spacing = new FlushSpacing();
   private final Turns turns;
 
   /** {@code onFatal} hears of whatever a task, a timer or a receiver throws. */
@@ -95,6 +96,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  /** Spaces flushes to suit the round trips of the loop's sockets. Call it on the loop. */
+  public void onRoundTrips(long[] nanos) {
+    spacing.onRoundTrips(nanos);
+  }
+
   void guarded(Runnable task) {
     try {
       task.run();
@@ -110,6 +116,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final class Turns extends SingleThreadIoEventLoop {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
+    private boolean wakeUpDue;
 
     Turns(String name) {
       super(null, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
@@ -131,9 +138,27 @@ public final class NettyLoop implements Loop, AutoCloseable {
       if (!tasks.isEmpty()) {
         runTasks();
       }
+      if (flushes.isEmpty() || mustGather()) {
+        return;
+      }
       for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {
         guarded(flush);
       }
+    }
+
+    private boolean mustGather() {
+      long wait = spacing.isOn() && !isShuttingDown() ? spacing.waitNanos(System.nanoTime()) : 0;
+      if (wait > 0 && !wakeUpDue) {
+        wakeUpDue = true;
+        Future<?> _ =
+            schedule(
+                () -> {
+                  wakeUpDue = false;
+                },
+                wait,
+                TimeUnit.NANOSECONDS);
+      }
+      return wait > 0;
     }
 
     private void runTasks() {

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final long LOG_GAP_NANOS = 10_000_000_000L;
+  private static final int TICKS_PER_SAMPLE = 10;
 
   private final NettyLoop loop;
   private final Codecs codecs;
@@ -27,6 +28,8 @@ public final class NettyNetwork implements Network {
 
   private @Nullable Receiver listener;
   private boolean ticking;
+  private volatile boolean gathers;
+  private long ticks;
   private long loggedNanos;
   private @Nullable Endpoint refusedBy;
   private volatile @Nullable String lastRefusal;
@@ -62,6 +65,15 @@ public final class NettyNetwork implements Network {
    */
   public @Nullable String lastRefusal() {
     return lastRefusal;
+  }
+
+  /**
+   * Turns on {@link FlushSpacing}, for a loop that only sends requests. A node's replies need none:
+   * they leave in the batches that the requests came in.
+   */
+  public NettyNetwork gatheringRequests() {
+    gathers = true;
+    return this;
   }
 
   public NettyLoop loop() {
@@ -112,6 +124,13 @@ public final class NettyNetwork implements Network {
 
   private void tick() {
     dialled.forEach(DialledLink::tick);
+    if (gathers && ++ticks % TICKS_PER_SAMPLE == 0) {
+      loop.onRoundTrips(
+          dialled.stream()
+              .mapToLong(DialledLink::recentRoundTripNanos)
+              .filter(nanos -> nanos > 0)
+              .toArray());
+    }
     loop.schedule(DialledLink.TICK_NANOS, this::tick);
   }
 }

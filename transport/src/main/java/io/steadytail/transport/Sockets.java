@@ -37,6 +37,13 @@ public final class Sockets {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
+  /** Zero where the system doesn't say. */
+  public static long roundTripNanos(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? socket.tcpInfo().rtt() * 1000
+        : 0;
+  }
+
   /** Sets a socket up for many small messages that must not wait. */
   public static void tune(Channel channel) {
     // BBR paces bursts, and cuts the window to four packets for 200 ms every ten seconds. Reno does

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,17 @@ public final class EchoTarget implements Target {
     for (int i = 0; i < threads; i++) {
       NettyLoop loop = new NettyLoop("echo-" + i, Throwable::printStackTrace);
       loops.add(loop);
-      callers.add(servers.stream().map(server -> connect(loop, server)).toList());
+      List<Caller> ofLoop = servers.stream().map(server -> connect(loop, server)).toList();
+      callers.add(ofLoop);
+      var _ =
+          loop.eventLoop()
+              .scheduleAtFixedRate(
+                  () ->
+                      loop.onRoundTrips(
+                          ofLoop.stream().mapToLong(Caller::roundTripNanos).toArray()),
+                  1,
+                  1,
+                  TimeUnit.SECONDS);
     }
   }
 

@@ -28,6 +28,10 @@ abstract class EchoWire extends ByteToMessageDecoder {
 
   abstract void onFrame(int replyBytes);
 
+  final long roundTripNanos() {
+    return Sockets.roundTripNanos(channel);
+  }
+
   final void send(int bytes, int replyBytes) {
     if (unsent == null) {
       ByteBuf batch = channel.alloc().directBuffer(4096);

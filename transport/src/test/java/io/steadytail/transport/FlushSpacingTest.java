@@ -1,0 +1,27 @@
+package io.steadytail.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FlushSpacingTest {
+  private static final long MILLI = 1_000_000;
+
+  private final FlushSpacing spacing = new FlushSpacing();
+
+  @Test
+  void oneSlowPeerOnAFastNetworkDelaysNothing() {
+    spacing.onRoundTrips(new long[] {40 * MILLI, MILLI / 10, MILLI / 5});
+
+    assertThat(spacing.isOn()).isFalse();
+  }
+
+  @Test
+  void onASlowNetworkOnlyAFlushRightAfterAnotherWaits() {
+    spacing.onRoundTrips(new long[] {4 * MILLI});
+
+    assertThat(spacing.waitNanos(10 * MILLI)).isZero();
+    assertThat(spacing.waitNanos(10 * MILLI + 100_000)).isEqualTo(400_000);
+    assertThat(spacing.waitNanos(11 * MILLI)).isZero();
+  }
+}
