@@ -63,6 +63,26 @@ class FootprintTest {
   }
 
   @Test
+  void whileCompactionIsHeldAReadStillCostsOneDiskReadAndTheTailStaysShort() {
+    rig.sliceDelayNanos = work -> work == Work.FOREGROUND ? 0 : 30_000_000_000L;
+    rig.open();
+    for (int i = 0; i < 3000; i++) {
+      rig.put(0, name(i % 500), value(i, 500));
+      rig.sync();
+    }
+    for (int i = 2500; i < 3000; i++) {
+      assertThat(rig.read(0, name(i % 500))).isEqualTo(value(i, 500));
+    }
+    EngineStats held = rig.store.stats();
+    assertThat(held.runs()).isGreaterThan(50);
+    assertThat(held.valueDiskReads()).isLessThanOrEqualTo(500);
+    assertThat(held.tailBytes()).isLessThan(3 * rig.settings.maxTailBytes());
+    rig.sliceDelayNanos = _ -> 0;
+    rig.rest(40);
+    assertThat(rig.store.stats().runs()).isLessThan(5);
+  }
+
+  @Test
   void diskAndMemoryReturnAfterEverythingIsDeleted() {
     int keys = 150_000;
     rig.settings = EngineSettings.defaults(16 * MIB, 64 * MIB);

@@ -37,6 +37,21 @@ class RandomFaultsTest {
   }
 
   @Test
+  void readErrorsThatPassLoseNothing() {
+    eachRound(
+        work -> {
+          work.valuesMayBeDamaged = true;
+          work.rig.disk.failReads(work.random.nextDouble(0.3, 1.3));
+          work.run(work.random.nextInt(600));
+          work.rig.rest(3);
+          work.rig.disk.heal();
+          work.valuesMayBeDamaged = false;
+          work.checkEverything();
+          crashAndCheck(work);
+        });
+  }
+
+  @Test
   void fullDiskLosesNothingAndNeedsNoRestart() {
     eachRound(
         work -> {

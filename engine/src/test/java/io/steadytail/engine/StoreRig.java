@@ -10,7 +10,6 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
-import io.steadytail.testkit.UnlimitedPacer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /** A store on a simulated disk, with blocking forms of its calls. */
 final class StoreRig {
@@ -30,6 +30,7 @@ final class StoreRig {
   final TreeSet<String> reportedDamage = new TreeSet<>();
   EngineSettings settings = EngineSettings.tiny();
   UUID clusterId = CLUSTER;
+  ToLongFunction<Work> sliceDelayNanos = _ -> 0;
   LsmStore store;
 
   private SimLoop loop;
@@ -64,7 +65,7 @@ final class StoreRig {
     LsmStore.open(
         loop,
         disk.mount(loop),
-        new UnlimitedPacer(loop),
+        new SlowPacer(loop, work -> sliceDelayNanos.applyAsLong(work)),
         settings,
         clusterId,
         new Completion<>() {

@@ -40,6 +40,8 @@ final class Workload {
     keys = 4 << random.nextInt(8);
     maxValueBytes = 16 << random.nextInt(8);
     burst = 1 << random.nextInt(6);
+    long maxDelayNanos = seed % 2 == 0 ? 1 : 100_000L << (seed % 9);
+    rig.sliceDelayNanos = _ -> rig.world.random().nextLong(maxDelayNanos);
   }
 
   void run(int calls) {
