@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.testkit.SimDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -94,18 +95,17 @@ class DamageTest {
     }
     rig.rest(70);
     rig.put(0, "deleted", null);
-    rig.rest(70);
+    rig.sync();
     assertThat(rig.store.purgeTombstones(0, Long.MAX_VALUE, 10)).isEqualTo(1);
     rig.rest(70);
     SimDisk.Snapshot sound = rig.disk.snapshot();
-    assertThat(files("run-")).hasSizeGreaterThan(2);
+    assertThat(files("run-")).hasSizeGreaterThan(1);
     for (String run : files("run-")) {
       rig.disk.rollBack(sound);
       rig.disk.remove(run);
       rig.open();
       assertThat(rig.store.hasLostKeys()).isTrue();
-      Entry left = rig.store.get(0, bytes("deleted"));
-      assertThat(left == null || left.isTombstone()).as(run).isTrue();
+      assertThat(rig.store.get(0, bytes("deleted"))).as(run).isNull();
     }
   }
 
@@ -121,6 +121,22 @@ class DamageTest {
     rig.kill();
     files("manifest-").forEach(rig.disk::remove);
     assertThat(rig.open().store.hasLostKeys()).isTrue();
+  }
+
+  @Test
+  void theOnlySoundManifestIsNotTheOneThatAPowerCutCanTear() {
+    for (int i = 0; i < 40; i++) {
+      rig.powerCycle(); // Openings make the manifest span sectors.
+    }
+    for (int i = 0; i < 400; i++) {
+      rig.kill();
+      rig.disk.flipBit(files("manifest-").get(i % 2), 300);
+      rig.beginOpening();
+      rig.world.runFor(Duration.ofNanos(rig.world.random().nextLong(12_000_000)));
+      rig.powerCycle();
+      assertThat(rig.store.hasLostKeys()).isFalse();
+      rig.world.runFor(Duration.ofMillis(200));
+    }
   }
 
   @Test

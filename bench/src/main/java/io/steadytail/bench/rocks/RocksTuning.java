@@ -56,7 +56,7 @@ final class RocksTuning {
     options.setProperty("min_blob_size", "256");
     options.setProperty("blob_file_size", "32M");
     options.setProperty("enable_blob_garbage_collection", "true");
-    options.setProperty("blob_garbage_collection_age_cutoff", "0.2");
+    options.setProperty("blob_garbage_collection_age_cutoff", "0.15");
     options.setProperty("blob_compaction_readahead_size", Integer.toString(SLICE_BYTES));
     options.setProperty("blob_cache", Long.toString(cacheBytes));
     options.setProperty("prepopulate_blob_cache", "kFlushOnly");
@@ -74,7 +74,7 @@ final class RocksTuning {
         "block_based_table_factory",
         "{block_cache="
             + blockCache
-            + ";filter_policy=bloomfilter:10;prepopulate_block_cache=kFlushOnly;"
+            + ";filter_policy=bloomfilter:10;prepopulate_block_cache=kFlushAndCompaction;"
             + "data_block_index_type=kDataBlockBinaryAndHash}");
     return options;
   }

@@ -60,7 +60,7 @@ final class Traffic {
   boolean ioThreads;
 
   @Option(names = "--rocks-mib-per-second", description = "RocksDB's rate limiter.")
-  long rocksMibPerSecond = 40;
+  long rocksMibPerSecond = 35;
 
   @Option(names = "--rocks", description = "An option of RocksDB's values, as NAME=VALUE.")
   Properties rocksOptions = new Properties();
