@@ -75,8 +75,7 @@ final class BlankFiles {
       return;
     }
     making = true;
-    int smallest = space.smallestSegmentBytes(minBytes);
-    int size = space.isFull() ? smallest : Math.max(smallest, space.segmentBytes());
+    int size = space.takeBlankBytes(minBytes);
     int fileId = catalog.takeNumber();
     Runnable finish =
         () ->

@@ -17,6 +17,9 @@ public final class Space {
   private int largestWriteBytes;
   private boolean measuring;
 
+  /** Caps new files just after opening, when writes may be waiting for the very first one. */
+  private int rampBytes;
+
   /** Prewritten files that hold nothing. */
   long blankBytes;
 
@@ -24,6 +27,7 @@ public final class Space {
     this.device = device;
     this.settings = settings;
     this.live = live;
+    rampBytes = 2 * settings.minSegmentBytes();
   }
 
   /** Small for a small, idle store; large enough to make changing segments rare in a busy one. */
@@ -73,6 +77,7 @@ public final class Space {
 
   public void tick() {
     recentBytes /= 2;
+    raiseRamp(rampBytes / 16);
     largestWriteBytes -= Math.ceilDiv(largestWriteBytes, 64);
   }
 
@@ -85,12 +90,15 @@ public final class Space {
     largestWriteBytes = Math.max(largestWriteBytes, bytes);
   }
 
-  int smallestSegmentBytes(int neededBytes) {
-    return wholeBlocks(Math.max(settings.minSegmentBytes(), neededBytes));
+  /** The size for the next new file. */
+  int takeBlankBytes(int neededBytes) {
+    int usual = Math.max(Math.min(segmentBytes(), rampBytes), 2 * largestWriteBytes);
+    raiseRamp(rampBytes / 2);
+    return wholeBlocks(Math.max(isFull() ? settings.minSegmentBytes() : usual, neededBytes));
   }
 
   boolean isTooSmall(int sizeBytes) {
-    return sizeBytes < Math.max(segmentBytes() / 4, largestWriteBytes);
+    return sizeBytes < Math.max(Math.min(segmentBytes(), rampBytes) / 4, largestWriteBytes);
   }
 
   public boolean isTooLarge(int sizeBytes) {
@@ -99,6 +107,10 @@ public final class Space {
 
   long maxBlankBytes() {
     return Math.max(2L * segmentBytes() + 2 * recentBytes, live.liveBytes() / 10);
+  }
+
+  private void raiseRamp(int bytes) {
+    rampBytes = Math.min(rampBytes + bytes, settings.maxSegmentBytes());
   }
 
   private long reserveBytes() {
