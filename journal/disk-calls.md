@@ -1,0 +1,37 @@
+# Threads or io_uring, and how often to sync
+
+## The problem
+
+In the first profile of the engine under one node's traffic, 24% of the samples were in context switches. The reading threads took 20% of the CPU for about 3,400 reads a second, and the log's thread 13%. A disk read woke a thread, slept, woke again and woke the loop.
+
+## Reads
+
+The ring is driven through the foreign-function API. The loop submits once a turn, and the ring's descriptor is in the loop's own epoll set, so no other thread is involved. A thread that waits for completions would have kept half the wake-ups.
+
+`bench engine --keys 400000 --cache-mib 1 --uniform-reads --reads 8000 --lookups 0 --writes 0 --seconds 30`, with and without `--io-threads`. An 8-core virtual machine; two runs each, side by side with the cores swapped; the last two windows of each:
+
+| | Cores | Less the 0.32 of an idle run, per read | p99, ms |
+|---|---|---|---|
+| Threads | 0.93 to 0.97 | 78 µs | 3.5 to 4.7 |
+| io_uring | 0.66 to 0.70 | 44 µs | 2.2 to 2.9 |
+
+Reads use the ring. The threads stay for buffered I/O, kernels before 6.1, and containers that forbid io_uring.
+
+## Writes
+
+The log's writes were also sent through the ring, with `RWF_DSYNC` (commit fb2c667; removed in b86ded7). At 10,000 writes a second on two shards, on a heavily shared machine, one run each:
+
+| | Cores, with reads | Cores, writes only |
+|---|---|---|
+| A thread, a batch every 1 ms | 1.05 | 0.64 |
+| The ring, 1 ms | 0.92 | 0.53 |
+| A thread, 2 ms | 1.06 | 0.58 |
+| The ring, 2 ms | | 0.56 |
+
+So it may save a tenth of a core. But the profile showed `file_update_time` running on the loop's thread. On a journalled file system that call can wait for the journal, and every read on the shard would wait with it. We didn't see such a stall, and chose not to risk it. A thread also leaves a plain `fdatasync` in a system-call trace.
+
+## The commit interval
+
+Each batch is padded to 4 KiB. Syncing as fast as the disk allows would write a block for every one or two values, so a batch that isn't full starts at least 1 ms after the last. A lone write on an idle shard doesn't wait.
+
+At 2 ms there were half the syncs, and 11% fewer bytes written in a minute (875 against 985 MB, with less of the cleaning done), but the CPU saved was within the noise. It would also double the time for which replicas disagree on a hot key, and slow clients that wait for each write. It stays at 1 ms.

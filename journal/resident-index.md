@@ -1,0 +1,42 @@
+# The index, the runs and cleaning
+
+## The problem
+
+A version read must never touch the disk. Catch-up needs each partition's keys in sequence order, scans need them in hash order, and a partition may hold ten keys or a million. All of it should fit 100 bytes a key and never pause the loop.
+
+## The index
+
+Two shapes were weighed, and one built.
+
+- A hash table with a linked list through its entries. Paging through changes has to walk the list from one end, growing the table pauses, and keys of many sizes need an allocator.
+- **Entries appended in sequence order to 2 KiB pages, under sorted leaves of hash tags.** An overwrite leaves a hole, and neighbouring pages are packed once they fit in one. A cursor is a binary search. The leaves are searched by interpolation, and they split one at a time.
+
+With 16-byte keys it takes 70 bytes a key when freshly loaded and 95 under uniform overwrites.
+
+The design called for runs sorted by key hash. They are sorted by sequence number instead, because nothing searches them. A flush is then the end of each partition's list, with no separate memtable to fill or sort, and loading is appending. A merge reads no run, since the index is already their merged form.
+
+Under the 60 MiB/s cap on two cores, 2 million keys reopen in 4.1 s and 20 million in 18.7 s (`bench engine --capped`, an 8-core virtual machine, one run each).
+
+The design also let runs spill to disk past the memory budget. That was left out: the store refuses new keys there.
+
+## Memory
+
+A lookup is cache misses: about 0.5 µs in a tight loop over 500,000 keys, and about 2.6 µs inside a running node on a busy machine. Huge pages were the obvious cure, and didn't help. CPU time on a shared machine, uniform keys:
+
+| Slabs | Lookup, ns | Slowest insert | Inserts over 1 ms, of 450,000 |
+|---|---|---|---|
+| 256 KiB from an arena | 480 to 760 | 2.4 ms | 1,208 |
+| 8 MiB from an arena, with and without huge pages | 400 to 620 | 38 and 48 ms | 59 |
+| 512 KiB, mapped | 380 to 770 | 2.7 ms | 1 |
+
+The surprise was the pauses. An arena zeroes what it allocates, and a page fault costs some 18 µs on this virtual machine. Mapped slabs take their faults one at a time.
+
+## Cleaning
+
+The usual cleaner parses a segment and looks up every record. Ours walks the index once for a batch of segments, and reads only where live values lie. It never has to find its way again after a damaged record, it knows the key of each damaged value, and the scrub is the same code. It takes a value from the cache when it can.
+
+Cleaning rests when the settled segments are 1.6 times their live bytes. With the tail, the spare segments and the runs, the folder is then about 1.85 times the data. The debt first reached its top urgency 0.25 of the data above that, and the folder went to 2.04 times. At 0.12 it peaked at 1.91.
+
+## Segment sizes
+
+One size can't serve both an empty shard among 240 on a machine and a shard that takes 25 MB/s. So segments follow the data and the write rate. One miss: after a bulk load and a restart there was no spare, and the first writes waited 1.6 s for 16 MiB to be prewritten at the scheduler's starting pace. New files now start at 512 KiB after an opening and grow by half each time.
