@@ -99,9 +99,9 @@ public final class Rig implements AutoCloseable {
     sidecars.add(startLogged(command, Map.of(), logs.resolve(name + ".log")).toHandle());
   }
 
-  /** Runs an operator's tool without taking CPU from the generator. */
+  /** Runs an operator's tool at a lower priority than the generator. */
   String runTool(List<String> command) throws IOException, InterruptedException {
-    List<String> words = new ArrayList<>(List.of("chrt", "--idle", "0"));
+    List<String> words = new ArrayList<>(List.of("nice", "-n", "10"));
     words.addAll(command);
     return Shell.run(words);
   }

@@ -41,7 +41,10 @@ public final class RigOptions {
   @Option(names = "--jvm", description = "More options for the nodes' JVMs.")
   String jvm = "";
 
-  /** The standard layout with the overrides applied. */
+  /** For a check on few cores, where optimising compilers would crowd out the nodes themselves. */
+public void compileLightly() { jvm += " -XX:TieredStopAtLevel=1"; }
+
+/** The standard layout with the overrides applied. */
   public Layout adjust(Layout standard) {
     return new Layout(
         nodes > 0 ? nodes : standard.nodes(),

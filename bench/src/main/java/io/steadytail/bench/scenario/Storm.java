@@ -24,7 +24,7 @@ final class Storm implements Scenario {
     stage.pass(seconds);
     stage.nodes().start(VICTIM);
     int started = stage.mark("started");
-    stage.await(120, () -> stage.latest().answered().get(VICTIM));
+    stage.await(30, () -> stage.latest().answered().get(VICTIM));
     double missed = liveBytes * stage.requests.shareWrittenSince(killedNanos);
 
     stage.deadline("votes", started, 30, () -> votes(stage.history.at(killed), stage.latest()));
