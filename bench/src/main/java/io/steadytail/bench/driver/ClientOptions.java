@@ -31,8 +31,8 @@ public final class ClientOptions {
 
   @Option(
       names = "--threads",
-      description = "The client's threads (default: half the cores, at most 4).")
-  int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      description = "The client's threads (default: 3/4 of the cores, at most 6).")
+  int threads = Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 1, 6);
 
   @Option(names = "--timeout-millis", description = "When a request fails (default: 1000).")
   int timeoutMillis = 1000;
