@@ -64,7 +64,11 @@ class FoundingTest {
     centre.machines.forEach(Machine::kill);
     for (Machine machine : centre.machines) {
       machine.wipe();
-      machine.start(); } centre.runFor(1); centre.tellAll(first); centre.runFor(10);
+      machine.start();
+    }
+    centre.runFor(1);
+    centre.tellAll(first);
+    centre.runFor(10);
 
     ClusterStatus status = centre.status();
     assertThat(status.unavailablePartitions()).isEqualTo(8);

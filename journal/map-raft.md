@@ -1,0 +1,59 @@
+# Raft for the map, on disks that may lie
+
+## The problem
+
+The design asks for a Raft library, running in the simulator, whose members trust no disk after a
+start. Two things stood in the way: libraries expect a blocking store, and the rule as written (R6)
+turned out to be too weak.
+
+## The library
+
+MicroRaft takes an executor, a clock, a random source and a transport, so it runs on a loop. Ratis was
+not tried. Reading 0.7's source showed two faults that a restarting member meets at once: a follower
+restored from a snapshot rejects the entry just after it for ever, and one that restarts within a term
+never starts an election. 0.9 has fixed both.
+
+Its store is synchronous. Ours keeps the whole state in memory (a snapshot and at most a few dozen
+entries), and rewrites one file at each flush without waiting. Outgoing messages and committed maps wait
+for that write instead. Nobody outside can tell the difference, and a new seat can start from a copy of
+the leader's file, so there are no learners.
+
+Considered and not built: seats that live only as long as their process, with no Raft file. That
+satisfies R6 for free, but every whole-cluster restart would need all nodes before the map could change.
+
+## Gaps in the rules, and in the library
+
+| Gap | How it showed | Cure | Test that fails without it |
+|---|---|---|---|
+| "Take the term and log of a majority of the others" is not enough with five seats. B acknowledges an entry, is rolled back, and recollects from C, D and E. Then C acknowledges, and the leader counts itself, the old B and C. B, D and E elect a leader without the entry | By reasoning from R5, then reproduced: two maps with one version | R5 for Raft. A start takes a number, the others record it before they answer, and every message carries the numbers. A seat that learns of a new one restarts MicroRaft, which drops what it had counted | `anAcknowledgementFromBeforeARollback...` |
+| MicroRaft counts a candidate's own vote even if it is not in its own list of seats. A removed seat gets into that state by recollecting | The random membership seeds: two leaders in one term, in about 1 of 40. 150 seeds of `MapChaosTest` had missed it | Such a seat never asks for votes | The membership seeds |
+| With four seats MicroRaft commits on two. A deposed leader that holds an uncommitted list of three or five can be elected by seats that miss those two. Every change of seats passes through four | By reading the source after the last one. The fork itself was not reproduced, only the commit on two | `TrueMajority` holds acknowledgements until three seats have the entry | `twoOfFourSeatsCommitNothing` |
+| A node that missed the founding message, and asked a seed instead, would count as a wiped disk, and two such would block a new cluster. A late founding message would make a wiped disk good | By reasoning | The founding message names a random token of each process, and seeds pass it on | `foundersThatHearFromASeedFirst...`, `aLateCharter...` |
+| With all three members of a partition removed, accepting the loss left the newcomer waiting for a whole source | `partitionsThatLostTwoOrThreeNodes...` | The replica's rule allows none, if all three losses are accepted | The same |
+
+With recollection switched off altogether, three tests of `MapQuorumTest` see the map fork.
+
+MicroRaft logs and swallows what its tasks throw. Its log, over 400 membership seeds with assertions on,
+showed no exception.
+
+A restart of any seat now costs an election. That pauses only the map.
+
+## Losing the quorum
+
+The design has two needs: giving up on a node while the map is frozen, and coming back from a lost
+group. One mechanism serves both. Every remaining node freezes its map under a new generation, the high
+half of the version, and the next map is merged from what they report.
+
+The first idea was to raise every epoch by a large step. That avoids reusing an epoch, but not the real
+danger: if replicas saw a promotion that no surviving map did, the old members would be put back after
+the leaver had dropped its data. So the replicas report their placements too. Without that,
+`aRebuiltMapGoesOnFromEpochsThatOnlyReplicasRemember` never becomes healthy again.
+
+The price is that all remaining nodes must answer. In return it is safe with no operator when no node
+is given up, so a group that lost most of its files rebuilds itself.
+
+## Not solved
+
+- A partition that is swapped when the map loses its leader stays on two voters until one returns.
+- If a rebuild dies half way and the old group then recovers, the frozen nodes follow no map until all
+  nodes are up at once, when they run the rebuild again.
