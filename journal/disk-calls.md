@@ -15,7 +15,7 @@ The ring is driven through the foreign-function API. The loop submits once a tur
 | Threads | 0.93 to 0.97 | 78 µs | 3.5 to 4.7 |
 | io_uring | 0.66 to 0.70 | 44 µs | 2.2 to 2.9 |
 
-Reads use the ring. The threads stay for buffered I/O, kernels before 6.1, and containers that forbid io_uring.
+Reads use the ring. The threads stay for buffered I/O, kernels before 5.19, and containers that forbid io_uring.
 
 ## Writes
 

@@ -66,8 +66,8 @@ final class Linux {
   }
 
   /** Returns how many it submitted, or minus the error's number. */
-  int enterRing(int ring, int toSubmit, int flags) {
-    return (int) call(IO_URING_ENTER, ring, toSubmit, 0, flags, 0, 0);
+  int enterRing(int ring, int toSubmit) {
+    return (int) call(IO_URING_ENTER, ring, toSubmit, 0, 0, 0, 0);
   }
 
   MemorySegment map(int descriptor, long offset, long bytes) throws IOException {

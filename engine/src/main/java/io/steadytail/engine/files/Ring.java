@@ -22,9 +22,8 @@ final class Ring {
 
   private static final int ENTRIES = 256;
 
-  // From linux/io_uring.h. Deferring keeps the kernel from interrupting the loop (Linux 6.1).
-  private static final int SINGLE_ISSUER_DEFER_TASKRUN = (1 << 12) | (1 << 13);
-  private static final int GET_EVENTS = 1;
+  // From linux/io_uring.h. Completions are posted at the loop's next system call (Linux 5.19).
+  private static final int COOP_TASKRUN = 1 << 8;
   private static final byte READ = 22;
   private static final long REQUESTS_OFFSET = 0x1000_0000;
   private static final int REQUEST_BYTES = 64;
@@ -54,12 +53,12 @@ final class Ring {
   private boolean closing;
   private boolean closed;
 
-  /** Call it on the loop, which is the only thread that the kernel then lets use it. */
+  /** Call it, and every method, on the loop. */
   Ring(Loop loop, Readiness readiness) throws IOException {
     this.loop = loop;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment parameters = arena.allocate(120, Long.BYTES);
-      parameters.set(JAVA_INT, 8, SINGLE_ISSUER_DEFER_TASKRUN);
+      parameters.set(JAVA_INT, 8, COOP_TASKRUN);
       descriptor = linux.setUpRing(ENTRIES, parameters);
       resultMask = parameters.get(JAVA_INT, 4) - 1;
       requestTailAt = parameters.get(JAVA_INT, 44);
@@ -75,7 +74,7 @@ final class Ring {
         freeSlots[i] = i;
       }
     }
-    stopWatching = readiness.watch(descriptor, this::enter);
+    stopWatching = readiness.watch(descriptor, this::reap);
   }
 
   boolean hasRoom() {
@@ -115,13 +114,19 @@ final class Ring {
     if (closed) {
       return;
     }
-    int submitted = linux.enterRing(descriptor, unsubmitted, GET_EVENTS);
+    int submitted = linux.enterRing(descriptor, unsubmitted);
     Invariant.check(
         submitted >= 0 || submitted == -Linux.EINTR || submitted == -Linux.EAGAIN,
         "the kernel takes the ring's requests");
     unsubmitted -= Math.max(0, submitted);
     if (unsubmitted > 0) {
       loop.execute(this::enter);
+    }
+  }
+
+  private void reap() {
+    if (closed) {
+      return;
     }
     for (int tail = (int) INT.getAcquire(queues, resultTailAt); resultHead != tail; ) {
       long at = resultsAt + (long) (resultHead & resultMask) * RESULT_BYTES;
