@@ -1,0 +1,62 @@
+# Hedging
+
+## The problem
+
+Hedges must rescue reads from a frozen node, and must not add more than 5% when every replica is slow. These conflict.
+At the moment of a freeze, two thirds of the node's partitions' reads wait for it, and its connections stay open.
+
+## Telling frozen from slow
+
+A replica answers version requests from memory, whatever its disk does. So a replica that sends nothing at all is
+stalled, and one that answers versions is alive. The coordinator acts on silence in three steps:
+
+| Silence | Action | Paid from |
+|---|---|---|
+| 1 ms | Stops choosing it, and probes it with a version request | |
+| 2 ms | Hedges the reads that wait for it | The budget's reserve |
+| 8 ms after a version request | Replaces them | Outside the budget, counted apart |
+
+Only about a millisecond of reads is ever stranded. The budget earns 4.5% of reads and saves one second of that, so a
+10-second window stays under 5%. Slow reads may spend only the upper half. In `TailTest`, in virtual time at 20,000 reads
+a second, no read takes 3 ms in a freeze. In one real run (three nodes on five cores of a virtual machine, 30,000 ops/s,
+one node stopped for 5 s) no operation failed, but that window's p99 was 9.4 ms against 2 to 3.5 in calm runs. The noise
+probe stalled for 12 ms in it. With the third replica out, 1.8% of reads also needed a write-back, and sealing split the stamps.
+
+Two first attempts failed those tests. One latency quantile for all requests let slow disks delay the discovery of a
+freeze to 5 ms, so versions now have their own. And judging lateness when a reply arrived blamed replicas for the client's
+own stalls, so only alarms judge it, after the sockets have been read.
+
+## Wrong guess: a budget makes hedges safe
+
+The model of [replica choice](replica-choice.md) showed budgeted hedges doing harm. With key affinity a hedge goes to a
+cold cache. So 4% more requests are many more disk reads, they evict useful values, and slower disks cause more hedges.
+Cells are p99 / p999 in ms:
+
+| Rule | Stalls, 4 clients | Stalls, 200 | One slow disk, 4 | One slow disk, 200 |
+|---|---|---|---|---|
+| First version: hedge at the 97th percentile | 1.9 / 4.6 | 11 / 20 | 25 / 30 | 360 / 841 |
+| That version without hedges | 1.0 / 9.7 | 6.7 / 10 | 2.0 / 6.5 | 1.9 / 6.7 |
+| Peaks forgotten sooner | 2.1 / 7.8 | 15 / 25 | 25 / 31 | 384 / 840 |
+| And only if the target's peak is under 1/2 of the wait | 1.1 / 2.4 | 2.0 / 4.0 | 1.8 / 3.7 | 18 / 42 |
+| Under 1/3 (chosen) | 1.1 / 2.5 | 1.5 / 4.3 | 2.1 / 4.8 | 2.0 / 4.2 |
+| Under 1/4 | 1.1 / 4.4 | 2.2 / 7.3 | 2.2 / 5.6 | 1.9 / 5.4 |
+
+For a frozen replica the target need only be quicker than the wait. In the final code, hedges against none gave a p999 of
+2.0 against 9.6, 3.8 against 9.7, 4.8 against 6.6, and 4.0 against 15.9 ms in the same four cases.
+
+## Amplification with the budget off
+
+In the model, hedging every late read turns trouble that the default rides out into collapse. With 200 clients, 10 ms
+stalls alone led to 2.0 value requests a read and a p99 of 996 ms.
+
+On real nodes, `bench brownout --form short --time-scale 0.4 --nodes 3 --cores-per-node 1 --keys 200000 --rate 15000` cut
+every disk to a tenth. These are single runs on a heavily loaded shared machine, so only the counts mean anything:
+
+| | Hedges, worst window | Value requests a read | Good reads a second, and with hedging off |
+|---|---|---|---|
+| Uniform keys | 0.4% | 1.048 | 9,442 and 9,511 |
+| Uniform keys, `--hedging unbudgeted` | 22.3% | 1.189 | 9,299 and 9,459 |
+| Zipf keys | 4.2% | 1.045 | 12,552 and 12,500 |
+
+Real replicas suffer far less than the model's, because they drop hedges and say "busy" before a queue builds. Passing a
+busy replica's read to another busy one is amplification under another name, so it has a budget too, of 3%.
