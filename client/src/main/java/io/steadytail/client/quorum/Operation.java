@@ -24,8 +24,8 @@ abstract class Operation<T extends @Nullable Object> {
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
-  /** A large value gets the time that it takes at 10 MB/s before it is sent again. */
-  private static final long NANOS_PER_BYTE = 100;
+  /** A large value gets the time that it takes at 2 MB/s before it is sent again. */
+  private static final long NANOS_PER_BYTE = 500;
 
   final Context context;
   final int slot;
