@@ -1,8 +1,12 @@
 package io.steadytail.sim.run;
 
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.run.LossBudget.Policy;
 import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +40,9 @@ final class DiskFaults {
       chaos.includeBlow(faults::wipeShards);
     } else if (losses.policy() == Policy.ONE_AT_A_TIME) {
       chaos.offerBlow(faults::wipe);
+      if (chaos.dice.oneIn(4)) {
+        chaos.include(faults::loseTheOnlyCopy);
+      }
       // Backups would carry damage past the wipe that the budget takes to have ended it.
       if (chaos.dice.oneIn(3)) {
         chaos.offerBlow(faults::damage);
@@ -100,6 +107,39 @@ final class DiskFaults {
     node.crash();
     node.disks().stream().skip(1).forEach(SimDisk::wipe);
     chaos.undoLater(node::start);
+  }
+
+  /**
+   * Writes reach one node, which is wiped and rebuilt, and then reach one other. Only a fence keeps
+   * the two acknowledgements from counting as two copies, and chance all but never tries that.
+   */
+  private void loseTheOnlyCopy() {
+    SimNode first = chaos.anyNode();
+    String[] reachable = {first.name()};
+    SimNetwork.Filter funnel =
+        (_, to, message, _) ->
+            switch (message) {
+              case Request.Write _ -> to.host().equals(reachable[0]);
+              case PeerMessage.Exchange call ->
+                  !(call.body() instanceof Body.ListChanges && call.standing().whole());
+              default -> true;
+            };
+    chaos.note("writes funnelled", first);
+    chaos.cluster.network().addFilter(funnel);
+    Duration wipeAt = dice.millis(10, 40);
+    Duration switchAt = wipeAt.plus(dice.millis(40, 200));
+    chaos.after(
+        wipeAt,
+        () -> {
+          reachable[0] = "";
+          if (!first.isRetired()) {
+            wipe(first);
+          }
+          first.start();
+        });
+    chaos.after(switchAt, () -> reachable[0] = chaos.anyNode().name());
+    chaos.undoAfter(
+        switchAt.plus(dice.millis(100, 300)), () -> chaos.cluster.network().removeFilter(funnel));
   }
 
   private void backUp() {

@@ -23,10 +23,12 @@ class DiskScenariosTest extends Scene {
   void aDamagedDiskDoesNotTrustItsCursors() {
     stopRepair().from(a);
     String value = putMissing(a, KEY);
-    putMany("later", 4, 20);
+    putMany("moves it out of the log that a start replays", 40, 500);
+    pass(1000);
+    put("saves the cursors again");
     pass(1000);
     b.crash();
-    damageRecordOf(b, KEY);
+    damage(b, "run", KEY);
     b.start();
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
@@ -38,7 +40,7 @@ class DiskScenariosTest extends Scene {
     putMissing(c, KEY);
     String later = putMissing(c, "written after it");
     a.crash();
-    damageRecordOf(a, KEY);
+    damage(a, "log", KEY);
     Gate apart = separate(a, b);
     a.start();
     pass(3000);
@@ -47,6 +49,23 @@ class DiskScenariosTest extends Scene {
     assertThat(a.isWhole()).isFalse();
     apart.lift();
     assertThat(read(a, c, "written after it")).isEqualTo(later);
+  }
+
+  @Scenario
+  void aDamagedLogIsKnownBadSoASecondLossStopsThePartition() {
+    stopRepair();
+    putMissing(c, KEY);
+    a.crash();
+    b.crash();
+    damage(a, "log", KEY);
+    dataOf(b).wipe();
+    a.start();
+    b.start();
+    pass(3000);
+
+    assertRefused(tryRead(a, c, KEY));
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b));
   }
 
   @Scenario("pitfall 5: a read error taken for absence")
@@ -188,18 +207,18 @@ class DiskScenariosTest extends Scene {
             cluster.world().nowNanos() + PATIENT.toNanos(),
             value::add);
     await(() -> !value.isEmpty());
-    damageRecordOf(node, new String(value.getFirst(), StandardCharsets.ISO_8859_1));
+    damage(node, "log", new String(value.getFirst(), StandardCharsets.ISO_8859_1));
   }
 
-  /** Flips a bit where this text last appears in each file of the log. */
-  private void damageRecordOf(SimNode node, String text) {
+  /** Flips a bit where this text last appears in each file of one kind. */
+  private void damage(SimNode node, String kind, String text) {
     SimDisk disk = dataOf(node);
     disk.snapshot()
         .files()
         .forEach(
             (name, bytes) -> {
               int at = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf(text);
-              if (name.startsWith("log") && at >= 0) {
+              if (name.startsWith(kind) && at >= 0) {
                 disk.flipBit(name, 8L * at);
                 cluster.coverage().count("damaged records");
               }

@@ -2,6 +2,8 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Placement.Phase;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
@@ -45,6 +47,27 @@ class MoveScenariosTest extends Scene {
     assertThat(put.hasEnded()).isFalse();
     copies.lift();
     assertEveryPairReads(KEY, saved(put).value());
+  }
+
+  @Scenario
+  void aClientWithAnOldMapDoesNotCountARemovedNodesAcknowledgement() {
+    stopRepair();
+    Gate maps = stop(MapDelta.class).to(client);
+    Gate copies = stop(Request.Write.class).to(a, b);
+    Gate acknowledgement = stop(Reply.Stored.class);
+    Operation put = startPut(client, KEY);
+    acknowledgement.awaitCatch().deliver();
+    pass(5);
+    giveUpOn(c);
+    awaitPromotion();
+    copies.to(b);
+    await(() -> valueOn(a, KEY) != null);
+    pass(200);
+
+    assertThat(read(b, n, KEY)).isNull();
+    assertThat(put.hasEnded()).isFalse();
+    maps.lift();
+    copies.lift();
   }
 
   @Scenario("model: all,leaver_votes")
@@ -92,6 +115,8 @@ class MoveScenariosTest extends Scene {
             .from(n);
     lastPage.deliver();
     finalPull.awaitCatch();
+    // With Raft silent, the leader can't call the swap off.
+    stop(Control.Envelope.class);
     Gate apart = separate(a, c);
     a.crash();
     dataOf(a).wipe();

@@ -2,10 +2,13 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 
@@ -51,6 +54,10 @@ class SealScenariosTest extends Scene {
 
   @Scenario
   void agreeingThatTheThirdIsOutIsNoSealUntilThePullEnds() {
+    assertNoRestartBeforeThePullEnds();
+  }
+
+  private void assertNoRestartBeforeThePullEnds() {
     stopRepair();
     Snapshot old = dataOf(b).snapshot();
     String value = putMissing(a, KEY);
@@ -81,6 +88,41 @@ class SealScenariosTest extends Scene {
     assertRefused(tryRead(a, b, KEY));
     c.start();
     assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void aSecondOutageNeedsASealOfItsOwn() {
+    c.crash();
+    awaitSeal(a, b);
+    c.start();
+    awaitWhole(c);
+    pass(500);
+
+    assertNoRestartBeforeThePullEnds();
+  }
+
+  @Scenario
+  void aRestartThroughASealVoidsEarlierAcknowledgements() {
+    c.crash();
+    awaitSeal(a, b);
+    stopRepair();
+    Gate copies = stop(Request.Write.class).to(b);
+    Gate acknowledgement = stop(Reply.Stored.class);
+    Operation put = startPut(client, KEY);
+    acknowledgement.awaitCatch().deliver();
+    copies.to(a, b);
+    pass(5);
+    a.crash();
+    dataOf(a).wipe();
+    a.start();
+    awaitWhole(a);
+    copies.to(a);
+    await(() -> valueOn(b, KEY) != null);
+    pass(200);
+
+    assertThat(put.hasEnded()).isFalse();
+    copies.lift();
+    saved(put);
   }
 
   @Scenario
@@ -130,7 +172,7 @@ class SealScenariosTest extends Scene {
     silentC.lift();
     pass(50);
     staleForB.lift();
-    gossip.lift();
+    gossip.to(a);
     Gate silentA = stop(PeerMessage.class).from(a);
     awaitSeal(b, c);
 
@@ -141,6 +183,8 @@ class SealScenariosTest extends Scene {
     restart(b);
     assertThat(read(b, c, KEY)).isEqualTo(newer);
     silentA.lift();
+    pass(1000);
+    assertRefused(tryRead(a, b, KEY));
   }
 
   @Scenario
