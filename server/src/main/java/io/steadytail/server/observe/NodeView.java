@@ -9,6 +9,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.scheduler.SchedulerStats;
 import io.steadytail.server.node.NodeReport;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ record NodeView(
     List<ShardStatus> shards = report.shards().stream().map(NodeReport.Shard::status).toList();
     List<Behind> lagging = shards.stream().flatMap(shard -> shard.behind().stream()).toList();
     Map<Stage, Integer> behind = new EnumMap<>(Stage.class);
+    EnumSet.allOf(Stage.class).forEach(stage -> behind.put(stage, 0));
     lagging.forEach(partition -> behind.merge(partition.stage(), 1, Integer::sum));
     Map<ReplicaCounters.Event, Long> events = new EnumMap<>(ReplicaCounters.Event.class);
     shards.forEach(s -> s.counters().toMap().forEach((e, n) -> events.merge(e, n, Long::sum)));
