@@ -27,6 +27,9 @@ public final class RigOptions {
   @Option(names = "--nodes", description = "Default: the rig's.")
   int nodes;
 
+  @Option(names = "--spares", description = "Places for nodes that join in a later scenario.")
+  int spares;
+
   @Option(names = "--cores-per-node", description = "Default: the rig's.")
   int coresPerNode;
 
@@ -48,7 +51,7 @@ public void compileLightly() { jvm += " -XX:TieredStopAtLevel=1"; }
   public Layout adjust(Layout standard) {
     return new Layout(
         nodes > 0 ? nodes : standard.nodes(),
-        standard.spares(),
+        Math.max(spares, standard.spares()),
         coresPerNode > 0 ? coresPerNode : standard.coresPerNode(),
         generatorCores > 0 ? generatorCores : standard.generatorCores(),
         standard.capped());

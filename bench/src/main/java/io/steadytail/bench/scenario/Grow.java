@@ -4,11 +4,12 @@ import io.steadytail.bench.rig.SteadytailNodes;
 import io.steadytail.bench.watch.Sample;
 import io.steadytail.bench.watch.Stat;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 
 @Command(name = "grow", description = "Two nodes join, then one leaves.")
 final class Grow implements Scenario {
-  private static final int LEAVER = 1;
+  private static final int LEAVER = 2;
   private static final int PATIENCE_SECONDS = 900;
 
   @Override
@@ -20,7 +21,7 @@ final class Grow implements Scenario {
   public void play(Stage stage) throws IOException, InterruptedException {
     stage.calm();
     int founders = stage.nodeCount();
-    double newcomersShare = stage.latest().sum(Stat.LIVE_BYTES) * 2 / (founders + 2);
+    double newcomersShare = liveBytes(stage) * 2 / (stage.rig.processes().size() + 2);
     stage.nodes().start(founders);
     stage.nodes().start(founders + 1);
     int joined = stage.mark("two join");
@@ -37,6 +38,14 @@ final class Grow implements Scenario {
     Process leaver = stage.rig.release(LEAVER);
     stage.nodes().command("node", "remove", "--no-wait", SteadytailNodes.name(LEAVER));
     settle(stage, "leaving", left, leaversShare, () -> !leaver.isAlive());
+  }
+
+  private static double liveBytes(Stage stage) throws InterruptedException {
+    Sample sample = stage.latest();
+    return IntStream.range(0, stage.nodeCount())
+        .filter(sample.answered()::get)
+        .mapToDouble(node -> sample.of(node, Stat.LIVE_BYTES))
+        .sum();
   }
 
   private static boolean holds(Sample sample, int node) {
