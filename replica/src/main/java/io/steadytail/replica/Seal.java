@@ -16,6 +16,9 @@ import java.util.Map;
  * agrees. Asking the partner first only keeps one broken link from splitting all three.
  */
 final class Seal {
+  /** A prime, since one shard's partition numbers are evenly spaced. */
+  private static final int SPREAD_STEPS = 127;
+
   private final Partition partition;
   private final PartitionState state;
   private final Map<Integer, Standing> lastShown;
@@ -96,8 +99,13 @@ final class Seal {
     }
     // Every member took part in opening the term, even if our own link to it is not back yet.
     long silentNanos = Math.min(thirdLink.silentNanos(), partition.shard.now() - termSinceNanos);
-    return silentNanos >= partition.shard.settings().sealAfter().toNanos()
-        && partnerLink.agreesIsSilent(third);
+    return silentNanos >= patienceNanos() && partnerLink.agreesIsSilent(third);
+  }
+
+  /** Differs by partition: sealing them all at once stalls reads that have no third to go to. */
+  private long patienceNanos() {
+    long leastNanos = partition.shard.settings().sealAfter().toNanos();
+    return leastNanos + leastNanos * (partition.id % SPREAD_STEPS) / SPREAD_STEPS;
   }
 
   /**
