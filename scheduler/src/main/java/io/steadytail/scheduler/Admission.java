@@ -16,6 +16,10 @@ final class Admission {
 
   private static final long BUSY_LAG_NANOS = 3_000_000;
   private static final long OVERLOADED_LAG_NANOS = 10_000_000;
+
+  /** Clients that wait this long are about to refuse requests themselves. */
+  private static final long SWAMPED_CLIENT_NANOS = 50_000_000;
+
   private static final int OVERLOADED_WINDOWS = 5;
   private static final long OVERDUE_WRITE_NANOS = 50_000_000;
 
@@ -38,6 +42,9 @@ final class Admission {
   private int overloadedTicks;
   private int stalledTicks;
   private int overloadedWindows;
+
+  /** This window's reports from swamped clients, less those from the others. */
+  private int swampedVotes;
 
   /** Up to 1, the share of writes refused for lag. What is above 1 is the share of reads. */
   private double lagShare;
@@ -95,6 +102,10 @@ final class Admission {
     return false;
   }
 
+  void clientWaited(long nanos) {
+    swampedVotes += nanos > SWAMPED_CLIENT_NANOS ? 1 : -1;
+  }
+
   void tick(long nowNanos, long lagNanos) {
     ticks++;
     busyTicks += lagNanos > BUSY_LAG_NANOS ? 1 : 0;
@@ -120,7 +131,7 @@ final class Admission {
       demand.needed = Shedding.READS;
     } else if (lagShare > 0 || debtShare > 0 || orders.writesSaturated()) {
       demand.needed = Shedding.WRITES;
-    } else if (2 * busyTicks > ticks && ticks > 1) {
+    } else if ((2 * busyTicks > ticks && ticks > 1) || swampedVotes > 0) {
       demand.needed = Shedding.HEDGES;
     } else {
       demand.needed = 3 * stalledTicks > ticks ? Shedding.BACKGROUND : Shedding.NOTHING;
@@ -129,5 +140,6 @@ final class Admission {
     busyTicks = 0;
     overloadedTicks = 0;
     stalledTicks = 0;
+    swampedVotes = 0;
   }
 }

@@ -8,6 +8,10 @@ final class Ceiling {
   /** A window's growth: 10 MB/s becomes 300 MB/s in seven seconds. */
   private static final double GROWTH = 1.05;
 
+  /** For some seconds after a backoff, the edge is known to be near. */
+  private static final double WARY_GROWTH = 1.015;
+
+  private static final int WARY_WINDOWS = 20;
   private static final double BACKOFF = 0.7;
   private static final double UNUSED_DECAY = 0.98;
   private static final double IN_USE = 0.7;
@@ -21,11 +25,15 @@ final class Ceiling {
   /** In units of the full floor, which for CPU depends on the number of shards. */
   private final Rates scale = new Rates(RESTING);
 
+  private int waryWindows;
+
   double get(Resource resource, int shards) {
     return scale.get(resource) * Floors.fullFloor(resource, shards);
   }
 
   void adjust(Rates spent, boolean suffering, int shards) {
+    waryWindows = suffering ? WARY_WINDOWS : Math.max(0, waryWindows - 1);
+    double growth = waryWindows > 0 ? WARY_GROWTH : GROWTH;
     for (Resource resource : Resource.ALL) {
       double unit = Floors.fullFloor(resource, shards);
       double now = scale.get(resource);
@@ -34,7 +42,7 @@ final class Ceiling {
         // Cutting an allowance that was not being used would change nothing.
         now = Math.max(LEAST, BACKOFF * Math.min(now, Math.max(used, RESTING)));
       } else if (used >= IN_USE * now || now < RESTING) {
-        now = Math.max(now * GROWTH, Math.min(used, now + RESTING));
+        now = Math.max(now * growth, Math.min(used, now + RESTING));
       } else if (used < IN_USE * now / 2) {
         now = Math.max(RESTING, now * UNUSED_DECAY);
       }

@@ -46,7 +46,7 @@ final class Floors {
       // When writes are refused for debt, holding cleaning at its floor must not slow it.
       case COMPACTION ->
           Math.max(
-              Math.max(base, squared * CLEANING_PER_BYTE * ingest), squared * squared * ceiling);
+              Math.max(base, urgency * CLEANING_PER_BYTE * ingest), squared * squared * ceiling);
       case REPAIR, REBALANCE, SCRUB -> base;
     };
   }

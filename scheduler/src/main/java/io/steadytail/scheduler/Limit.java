@@ -8,13 +8,13 @@ package io.steadytail.scheduler;
  */
 final class Limit {
   private static final double SAME_PLACE = 0.2;
-  private static final double FIRST_REST_SECONDS = 2;
+  private static final double FIRST_REST_SECONDS = 10;
   private static final double LONGEST_REST_SECONDS = 600;
 
   /** Pressing debt is worth a stall this often, in case the limit has been raised. */
   private static final double URGENT_REST_SECONDS = 30;
 
-  private static final double PROBE_GROWTH = 1.01;
+  private static final double PROBE_GROWTH = 1.005;
 
   /** A calm second this far beyond the limit shows that it is gone. */
   private static final double DISPROVED = 1.2;
@@ -79,7 +79,7 @@ final class Limit {
       return;
     }
     restedSeconds += binding ? seconds : 0;
-    double rest = FIRST_REST_SECONDS * Math.pow(4, sightings - 1);
+    double rest = FIRST_REST_SECONDS * StrictMath.pow(3, sightings - 1);
     if (binding
         && restedSeconds > Math.min(rest, urgent ? URGENT_REST_SECONDS : LONGEST_REST_SECONDS)) {
       assumed *= PROBE_GROWTH;

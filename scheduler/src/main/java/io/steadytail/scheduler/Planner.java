@@ -15,7 +15,7 @@ final class Planner {
   private static final double HEADROOM = 1.25;
 
   private static final double CUT = 0.07;
-  private static final int MOST_CUTS = 80;
+  private static final int MOST_CUTS = 160;
   private static final int LEAST_PIECE_BYTES = 64 << 10;
   private static final int MOST_PIECE_BYTES = 1 << 20;
 
@@ -35,7 +35,7 @@ final class Planner {
   void observe(Tally window, double seconds, Demand demand, boolean suffering, int shards) {
     budget.closeWindow(seconds, spent);
     for (Resource resource : Resource.DISK) {
-      foreground.blend(resource, window.used(Work.FOREGROUND, resource) / seconds);
+      foreground.blend(resource, usedByClients(window, seconds, resource));
     }
     boolean urgent =
         demand.urgency(Work.COMPACTION) > URGENT || demand.urgency(Work.REPAIR) > URGENT;
@@ -66,6 +66,19 @@ final class Planner {
   boolean isHeldByDevice(Resource resource) {
     return settings.policy() == Policy.ADAPTIVE
         && spent.get(resource) >= 0.7 * device.room(resource, foreground);
+  }
+
+  /** Copied values mostly reach the disk inside clients' commits, and must not count twice. */
+  private double usedByClients(Tally window, double seconds, Resource resource) {
+    double used = window.used(Work.FOREGROUND, resource) / seconds;
+    if (resource != Resource.WRITE_BYTES) {
+      return used;
+    }
+    double copied = 0;
+    for (Work work : List.of(Work.REPAIR, Work.REBALANCE)) {
+      copied += budget.granted(work).get(resource) - window.used(work, resource) / seconds;
+    }
+    return used - Math.clamp(copied, 0, used);
   }
 
   private void adapt(Resource resource, Demand demand, int shards) {
@@ -105,8 +118,11 @@ final class Planner {
       if (taken <= left) {
         return;
       }
-      others.forEach(
-          work -> budget.floor(work).add(resource, -CUT * budget.floor(work).get(resource)));
+      for (Work work : others) {
+        // Debt costs only space for now, while a copy that is behind can't be hedged to.
+        double cut = work == Work.REPAIR ? CUT / 3 : CUT;
+        budget.floor(work).add(resource, -cut * budget.floor(work).get(resource));
+      }
     }
   }
 

@@ -83,6 +83,7 @@ final class ShardPacer implements Pacer {
   public void reportClientLatency(int micros) {
     keepTicking();
     long nanos = 1000L * Math.max(0, micros);
+    admission.clientWaited(nanos);
     tally.waited(Wait.CLIENT_TAIL, nanos, controller.orders().isSlow(Wait.CLIENT_TAIL, nanos));
   }
 
