@@ -183,6 +183,7 @@ class SealScenariosTest extends Scene {
     restart(b);
     assertThat(read(b, c, KEY)).isEqualTo(newer);
     silentA.lift();
+    firstSeal.lift();
     pass(1000);
     assertRefused(tryRead(a, b, KEY));
   }
