@@ -2,10 +2,8 @@ package io.steadytail.cli;
 
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.process.NodeProcess;
-import io.steadytail.server.process.Rehearsal;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,18 +21,13 @@ public final class ServerCommand implements Subcommand {
   private boolean found;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     NodeConfig config = NodeConfig.read(file);
     if (check) {
       System.out.println(config);
       return 0;
     }
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
-    int rehearsalSeconds = Integer.getInteger("steadytail.rehearsalSeconds", 0);
-    if (rehearsalSeconds > 0) {
-      Path scratch = config.data().resolve("rehearsal");
-      Rehearsal.run(scratch, Duration.ofSeconds(rehearsalSeconds), Steadytail::halt);
-    }
     var process = new NodeProcess(config, found, Steadytail::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process), "stop"));
     throw new CommandFailure(process.awaitFailure());

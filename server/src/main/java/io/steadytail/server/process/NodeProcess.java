@@ -108,10 +108,6 @@ public final class NodeProcess {
     LOG.info(stopped.await(8, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
   }
 
-  void endLoops() {
-    networks.values().forEach(network -> network.loop().close());
-  }
-
   /** Half of the cores stay free for disk threads, the collector and the kernel's network work. */
   private static int shardsForCores() {
     return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
