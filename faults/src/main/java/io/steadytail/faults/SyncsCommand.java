@@ -106,10 +106,11 @@ final class SyncsCommand implements Callable<Integer> {
     try (var client = SteadytailClient.connect(settings)) {
       List<CompletableFuture<Void>> writes = new ArrayList<>();
       for (int i = 0; i < WRITES; i++) {
+        // The log stamps each sector, which can split one copy of the probe but not both.
         String value = SyncTrace.probe(i);
         writes.add(
             client
-                .putAsync(("key/" + i).getBytes(UTF_8), value.getBytes(UTF_8))
+                .putAsync(("key/" + i).getBytes(UTF_8), value.repeat(2).getBytes(UTF_8))
                 .thenRun(
                     () ->
                         acknowledged.put(

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ import java.util.stream.Gatherers;
 /** Recorded clients: a third each use the Java client, the nodes' Redis ports and the gateways. */
 public final class Load implements AutoCloseable {
   private static final int CLIENTS = 48;
+  private static final int FLOOD_TURNS = 20;
   private static final long SECOND = 1_000_000_000;
   private static final long LAST_READING_PATIENCE = 120 * SECOND;
 
@@ -121,6 +123,25 @@ public final class Load implements AutoCloseable {
       allOk &= ok;
     }
     return allOk;
+  }
+
+  /** Overloads the cluster for a while, with many more recorded clients. */
+  public void flood(Duration length) {
+    long end = recorder.now() + length.toNanos();
+    try (var flooders = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < Workload.FLOODERS; i++) {
+        int flooder = i;
+        Route route = new JavaRoute(javaClients.get(i % 2));
+        flooders.execute(
+            () -> {
+              for (int turn = 0; turn < FLOOD_TURNS && recorder.now() < end; turn++) {
+                if (!send(route, List.of(workload.flood(flooder, turn % 3 < 2)))) {
+                  LockSupport.parkNanos(SECOND / 4);
+                }
+              }
+            });
+      }
+    }
   }
 
   /** Records the contents of a backup that began at {@code start} and has just ended. */

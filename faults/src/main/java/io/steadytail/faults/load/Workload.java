@@ -19,9 +19,11 @@ import java.util.stream.Stream;
  *   <li>{@code gone}: written, then deleted or expired, and now and then written again much later,
  *       when the tombstone has been purged.
  *   <li>{@code own}: one client's pipelines, whose order is then known.
+ *   <li>{@code flood}: one key for each of the clients that overload the cluster.
  * </ul>
  */
 final class Workload {
+  static final int FLOODERS = 20_000;
   private static final int RACED_KEYS = 1_000;
   private static final long FOCUS_NANOS = 200_000_000;
 
@@ -46,6 +48,11 @@ final class Workload {
       return List.of(race(dice < 40, multiKeyWrites, random));
     }
     return List.of(dice < 80 ? once(random) : gone(random));
+  }
+
+  Request flood(int flooder, boolean writes) {
+    List<String> keys = List.of(key("flood", flooder));
+    return writes ? put(keys, 0) : Request.get(keys);
   }
 
   private List<Request> pipeline(String key, RandomGenerator random) {
@@ -126,6 +133,7 @@ final class Workload {
     List<String> keys = new ArrayList<>(lastingKeys());
     family("race", RACED_KEYS).forEach(keys::add);
     family("gone", gone.get()).forEach(keys::add);
+    family("flood", FLOODERS).forEach(keys::add);
     family("own", clients).forEach(keys::add);
     return keys;
   }

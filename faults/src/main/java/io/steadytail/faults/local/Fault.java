@@ -21,6 +21,8 @@ public enum Fault {
   LOSE,
   /** A planned restart, in which no request may fail. */
   RESTART,
-  /** A backup, with another fault during it. */
-  BACKUP
+  /** One backup, while the other faults go on. */
+  BACKUP,
+  /** A flood of writes, then SIGKILL for all nodes: what was acknowledged must have been saved. */
+  OVERLOAD
 }

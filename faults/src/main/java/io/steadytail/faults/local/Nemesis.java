@@ -12,8 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deals out faults in shuffled rounds. The cluster must heal after each, so at most one disk is
@@ -29,6 +28,7 @@ public final class Nemesis {
   private final Random random;
   private final Operator operator;
   private final Outages outages;
+  private @Nullable Thread backup;
 
   public Nemesis(LocalCluster cluster, Recorder recorder, Load load, Set<Fault> kinds, long seed) {
     this.cluster = cluster;
@@ -51,6 +51,9 @@ public final class Nemesis {
       inject(round.get(i % round.size()));
       operator.awaitHealed();
     }
+    if (backup != null) {
+      backup.join();
+    }
   }
 
   private void inject(Fault fault) throws IOException, InterruptedException {
@@ -65,6 +68,7 @@ public final class Nemesis {
       case LOSE -> loseNode();
       case RESTART -> restart();
       case BACKUP -> backUp();
+      case OVERLOAD -> overload();
     }
   }
 
@@ -157,20 +161,32 @@ public final class Nemesis {
     recorder.note(Note.Kind.PLANNED_END, "restart " + node);
   }
 
-  private void backUp() throws IOException, InterruptedException {
-    Path file = cluster.dir().resolve("backup");
-    recorder.note(Note.Kind.FAULT, "BACKUP");
-    long start = recorder.now();
-    var backup = new FutureTask<>(() -> cluster.admin("backup", file.toString()));
-    Thread.startVirtualThread(backup);
-    Thread.sleep(2_000);
-    outages.kill();
-    try {
-      backup.get();
-    } catch (ExecutionException e) {
-      throw new IOException(e.getMessage(), e);
+  private void overload() throws IOException, InterruptedException {
+    recorder.note(Note.Kind.FAULT, "OVERLOAD");
+    Thread flood = Thread.startVirtualThread(() -> load.flood(Duration.ofSeconds(7)));
+    Thread.sleep(6_000);
+    outages.killAll();
+    flood.join();
+  }
+
+  /** A backup is background work, so it lasts through several other faults. One a run is made. */
+  private void backUp() {
+    if (backup != null) {
+      return;
     }
-    load.recordBackup(file, start);
-    Files.delete(file);
+    recorder.note(Note.Kind.FAULT, "BACKUP");
+    backup =
+        Thread.startVirtualThread(
+            () -> {
+              Path file = cluster.dir().resolve("backup");
+              long start = recorder.now();
+              try {
+                cluster.admin("backup", file.toString());
+                load.recordBackup(file, start);
+                recorder.note(Note.Kind.INFO, "backed up " + Files.size(file) + " bytes");
+              } catch (IOException | InterruptedException e) {
+                recorder.note(Note.Kind.BROKEN, e.toString());
+              }
+            });
   }
 }

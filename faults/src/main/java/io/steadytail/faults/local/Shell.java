@@ -22,9 +22,9 @@ public final class Shell {
     return run(List.of(command));
   }
 
-  /** Returns what the command printed, or throws if it fails or takes ten minutes. */
+  /** Returns what the command printed, or throws if it fails or takes half an hour. */
   static String run(List<String> command) throws IOException, InterruptedException {
-    List<String> limited = Stream.concat(Stream.of("timeout", "600"), command.stream()).toList();
+    List<String> limited = Stream.concat(Stream.of("timeout", "1800"), command.stream()).toList();
     Process process = new ProcessBuilder(limited).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
