@@ -25,7 +25,7 @@ final class Survey {
   /** Bounds the memory of one survey. */
   static final int MAX_VALUES = 200_000;
 
-  private static final int ENTRIES_PER_SLICE = 4096;
+  private static final int ENTRIES_PER_SLICE = 768;
   private static final int FILTER_MASK = 4095;
 
   private record Target(Segment segment, TreeMap<Integer, ArrayDeque<Window>> windows) {}

@@ -20,6 +20,9 @@ final class RunWriter {
   /** With buffered I/O, this keeps the final sync short. */
   private static final int BLOCKS_PER_SYNC = 16;
 
+  /** Filling a block at once would keep the loop from clients for over a millisecond. */
+  private static final int STEPS_PER_BLOCK = 6;
+
   private final Device device;
   private final RunContents contents;
   private final Pace pace;
@@ -57,11 +60,26 @@ final class RunWriter {
   }
 
   private void nextBlock(DiskFile file) {
-    pace.step(new Cost(0, 0, (long) run.blockSectors() * Sectors.BYTES, 0), () -> writeBlock(file));
+    block.clear().position(Integer.BYTES);
+    fillBlock(file, 1);
+  }
+
+  private void fillBlock(DiskFile file, int step) {
+    Cost write = new Cost(0, 0, (long) run.blockSectors() * Sectors.BYTES, 0);
+    pace.step(
+        step == 1 ? write : Cost.CPU_ONLY,
+        () -> {
+          int limit = block.capacity() * step / STEPS_PER_BLOCK;
+          contents.fill(block.limit(limit));
+          if (step == STEPS_PER_BLOCK || contents.isDone()) {
+            writeBlock(file);
+          } else {
+            fillBlock(file, step + 1);
+          }
+        });
   }
 
   private void writeBlock(DiskFile file) {
-    contents.fill(block.clear().position(Integer.BYTES));
     block.putInt(0, block.position() - Integer.BYTES);
     boolean last = contents.isDone();
     int length = last ? block.position() : block.capacity();
