@@ -150,7 +150,7 @@ final class CatchUp {
       return;
     }
     if (isCopying()) {
-      inTurn(shard.catchUpTurns(), this::copy);
+      inTurn(shard.copyTurns(), this::copy);
     } else if (fenced == null) {
       inTurn(shard.fencingTurns(), this::fence);
     } else {
@@ -163,20 +163,25 @@ final class CatchUp {
   private void inTurn(Turns turns, Consumer<Runnable> step) {
     busy = true;
     int mine = attempt;
-    turns.take(
+    Consumer<Runnable> job =
         release -> {
           Runnable over =
               () -> {
-                release.run();
                 busy = false;
                 advance();
+                release.run();
               };
           if (mine == attempt) {
             step.accept(over);
           } else {
             over.run();
           }
-        });
+        };
+    if (pulled.isEmpty()) {
+      turns.take(job);
+    } else {
+      turns.takeNext(job);
+    }
   }
 
   private void fence(Runnable over) {

@@ -20,8 +20,9 @@ record ShardContext(
     Turns fencingTurns,
     Turns listingTurns,
     Turns catchUpTurns,
+    Turns copyTurns,
     Turns repairTurns) {
-  /** Each kind has its own turns, so that a long rebuild delays neither votes nor seals. */
+  /** Each kind has its own turns, so that long copies delay neither votes, seals nor handovers. */
   static ShardContext of(
       int self,
       Loop loop,
@@ -43,6 +44,7 @@ record ShardContext(
         new MissingKeys.Budget(settings.missingKeysBudget()),
         new Turns(loop, 32),
         new Turns(loop, 8),
+        new Turns(loop, 12),
         new Turns(loop, 12),
         new Turns(loop, 8));
   }

@@ -2,13 +2,13 @@ package io.steadytail.replica;
 
 import io.steadytail.core.Loop;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.Consumer;
 
 /** Lets a few partitions at a time do one kind of work. Each waits here at most once. */
 final class Turns {
   private final Loop loop;
-  private final Queue<Consumer<Runnable>> waiting = new ArrayDeque<>();
+  private final Deque<Consumer<Runnable>> waiting = new ArrayDeque<>();
   private int free;
 
   Turns(Loop loop, int atOnce) {
@@ -18,7 +18,15 @@ final class Turns {
 
   /** Runs a job later. It is handed a task that it must run, once, when it is over. */
   void take(Consumer<Runnable> job) {
-    waiting.add(job);
+    waiting.addLast(job);
+    dispatch();
+  }
+
+  /**
+   * For the next step of a job just done, so that partitions finish one by one, not all at last.
+   */
+  void takeNext(Consumer<Runnable> job) {
+    waiting.addFirst(job);
     dispatch();
   }
 
