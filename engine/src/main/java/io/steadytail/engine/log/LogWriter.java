@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogWriter {
   private static final int MAX_BATCH_CHANGES = 2048;
+  private static final int FEW_BLOCKS_BYTES = 16_000;
 
   private record Waiter(long changes, Runnable task) {}
 
@@ -170,7 +171,10 @@ public final class LogWriter {
     int count = encode(out);
     int sectors = device.sectorsFor(out.position());
     new Batch(segment.stamp, batchNumber, out.position(), sectors).writeAtStart(out);
-    nextStartNanos = device.loop.nowNanos() + settings.commitIntervalNanos();
+    // A few blocks' worth is mostly spared its padding by a longer wait. Less is too little to
+    // matter, and more has little padding for its size.
+    boolean padded = out.position() > FEW_BLOCKS_BYTES / 4 && out.position() < FEW_BLOCKS_BYTES;
+    nextStartNanos = device.loop.nowNanos() + settings.commitIntervalNanos() * (padded ? 2 : 1);
     Objects.requireNonNull(segment.file)
         .write(
             sector,
