@@ -17,6 +17,8 @@ The ring is driven through the foreign-function API. The loop submits once a tur
 
 Reads use the ring. The threads stay for buffered I/O, kernels before 5.19, and containers that forbid io_uring.
 
+The first ring used `DEFER_TASKRUN`, and that was a bad mistake. It worked on Linux 7.3, where it was tested. On 6.18 its completions never woke epoll, so a read ended only at the next submission, and a restarted node hung on its first file. Commit 59055c4 changed to `COOP_TASKRUN`, which works on both. The table above is from before that change. `FileDiskTest` polls the ring, so only the tests with real nodes would catch this again.
+
 ## Writes
 
 The log's writes were also sent through the ring, with `RWF_DSYNC` (commit fb2c667; removed in b86ded7). At 10,000 writes a second on two shards, on a heavily shared machine, one run each:
@@ -34,4 +36,17 @@ So it may save a tenth of a core. But the profile showed `file_update_time` runn
 
 Each batch is padded to 4 KiB. Syncing as fast as the disk allows would write a block for every one or two values, so a batch that isn't full starts at least 1 ms after the last. A lone write on an idle shard doesn't wait.
 
-At 2 ms there were half the syncs, and 11% fewer bytes written in a minute (875 against 985 MB, with less of the cleaning done), but the CPU saved was within the noise. It would also double the time for which replicas disagree on a hot key, and slow clients that wait for each write. It stays at 1 ms.
+A flat 2 ms halved the syncs, but it would double the time for which replicas disagree on a hot key, and slow clients that wait for each write. So it was rejected at first. Then uniform writes came to 2.8 times the bytes ingested, and 2.94 over a whole run, which is too near the limit of 3.
+
+Now the wait is 2 ms only after a batch of one to four blocks, which is where padding matters. `bench engine --keys 1000000 --cache-mib 256 --capped --uniform-writes --seconds 180`, from the 70th second, one run each. The first shared its machine with a RocksDB run, so its CPU is somewhat high.
+
+| | Syncs of one shard in the run | Written over ingested | Cores |
+|---|---|---|---|
+| Always 1 ms | 155,739 | 2.8 | 0.95 |
+| 2 ms after a batch of a few blocks | 91,953 | 2.5 | 0.78 |
+
+What it adds in third replies on hot keys has not been measured.
+
+## Large values
+
+They are read and written in slices of 128 KiB, and their reads have a queue of their own. But changes become durable in order, so small writes wait behind a large one. On three nodes and the generator sharing 8 cores, at 10,000 operations a second, making one value in 2,000 4 MiB raised the worst read p99 from 2.7 to 5.9 ms, p999 from 6 to 21 ms, and write p99 from 5 to 14 ms (`bench load --value-bytes 1024:1999,4194304:1`, 30 s, one run; the large reads are in those figures). That misses the objective. It was not profiled; the whole-value copies on the loops are the first suspect.
