@@ -50,6 +50,8 @@ final class Votes {
     if (toWrite && !link.rights().include(Rights.WRITE)) {
       decline(link, read.id(), Reason.FORBIDDEN);
     } else if (read.background()) {
+      // Someone waits for a backup, so it gets a move's floor rather than a trickle.
+      shard.debt().note(Work.REBALANCE, false, true);
       Entry entry = store.get(replica.partition.id, read.key());
       long bytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
       Cost cost =
