@@ -48,8 +48,7 @@ final class SimConnection {
 
   long inOrderDelayNanos(SimLink from) {
     long nowNanos = from.station.loop.nowNanos();
-    from.lastArrivalNanos =
-        Math.max(from.lastArrivalNanos, nowNanos + network.delayNanos(from.station));
+    from.lastArrivalNanos = Math.max(from.lastArrivalNanos, nowNanos + network.delayNanos());
     return from.lastArrivalNanos - nowNanos;
   }
 

@@ -34,7 +34,7 @@ final class SimLink implements Link {
   static SimLink dialing(
       SimNetwork network, SimNetwork.Station station, Endpoint to, Receiver receiver) {
     SimLink link = new SimLink(network, station, to, receiver);
-    station.loop.schedule(network.delayNanos(station), () -> link.dial(to));
+    station.loop.schedule(network.delayNanos(), () -> link.dial(to));
     return link;
   }
 
@@ -109,7 +109,7 @@ final class SimLink implements Link {
   private void down() {
     Endpoint to = target;
     if (to != null) {
-      station.loop.schedule(redialNanos + network.delayNanos(station), () -> dial(to));
+      station.loop.schedule(redialNanos + network.delayNanos(), () -> dial(to));
       redialNanos = Math.min(2 * redialNanos, MAX_REDIAL_NANOS);
     }
     receiver.onDown(this);

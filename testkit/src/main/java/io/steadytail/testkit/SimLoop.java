@@ -2,9 +2,7 @@ package io.steadytail.testkit;
 
 import io.steadytail.core.Loop;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** A loop of a {@link SimWorld}. It can be paused and killed, and its wall clock can be wrong. */
 public final class SimLoop implements Loop {
@@ -14,15 +12,10 @@ public final class SimLoop implements Loop {
   private long clockErrorMillis;
   private boolean paused;
   private boolean alive = true;
-  private @Nullable Consumer<Throwable> onFailure;
 
   SimLoop(SimWorld world, RandomGenerator random) {
     this.world = world;
     this.random = random;
-  }
-
-  public SimWorld world() {
-    return world;
   }
 
   @Override
@@ -79,11 +72,6 @@ public final class SimLoop implements Loop {
     return paused;
   }
 
-  /** Names who hears what a task throws. Otherwise it ends the world's run. */
-  public void onFailure(Consumer<Throwable> handler) {
-    onFailure = handler;
-  }
-
   void offer(SimWorld.Event event) {
     if (!alive) {
       return;
@@ -91,24 +79,13 @@ public final class SimLoop implements Loop {
     if (paused || !backlog.isEmpty()) {
       backlog.add(event);
     } else {
-      run(event);
+      event.run();
     }
   }
 
   private void runBacklog() {
     while (!paused && !backlog.isEmpty()) {
-      run(backlog.remove());
-    }
-  }
-
-  private void run(SimWorld.Event event) {
-    try {
-      event.run();
-    } catch (RuntimeException | AssertionError failure) {
-      if (onFailure == null) {
-        throw failure;
-      }
-      onFailure.accept(failure);
+      backlog.remove().run();
     }
   }
 }

@@ -37,7 +37,6 @@ public final class SimNetwork {
     final Set<String> cannotReach = new HashSet<>();
     final Set<SimConnection> connections = new LinkedHashSet<>();
     Rights rights = Rights.NODE;
-    long extraDelayNanos;
     long sent;
   }
 
@@ -98,11 +97,6 @@ public final class SimNetwork {
     this.weather = weather;
   }
 
-  /** Adds to the delay of everything that a host sends. */
-  public void setExtraDelayNanos(String host, long nanos) {
-    host(host).extraDelayNanos = nanos;
-  }
-
   /** What {@link Link#rights} says of this host at the other end of its links. */
   public void setRights(String host, Rights rights) {
     host(host).rights = rights;
@@ -155,10 +149,6 @@ public final class SimNetwork {
     return hosts.values().stream().mapToLong(host -> host.sent).sum();
   }
 
-  public long messagesSent(String host) {
-    return host(host).sent;
-  }
-
   /** Counts the messages of a class, or of a whole family. */
   public long messagesSent(Class<? extends Message> type) {
     return sentByType.entrySet().stream()
@@ -172,9 +162,8 @@ public final class SimNetwork {
     return host(host).connections.size();
   }
 
-  long delayNanos(Station from) {
-    return from.host.extraDelayNanos
-        + random.nextLong(weather.minDelayNanos(), weather.maxDelayNanos() + 1);
+  long delayNanos() {
+    return random.nextLong(weather.minDelayNanos(), weather.maxDelayNanos() + 1);
   }
 
   boolean happens(double chance) {

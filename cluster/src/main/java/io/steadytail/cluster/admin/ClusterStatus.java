@@ -79,8 +79,4 @@ public record ClusterStatus(
   public String toJson() {
     return Json.pretty(this);
   }
-
-  public JsonNode toTree() {
-    return Json.tree(this);
-  }
 }

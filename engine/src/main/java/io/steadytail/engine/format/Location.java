@@ -1,13 +1,9 @@
 package io.steadytail.engine.format;
 
-import io.steadytail.engine.io.Sectors;
-
 /** Where a stored value begins: its segment's number and an offset in that segment's payload. */
 public final class Location {
   /** A stored value is the low 32 bits of its sequence number, then its bytes. */
   public static final int MARK_BYTES = Integer.BYTES;
-
-  public static final int FIRST_OFFSET = Label.SECTORS * Sectors.PAYLOAD;
 
   private Location() {}
 

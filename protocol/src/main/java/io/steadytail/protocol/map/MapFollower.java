@@ -39,8 +39,6 @@ public final class MapFollower implements MapSource, Receiver {
   /** The tick from which to look for another source. */
   private long searchAtTick;
 
-  private boolean closed;
-
   /** Starts following. It may be constructed on any thread. */
   public MapFollower(Loop loop, Network network, List<Endpoint> seeds) {
     if (seeds.isEmpty()) {
@@ -71,11 +69,6 @@ public final class MapFollower implements MapSource, Receiver {
   @Override
   public void suspectStale() {
     searchAtTick = Math.min(searchAtTick, ticks + TICKS_PER_RENEWAL);
-  }
-
-  public void close() {
-    closed = true;
-    adopt(null);
   }
 
   @Override
@@ -118,7 +111,7 @@ public final class MapFollower implements MapSource, Receiver {
     }
   }
 
-  private void adopt(@Nullable Link link) {
+  private void adopt(Link link) {
     if (source != null) {
       source.close();
     }
@@ -128,9 +121,6 @@ public final class MapFollower implements MapSource, Receiver {
   }
 
   private void tick() {
-    if (closed) {
-      return;
-    }
     ticks++;
     Follow follow = new Follow(version());
     if (source != null && ticks % TICKS_PER_RENEWAL == 0) {
