@@ -12,8 +12,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "accept-loss",
     description = {
-      "Lets partitions that have lost two disks go on with what is left. Acknowledged writes and"
-          + " deletes that only the named nodes held are lost. Those that don't answer are removed."
+      "Let partitions that have lost two disks go on with what is left.",
+      "Acknowledged writes and deletes that only the named nodes held are lost.",
+      "Named nodes that don't answer are removed."
     })
 public final class AcceptLossCommand implements Subcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();

@@ -13,8 +13,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "drain",
     description = {
-      "Waits until a node is safe to stop, and keeps it so: its moves pause, and its peers count"
-          + " as unsafe to stop, until it restarts or ten minutes pass. No data moves."
+      "Wait until a node is safe to stop, and keep it so.",
+      "Its moves pause, and its peers count as unsafe to stop, until it restarts or ten minutes"
+          + " pass. No data moves."
     })
 final class DrainCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();

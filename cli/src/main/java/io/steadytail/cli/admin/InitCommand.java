@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 /** Creates a cluster. */
 @Command(
     name = "init",
-    description = "Creates a cluster, once, on three or more running nodes: those given as seeds.")
+    description = "Create a cluster, once, on three or more running nodes: those given as seeds.")
 public final class InitCommand implements Subcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 /** The commands about single nodes. */
 @Command(
     name = "node",
-    description = "Removes a node, or prepares to stop one.",
+    description = "Remove a node, or prepare to stop one.",
     subcommands = {RemoveCommand.class, DrainCommand.class, SafeToStopCommand.class})
 public final class NodeCommand implements Subcommand {
   @Override

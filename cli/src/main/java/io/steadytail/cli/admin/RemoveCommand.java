@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "remove",
     description = {
-      "Moves a running node's data away and then ends it, or gives up on a dead node at once.",
+      "Move a running node's data away and then end it, or give up on a dead node at once.",
       "The work goes on if this command is interrupted. It can't be undone."
     })
 final class RemoveCommand implements Callable<Integer> {

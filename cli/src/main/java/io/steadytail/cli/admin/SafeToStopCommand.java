@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 /** The check before a restart. */
 @Command(
     name = "safe-to-stop",
-    description = "Exits with 0 if each of a node's partitions has two other whole copies running.")
+    description = "Exit with 0 if each of a node's partitions has two other whole copies running.")
 final class SafeToStopCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Shows a cluster's health. */
-@Command(name = "status", description = "Shows whether the cluster is healthy, and if not, why.")
+@Command(name = "status", description = "Show whether the cluster is healthy, and if not, why.")
 public final class StatusCommand implements Subcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
