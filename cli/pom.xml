@@ -46,18 +46,8 @@
 
   <build>
     <plugins>
-      <!-- The tests named *IT run bin/steadytail, so they come after the jars are made. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.4</version>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>
