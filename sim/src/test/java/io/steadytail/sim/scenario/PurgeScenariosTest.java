@@ -31,6 +31,10 @@ class PurgeScenariosTest extends Scene {
 
   @Scenario("model: purge,slack1")
   void theVeryFirstPurgeAlreadyRefusesWritesFromTheEraOfItsProof() {
+    // Eras stand still while C is out, so the first proof after its return is from the writer's
+    // era.
+    c.crash();
+    await(() -> a.isSealed() && b.isSealed());
     List<Gate> late = List.of(stop(Request.Write.class).to(a), stop(Request.Write.class).to(b, c));
     SimClient writer = newClient();
     late.forEach(gate -> gate.from(writer));
@@ -39,6 +43,8 @@ class PurgeScenariosTest extends Scene {
     writer.loop().pause();
     put(KEY);
     delete(KEY);
+    pass(300);
+    c.start();
     await(() -> entryOn(a, KEY) == null);
     late.getFirst().deliver();
     pass(5);
@@ -181,6 +187,25 @@ class PurgeScenariosTest extends Scene {
     awaitWhole(a);
     awaitPurge(KEY);
     rollBack(a, behindInANewEra);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aDiskThatKnowsItMissedAPurgeIsNotMadeCleanByLaterEras() {
+    put(KEY);
+    Snapshot old = dataOf(a).snapshot();
+    delete(KEY);
+    awaitPurge(KEY);
+    Gate secondGreeting = stop(Gate.exchange(call -> call.standing().eras().missedPurge())).from(a);
+    rollBack(a, old);
+    secondGreeting.awaitCatch();
+    Snapshot aboutToDiscard = dataOf(a).snapshot();
+    secondGreeting.deliver();
+    put("other");
+    delete("other");
+    awaitPurge("other");
+    rollBack(a, aboutToDiscard);
 
     assertEveryPairReads(KEY, null);
   }

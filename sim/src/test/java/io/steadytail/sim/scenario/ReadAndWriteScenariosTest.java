@@ -21,6 +21,9 @@ class ReadAndWriteScenariosTest extends Scene {
   void aValueSeenOnOneReplicaIsWrittenBackBeforeItIsReturned() {
     stopRepair();
     String lonely = putOnlyOn(c, KEY);
+    Gate writeBacks = stop(Request.Settle.class);
+    assertRefused(tryRead(c, a, KEY));
+    writeBacks.lift();
 
     assertThat(read(c, a, KEY)).isEqualTo(lonely);
     assertThat(read(a, b, KEY)).isEqualTo(lonely);
@@ -73,6 +76,25 @@ class ReadAndWriteScenariosTest extends Scene {
     c.setClockErrorMillis(0);
     unaware.lift();
 
+    assertThat(read(a, b, KEY)).isNull();
+  }
+
+  @Scenario
+  void anExpiryThatAReadSawOutlastsAMomentaryJumpOfTheClocks() {
+    saved(client.put(KEY, 20, new Expiry.After(HOUR_MILLIS), PATIENT, NOTHING));
+    stop(Request.class).from(client).to(a);
+
+    a.setClockErrorMillis(2 * HOUR_MILLIS);
+    pass(100);
+    Gate atC = stop(Request.Read.class).from(client).to(c);
+    Operation read = client.get(KEY, false, PATIENT, NOTHING);
+    atC.awaitCatch();
+    c.setClockErrorMillis(2 * HOUR_MILLIS);
+    atC.deliver();
+    pass(1);
+    c.setClockErrorMillis(0);
+
+    assertThat(saved(read).value()).isNull();
     assertThat(read(a, b, KEY)).isNull();
   }
 
