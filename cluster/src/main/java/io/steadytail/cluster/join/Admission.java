@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,7 +96,7 @@ public final class Admission {
           } else if (saved.isRemoved()) {
             refuse(Doorman.removedMessage(self.name()), true);
           } else {
-            compareWithSeeds(saved);
+            admitUnlessMisplaced(saved);
           }
         });
   }
@@ -139,7 +140,37 @@ public final class Admission {
    * Once a node shows its cluster's id, other clusters won't talk to it, so this is the moment to
    * notice a misplaced folder. Seeds that are down don't hold it up.
    */
-  private void compareWithSeeds(Identity saved) {
+  private void admitUnlessMisplaced(Identity saved) {
+    compareWithSeeds(
+        saved,
+        objection -> {
+          if (objection != null) {
+            refuse(objection, false);
+          } else if (saved.member().isPlacedLike(self)) {
+            admit(saved, null, false);
+          } else {
+            // It may be a copy of a running node's folder, so the leader has to agree first.
+            startAsking();
+            keepComparing(saved);
+          }
+        });
+  }
+
+  /** Seeds that start later may be in another cluster, whose leader would never agree. */
+  private void keepComparing(Identity saved) {
+    compareWithSeeds(
+        saved,
+        objection -> {
+          if (asking && objection != null) {
+            refuse(objection, false);
+          } else if (asking) {
+            loop.schedule(RETRY_NANOS, () -> keepComparing(saved));
+          }
+        });
+  }
+
+  /** Ends with the reason why the folder can't belong here, or with null. */
+  private void compareWithSeeds(Identity saved, Consumer<@Nullable String> then) {
     UUID own = saved.map().clusterId();
     List<Endpoint> asked = seeds.subList(0, Math.min(seeds.size(), SEEDS_CHECKED));
     new Survey<>(loop, network, new Describe(), Description.class)
@@ -157,17 +188,11 @@ public final class Admission {
               boolean outvoted =
                   2 * theirs.size() > asked.size()
                       || survey.answers().values().stream().anyMatch(Description::led);
-              if (outvoted && !theirs.contains(own)) {
-                refuse(
-                    "this folder belongs to another cluster: it is from %s, and the seeds are in %s"
-                        .formatted(own, theirs.getFirst()),
-                    false);
-              } else if (saved.member().isPlacedLike(self)) {
-                admit(saved, null, false);
-              } else {
-                // It may be a copy of a running node's folder, so the leader has to agree first.
-                startAsking();
-              }
+              then.accept(
+                  outvoted && !theirs.contains(own)
+                      ? "this folder belongs to another cluster: it is from %s, and the seeds are in %s"
+                          .formatted(own, theirs.getFirst())
+                      : null);
             });
   }
 

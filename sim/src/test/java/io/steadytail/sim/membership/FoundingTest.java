@@ -132,6 +132,30 @@ class FoundingTest {
   }
 
   @Test
+  void aFolderFromElsewhereIsRefusedEvenIfItsSeedsStartAfterIt() {
+    Datacentre other = Datacentre.of(2, 3, SMALL);
+    Machine stranger = other.node(0);
+    stranger.kill();
+    stranger.host = "elsewhere";
+    stranger.start();
+    other.awaitHealthy();
+    stranger.kill();
+
+    Datacentre centre = Datacentre.of(3);
+    centre.machines.forEach(Machine::kill);
+    centre.node(0).controlDisk = stranger.controlDisk;
+    centre.node(0).start();
+    centre.runFor(5);
+    centre.node(1).start();
+    centre.node(2).start();
+    centre.runFor(5);
+
+    assertThat(centre.node(0).failure).startsWith("this folder belongs to another cluster");
+    assertThat(centre.node(1).started).isTrue();
+    assertThat(centre.node(2).started).isTrue();
+  }
+
+  @Test
   void aNodeMayChangeItsAddressButNotTakeARunningNodesName() {
     Datacentre centre = Datacentre.of(3);
     Machine twin = new Machine(centre, "node-1", "zone-1");
