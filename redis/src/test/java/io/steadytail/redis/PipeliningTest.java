@@ -111,6 +111,25 @@ class PipeliningTest {
   }
 
   @Test
+  void aCommandRunsEvenIfTheEndOfInputArrivesWithIt() throws IOException {
+    for (int i = 0; i < 300; i++) {
+      var brief = server.connect();
+      brief.send("SET k" + i + " v\r\n");
+      brief.socket.shutdownOutput();
+      assertThat(brief.rest()).isEqualTo("+OK\r\n");
+    }
+  }
+
+  @Test
+  void repliesThatFillTheSocketStillReachAClientThatHasEndedItsSide() throws IOException {
+    client.call("SET", "k", "v".repeat(1 << 20));
+    client.send("SET a 1\r\n".repeat(50) + "GET k\r\n".repeat(40));
+    client.socket.shutdownOutput();
+    assertThat(client.replies(90).getLast()).hasSize(1 << 20);
+    assertThat(client.atEnd()).isTrue();
+  }
+
+  @Test
   void nothingRunsAfterQuitOrAProtocolErrorOrAnHttpHeader() throws IOException {
     for (String last : List.of("QUIT", "*1\r\n+x", "POST / HTTP/1.1")) {
       var other = server.connect();

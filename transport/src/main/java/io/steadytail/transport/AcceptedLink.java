@@ -2,6 +2,8 @@ package io.steadytail.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Receiver;
@@ -57,6 +59,13 @@ final class AcceptedLink extends Connection implements Link {
   public void close() {
     flush();
     super.close();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      close();
+    }
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.net.Rights;
 import java.util.Optional;
@@ -30,10 +32,13 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   private Loop.@Nullable Timer deadline;
   private boolean encrypted;
   private boolean decided;
+  private boolean inputEnded;
 
   Doorway(Listener listener, Channel channel) {
     this.listener = listener;
     this.channel = channel;
+    // A command and the end of input may arrive together, and the command must still run.
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     // Pools open Redis connections long before they use them. With TLS, even those say hello.
     if (listener.tls() != null) {
       startDeadline();
@@ -58,6 +63,16 @@ final class Doorway extends ChannelInboundHandlerAdapter {
       turnAway(Unpooled.copiedBuffer("-ERR this port does not use TLS\r\n", US_ASCII));
     } else {
       toFront();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      if (!decided) {
+        channel.close();
+      }
     }
   }
 
@@ -164,6 +179,9 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     if (channel.isOpen()) {
       channel.pipeline().context(this).fireChannelRead(early).fireChannelReadComplete();
       channel.pipeline().remove(this);
+      if (inputEnded) {
+        channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+      }
     } else {
       early.release();
     }

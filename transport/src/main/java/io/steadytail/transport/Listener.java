@@ -29,7 +29,10 @@ public final class Listener implements AutoCloseable {
           ? Math.min(20_000, unix.getMaxFileDescriptorCount() / 2)
           : 20_000;
 
-  /** Serves Redis connections. {@code install} runs on the loop, and adds handlers to a channel. */
+  /**
+   * Serves Redis connections. {@code install} runs on the loop, and adds handlers to a channel.
+   * They must close it once its input has ended.
+   */
   public record Front(NettyLoop loop, Consumer<Channel> install) {}
 
   private final @Nullable Tls tls;

@@ -26,7 +26,9 @@ public final class Sockets {
   private Sockets() {}
 
   static IoHandlerFactory ioHandlers() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return Epoll.isAvailable()
+        ? thread -> new AlwaysPolled(EpollIoHandler.newFactory().newHandler(thread))
+        : NioIoHandler.newFactory();
   }
 
   static Channel newClient() {
