@@ -36,10 +36,29 @@ values, which keeps that rare.
 Plain backpressure deadlocks with clients that write a whole batch before they read. While replies
 are stuck, a connection may therefore queue 16 MiB of requests.
 
-**Still open.** All of a loop's connections share 64 MiB, and the longest stalled is closed when
-that is spent. Fifty healthy clients that each sent 4 MiB values to one loop at once
-(`redis-benchmark -d 4194304 -c 50`) had 35 connections closed. Making large uploads take turns
-would cure that for writes.
+All of a loop's connections share 64 MiB. At first the longest stalled was closed when that was
+spent. Fifty healthy clients that each sent 4 MiB values to one loop at once
+(`redis-benchmark -d 4194304 -c 50`) had 35 connections closed. Three cures were weighed on paper,
+and the last was built:
+
+| Option | Why not |
+|---|---|
+| Stop reading everyone when memory is short | Half-read commands hold it all, and wait for each other |
+| Reserve each value's length before reading it | The same, for `MSET`s of several values |
+| Reserve within 24 MiB, and let one connection at a time overdraw (`SharedMemory`) | Chosen. The overdrawn one can always finish, and then passes the right on |
+
+Reads join the same line: a value that finds no room is dropped, and its size is reserved for the
+second try. Only a client that holds memory while others wait is closed, after 2 s without
+progress. A first version checked for progress at the end of fixed periods, and took 24 to 34 s to
+clear 40 abandoned uploads. The clock now starts at the last progress.
+
+The links to the replicas had the same fault, and worse, since Netty rounds a buffer for a 4 MiB
+value up to 8 MiB. They now have a budget of their own, size large buffers exactly, and hold large
+writes back from 36 MiB.
+
+**Still open.** The receiving end of a native link does not wait. If about 15 links carry 4 MiB
+values to or from one shard at the same moment, one is closed and dialled again, and its operations
+are retried within their deadlines. That figure is arithmetic, not a measurement.
 
 ## What the port costs
 

@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
@@ -13,8 +16,6 @@ import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
 import io.steadytail.redis.resp.Resp;
-import io.steadytail.transport.BufferBudget;
-import io.steadytail.transport.NettyLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -41,31 +42,42 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Loop loop;
   private final Session session;
-  private final BufferBudget.Account memory;
+  private final SharedMemory.Share memory;
+  private final StallWatch stalls;
   private final Pipeline pipeline;
   private final RequestParser parser = new RequestParser();
   private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(2);
   private final Runnable turn = this::turn;
 
   private long backlogBytes;
+  private long commandBytes;
   private long unsentBytes;
   private boolean turnDue;
   private boolean inputEnded;
   private boolean closed;
   private Loop.@Nullable Timer stuck;
 
-  Connection(Channel channel, NettyLoop loop, Operations operations, Session session) {
+  Connection(
+      Channel channel, Loop loop, Operations operations, Session session, SharedMemory shared) {
     this.channel = channel;
     this.loop = loop;
     this.session = session;
-    this.memory = loop.buffers().open(() -> evict("buffers are full, and it has stalled longest"));
-    this.pipeline = new Pipeline(loop, operations, session::speaksResp3, this::wake);
+    this.memory =
+        shared.open(this::wake, () -> evict("buffers are full, and it has stalled longest"));
+    this.stalls = new StallWatch(loop, this::onStall);
+    this.pipeline = new Pipeline(loop, operations, memory, session::speaksResp3, this::wake);
   }
 
   /** Answers the commands that have begun, and closes. */
   void leave() {
     session.end();
     wake();
+  }
+
+  private void onStall() {
+    if (memory.othersWait()) {
+      evict("it has stalled for 2 s, and others wait for its buffers");
+    }
   }
 
   private void evict(String why) {
@@ -81,6 +93,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       backlog.add(bytes);
       backlogBytes += bytes.capacity();
+      stalls.moved(bytes.readableBytes());
+      if (backlogBytes >= SharedMemory.SMALL_BYTES && memory.othersWait()) {
+        channel.config().setAutoRead(false); // It may have to wait too, and should hold little.
+      }
       wake();
     }
   }
@@ -133,6 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       wrote |= sendReplies();
     }
     turnDue = false;
+    memory.endTurn();
     if (wrote) {
       channel.flush();
     }
@@ -142,7 +159,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void admitRequests() {
-    while (!backlog.isEmpty() && pipeline.hasRoom() && !session.hasEnded()) {
+    while (!backlog.isEmpty() && pipeline.hasRoom() && !session.hasEnded() && reserve()) {
       ByteBuf bytes = backlog.element();
       parser.setAnonymous(session.isAnonymous());
       Request request = parser.next(bytes);
@@ -151,10 +168,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         backlog.remove().release();
       }
       if (request != null) {
-        memory.progressed();
+        commandBytes = 0;
+        memory.tookCommand();
         pipeline.add(plan(request));
       }
     }
+  }
+
+  /** Finds room for all of a value before reading on, so that a few finish, not many half. */
+  private boolean reserve() {
+    long more = parser.announcedBytes() - commandBytes;
+    if (memory.mustRepay() || (more > 0 && !memory.takeOrQueue(more))) {
+      return false;
+    }
+    commandBytes += Math.max(0, more);
+    return !closed;
   }
 
   private Call plan(Request request) {
@@ -175,12 +203,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     int bytes = replies.capacity();
     unsentBytes += bytes;
-    channel.write(replies).addListener(write -> onSent(bytes, write.isSuccess()));
+    ChannelPromise sent = bytes > SharedMemory.SMALL_BYTES ? watchedWrite() : channel.newPromise();
+    channel.write(replies, sent).addListener(write -> onSent(bytes, write.isSuccess()));
     return true;
+  }
+
+  /** A large reply on a slow network is not a stall. */
+  private ChannelPromise watchedWrite() {
+    return channel
+        .newProgressivePromise()
+        .addListener(
+            new ChannelProgressiveFutureListener() {
+              private long before;
+
+              @Override
+              public void operationProgressed(ChannelProgressiveFuture write, long sent, long all) {
+                stalls.moved(sent - before);
+                before = sent;
+              }
+
+              @Override
+              public void operationComplete(ChannelProgressiveFuture write) {}
+            });
   }
 
   private void onSent(int bytes, boolean success) {
     unsentBytes -= bytes;
+    stalls.moved(bytes);
     memory.progressed();
     stopStuckTimer();
     if (!success) {
@@ -201,16 +250,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
       close();
       return;
     }
-    if (!isStuck() && (pipeline.canAdvance() || (moreRequests && pipeline.hasRoom()))) {
+    long command = Math.max(commandBytes, parser.heldBytes());
+    memory.hold(backlogBytes, command, pipeline.heldBytes() + unsentBytes);
+    if (closed) {
+      return;
+    }
+    boolean waiting = memory.isWaiting();
+    boolean canAdmit = moreRequests && pipeline.hasRoom() && !waiting && !memory.mustRepay();
+    if (!isStuck() && (canAdmit || pipeline.hasReplies() || (!waiting && pipeline.canStart()))) {
       wake();
     }
     int allowed = isStuck() && !session.isAnonymous() ? MAX_STUCK_BACKLOG_BYTES : MAX_BACKLOG_BYTES;
-    boolean reading = backlogBytes < allowed;
+    boolean reading = waiting ? !moreRequests : backlogBytes < allowed;
     channel.config().setAutoRead(reading);
     if (stuck == null && unsentBytes > 0 && (ending || !reading)) {
       stuck = loop.schedule(MAX_STUCK_NANOS, () -> evict("it has read no reply for 30 s"));
     }
-    memory.hold(backlogBytes + parser.heldBytes() + pipeline.heldBytes() + unsentBytes);
+    boolean awaitsInput = command > SharedMemory.SMALL_BYTES && !moreRequests;
+    stalls.watch(awaitsInput || unsentBytes > 0);
   }
 
   private boolean isStuck() {
@@ -238,7 +295,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     stopStuckTimer();
     dropBacklog();
     pipeline.abandon();
-    memory.hold(0);
+    stalls.watch(false);
+    memory.close();
     channel.close();
   }
 }

@@ -1,7 +1,6 @@
 package io.steadytail.redis;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.steadytail.client.Operations;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.CommandTable;
@@ -22,6 +21,7 @@ public final class RedisFront {
   private final NettyLoop loop;
   private final Operations operations;
   private final Set<Connection> connections = new LinkedHashSet<>();
+  private final SharedMemory memory = new SharedMemory();
   private final Host host;
   private long lastId;
 
@@ -45,11 +45,9 @@ public final class RedisFront {
   /** Takes over a channel of this loop. Bytes that were already read are passed on afterwards. */
   public void install(Channel channel) {
     var session = new Session(host, ++lastId, (InetSocketAddress) channel.localAddress());
-    var connection = new Connection(channel, loop, operations, session);
+    var connection = new Connection(channel, loop, operations, session, memory);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
-    // A client may end its side after its last command, and still expect the replies.
-    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.pipeline().addLast(connection);
   }
 
@@ -72,6 +70,10 @@ public final class RedisFront {
     } else if (!drained.isDone()) {
       loop.schedule(TimeUnit.MILLISECONDS.toNanos(5), () -> drainInto(drained));
     }
+  }
+
+  long heldBytes() {
+    return memory.heldBytes();
   }
 
   public int connections() {

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Limits;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -58,7 +62,7 @@ class LimitsTest {
     client.send("GET k\r\n".repeat(100) + "SET k later\r\n");
     for (int i = 0; i < 500; i++) {
       assertThat(other.call("STRLEN", "k")).isEqualTo(":" + LARGEST.length());
-      assertThat(server.onLoop(server.loop.buffers()::heldBytes)).isLessThan(24 << 20);
+      assertThat(server.onLoop(server.front::heldBytes)).isLessThan(24 << 20);
     }
     for (int i = 0; i < 100; i++) {
       assertThat(client.reply().length()).isEqualTo(LARGEST.length());
@@ -84,7 +88,7 @@ class LimitsTest {
       assertThat(idle.reply()).isEqualTo("+PONG");
     }
     assertThat(server.onLoop(server.front::connections)).isEqualTo(1000);
-    assertThat(server.onLoop(server.loop.buffers()::heldBytes)).isLessThan(1 << 20);
+    assertThat(server.onLoop(server.front::heldBytes)).isLessThan(1 << 20);
   }
 
   @Test
@@ -93,6 +97,75 @@ class LimitsTest {
       server.connect().send("*2\r\n$4\r\nECHO\r\n$4194304\r\n" + LARGEST);
     }
     assertThat(client.call("SET", "k", LARGEST)).isEqualTo("+OK");
-    assertThat(server.onLoop(server.loop.buffers()::heldBytes)).isLessThanOrEqualTo(64 << 20);
+    assertThat(server.onLoop(server.front::heldBytes)).isLessThanOrEqualTo(64 << 20);
+  }
+
+  @Test
+  void manyClientsMoveTheLargestValuesAtOnceAndNoneIsClosed() throws Exception {
+    atOnce(
+        50,
+        each -> {
+          for (int round = 0; round < 2; round++) {
+            assertThat(each.call("SET", "k", LARGEST)).isEqualTo("+OK");
+            assertThat(each.call("GET", "k").length()).isEqualTo(LARGEST.length());
+          }
+        });
+  }
+
+  @Test
+  void manyClientsAskForTheLargestValueBeforeAnyOfThemReads() throws Exception {
+    client.call("SET", "k", LARGEST);
+    atOnce(
+        50,
+        each -> {
+          each.send("GET k\r\nPING\r\nGET k\r\n");
+          Thread.sleep(200);
+          assertThat(each.replies(3)).map(String::length).containsExactly(4 << 20, 5, 4 << 20);
+        });
+  }
+
+  @Test
+  void commandsOfManyValuesDoNotWaitForEachOther() throws Exception {
+    atOnce(
+        8,
+        each -> {
+          assertThat(each.call("MSET", "a", LARGEST, "b", LARGEST, "c", LARGEST)).isEqualTo("+OK");
+          assertThat(each.call("MGET", "a", "b", "c").length()).isEqualTo(3 * LARGEST.length() + 6);
+        });
+  }
+
+  @Test
+  void clientsThatNeverReadAreClosedOnceOthersWait() throws IOException {
+    client.call("SET", "k", LARGEST);
+    for (int i = 0; i < 12; i++) {
+      var deaf = server.connect();
+      assertThat(deaf.call("PING")).isEqualTo("+PONG");
+      deaf.send("GET k\r\n".repeat(20));
+    }
+    do {
+      assertThat(client.call("GET", "k").length()).isEqualTo(LARGEST.length());
+      assertThat(server.onLoop(server.front::heldBytes)).isLessThanOrEqualTo(64 << 20);
+    } while (server.onLoop(server.front::connections) == 13);
+  }
+
+  private interface Script {
+    void run(TestServer.Client client) throws Exception;
+  }
+
+  private void atOnce(int clients, Script script) throws Exception {
+    List<Callable<Boolean>> runs = new ArrayList<>();
+    for (int i = 0; i < clients; i++) {
+      var each = server.connect();
+      runs.add(
+          () -> {
+            script.run(each);
+            return true;
+          });
+    }
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (var run : threads.invokeAll(runs)) {
+        assertThat(run.get()).isTrue();
+      }
+    }
   }
 }

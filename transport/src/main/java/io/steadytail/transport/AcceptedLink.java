@@ -100,6 +100,12 @@ final class AcceptedLink extends Connection implements Link {
     receiver.onDown(this);
   }
 
+  /** Nobody would offer a reply again. */
+  @Override
+  boolean holdsBackLarge(long unsentBytes) {
+    return false;
+  }
+
   @Override
   boolean shouldPause(long unsentBytes) {
     return unsentBytes >= PAUSE_BYTES;

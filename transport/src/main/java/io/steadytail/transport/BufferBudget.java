@@ -4,7 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Bounds the bytes that one loop buffers over all of its connections.
+ * Bounds the bytes that a set of one loop's connections buffer.
  *
  * <p>Past the limit, the connection that has gone longest without progress is closed. A peer that
  * never reads, or never finishes a frame, therefore pays for the shortage that it causes.
@@ -14,7 +14,7 @@ public final class BufferBudget {
   private final SequencedSet<Account> stalledLongestFirst = new LinkedHashSet<>();
   private long heldBytes;
 
-  BufferBudget(long limitBytes) {
+  public BufferBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
@@ -31,6 +31,7 @@ public final class BufferBudget {
   public final class Account {
     private final Runnable evict;
     private long bytes;
+    private boolean blameless;
     private boolean evicted;
 
     private Account(Runnable evict) {
@@ -39,6 +40,12 @@ public final class BufferBudget {
 
     /** Says how much the connection buffers now. A closed one says zero. */
     public void hold(long totalBytes) {
+      hold(totalBytes, false);
+    }
+
+    /** The same, for a connection that may be {@code keptWaiting} by us. Those are closed last. */
+    public void hold(long totalBytes, boolean keptWaiting) {
+      blameless = keptWaiting;
       if (totalBytes == bytes || evicted) {
         return;
       }
@@ -50,7 +57,11 @@ public final class BufferBudget {
         stalledLongestFirst.add(this);
       }
       while (heldBytes > limitBytes) {
-        stalledLongestFirst.removeFirst().evict();
+        stalledLongestFirst.stream()
+            .filter(account -> !account.blameless)
+            .findFirst()
+            .orElseGet(stalledLongestFirst::getFirst)
+            .evict();
       }
     }
 
@@ -62,6 +73,7 @@ public final class BufferBudget {
     }
 
     private void evict() {
+      stalledLongestFirst.remove(this);
       heldBytes -= bytes;
       bytes = 0;
       evicted = true;

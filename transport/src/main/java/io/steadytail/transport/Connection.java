@@ -23,6 +23,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** More than this in one system call saves nothing, and keeps the peer waiting. */
   private static final int FLUSH_EARLY_BYTES = 60 << 10;
 
+  private static final int LARGE_FRAME_BYTES = 512 << 10;
+
+  /** Room for a read that runs past the end of a frame. */
+  private static final int SLACK_BYTES = 64 << 10;
+
   private static final int MIN_BUFFER_BYTES = 2048;
 
   final NettyLoop loop;
@@ -36,6 +41,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable ByteBuf output;
   private int nextOutputBytes = MIN_BUFFER_BYTES;
   private long unsentBytes;
+  private boolean lastWasLarge;
   private boolean flushDue;
   private boolean paused;
   private boolean closed;
@@ -67,19 +73,33 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Whether to take no more input until the peer has read what it was sent. */
   abstract boolean shouldPause(long unsentBytes);
 
+  /** Whether to drop a large message, so that its sender offers it again later. */
+  abstract boolean holdsBackLarge(long unsentBytes);
+
   final boolean isOpen() {
     return !closed;
   }
 
   final boolean write(Message message) {
-    if (closed || unsentBytes >= MAX_UNSENT_BYTES) {
+    if (closed
+        || unsentBytes >= MAX_UNSENT_BYTES
+        || (lastWasLarge && holdsBackLarge(unsentBytes))) {
       return false;
     }
     if (!toldCluster && cluster.get() != null) {
       Frames.writeSignal(output(), Frames.CLUSTER, tellCluster());
     }
     ByteBuf out = output();
+    int start = out.writerIndex();
     codecs.writeFrame(message, out);
+    // Only encoding shows a size. Large messages have links of their own, so the last one is a
+    // guide.
+    lastWasLarge = out.writerIndex() - start >= LARGE_FRAME_BYTES;
+    if (lastWasLarge && holdsBackLarge(unsentBytes)) {
+      output = channel.alloc().directBuffer(start).writeBytes(out, 0, start);
+      out.release();
+      return false;
+    }
     if (out.readableBytes() >= FLUSH_EARLY_BYTES) {
       flush();
     }
@@ -213,6 +233,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       input = channel.alloc().directBuffer(in.readableBytes()).writeBytes(in);
       in.release();
       account.progressed();
+    } else if (in.readableBytes() >= LARGE_FRAME_BYTES) {
+      // Left to itself, Netty would take 8 MiB for a frame with the largest value.
+      int frameBytes = Math.min(in.getInt(0), Frames.MAX_BYTES);
+      in.capacity(Math.max(in.capacity(), frameBytes + SLACK_BYTES));
     }
     settleAccount();
   }

@@ -34,6 +34,10 @@ final class DialledLink implements Link {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  // Both are well within the loop's budget, past which links would be closed.
+  private static final long ROOM_BYTES = 36 << 20;
+  private static final long BACKED_UP_ROOM_BYTES = 16 << 20;
+
   private final NettyNetwork network;
   private final NettyLoop loop;
   private final Endpoint to;
@@ -225,6 +229,12 @@ final class DialledLink implements Link {
     @Override
     void onClosed() {
       // The channel's close future reports this, for sockets that never connected too.
+    }
+
+    /** Links that are backed up wait first, so that a frozen peer leaves room for the others. */
+    @Override
+    boolean holdsBackLarge(long unsentBytes) {
+      return loop.buffers().heldBytes() >= (unsentBytes > 0 ? BACKED_UP_ROOM_BYTES : ROOM_BYTES);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.net.Receiver;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -16,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +131,48 @@ class LimitsTest {
       received += length > large.body().length ? 1 : 0;
     }
     assertThat(answered).hasValue(2000);
+  }
+
+  @Test
+  void aClientThatEndsItsSideBeforeItIsServedIsClosed() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      Socket silent = open();
+      silent.shutdownOutput();
+      assertThat(silent.getInputStream().readAllBytes()).isEmpty();
+    }
+  }
+
+  @Test
+  void largeMessagesOnManyLinksAreHeldBackAndNoLinkIsClosed() throws Exception {
+    var large = new Note(1, new byte[4 << 20]);
+    var received = new Semaphore(0);
+    Receiver counter =
+        (link, message) -> {
+          if (((Note) message).number() == large.number()) {
+            received.release();
+          } else {
+            link.send(message);
+          }
+        };
+    try (var second = new Rig();
+        var third = new Rig()) {
+      List<Rig.Peer> peers = new ArrayList<>();
+      for (Rig node : List.of(rig, second, third)) {
+        node.serve(counter);
+        for (int i = 0; i < 12; i++) {
+          peers.add(rig.dial(node.listener.port(), ClusterId.learned(), Access.PLAIN).awaitUp());
+        }
+      }
+      List<Rig.Peer> left = new ArrayList<>(peers);
+      left.addAll(peers);
+      while (!left.isEmpty()) {
+        Rig.on(rig.clientLoop, () -> left.removeIf(peer -> peer.link.send(large)));
+      }
+      assertThat(received.tryAcquire(2 * peers.size(), 30, TimeUnit.SECONDS)).isTrue();
+      for (Rig.Peer peer : peers) {
+        assertThat(peer.echo(new Note(2, new byte[1])).body()).hasSize(1);
+      }
+    }
   }
 
   @Test

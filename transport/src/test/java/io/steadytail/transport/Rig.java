@@ -86,7 +86,7 @@ final class Rig implements AutoCloseable {
   final class Peer implements Receiver {
     final NettyNetwork network;
     private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
-    private Link link;
+    Link link;
 
     Peer(NettyNetwork network) {
       this.network = network;

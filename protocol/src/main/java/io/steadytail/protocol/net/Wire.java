@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields that codecs share. Readers check each length before they allocate. */
 public final class Wire {
+  private static final int LARGE_VALUE_BYTES = 1 << 20;
+
+  /** Room for the fields that follow a value. */
+  private static final int TRAILER_BYTES = 256;
+
   private Wire() {}
 
   public static void writeKey(ByteBuf out, byte[] key) {
@@ -26,6 +31,10 @@ public final class Wire {
     if (value == null) {
       out.writeInt(-1);
     } else {
+      if (value.length >= LARGE_VALUE_BYTES && value.length > out.writableBytes()) {
+        // Left to itself, Netty would take 8 MiB for the largest value.
+        out.capacity(out.writerIndex() + value.length + TRAILER_BYTES);
+      }
       out.writeInt(value.length).writeBytes(value);
     }
   }

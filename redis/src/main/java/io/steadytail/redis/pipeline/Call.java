@@ -18,6 +18,9 @@ public abstract sealed class Call permits Call.Answered, Call.Deferred, KeyByKey
   boolean resp3;
   int heldBytes;
 
+  /** Room for values that have yet to come. Once it starts, this is part of {@link #heldBytes}. */
+  int reservedBytes;
+
   /** It starts only once every earlier reply has been written. */
   boolean waitsForHead;
 

@@ -25,6 +25,7 @@ public final class Pipeline {
 
   private final Loop loop;
   private final Operations operations;
+  private final Room room;
   private final BooleanSupplier resp3;
   private final Runnable onProgress;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
@@ -36,7 +37,9 @@ public final class Pipeline {
   private int recentValueBytes;
 
   /** {@code onProgress} hears when {@link #run} or {@link #takeReplies} has something to do. */
-  public Pipeline(Loop loop, Operations operations, BooleanSupplier resp3, Runnable onProgress) {
+  public Pipeline(
+      Loop loop, Operations operations, Room room, BooleanSupplier resp3, Runnable onProgress) {
+    this.room = room;
     this.resp3 = resp3;
     this.loop = loop;
     this.operations = operations;
@@ -69,7 +72,9 @@ public final class Pipeline {
   /** Starts every command that waits for nothing. */
   public void run() {
     Call head = window.peek();
-    if (head != null && head.waitsForHead) {
+    if (head != null && head.waitsForHead && room.takeOrQueue(head.reservedBytes)) {
+      head.heldBytes += head.reservedBytes;
+      heldBytes += head.reservedBytes;
       head.waitsForHead = false;
       ready.add(head);
     }
@@ -102,10 +107,15 @@ public final class Pipeline {
     return out;
   }
 
-  /** Whether {@link #run} or {@link #takeReplies} would get further. */
-  public boolean canAdvance() {
+  public boolean hasReplies() {
     Call head = window.peek();
-    return head != null && (head.reply != null || head.waitsForHead || !ready.isEmpty());
+    return head != null && head.reply != null;
+  }
+
+  /** Whether {@link #run} would get further, given room. */
+  public boolean canStart() {
+    Call head = window.peek();
+    return head != null && (head.waitsForHead || !ready.isEmpty());
   }
 
   /** Forgets the commands of a closed connection. Those already started run to their end. */
@@ -127,23 +137,31 @@ public final class Pipeline {
     return Math.clamp(MAX_HELD_BYTES / 2 / (recentValueBytes + 1), 2, MAX_KEYS);
   }
 
-  /** Finds room for a value that was read. The first in line always gets it. */
+  /** Finds room for a value that was read. The first in line may pass the window's limit. */
   boolean hold(Call call, int bytes) {
     recentValueBytes = Math.max(bytes, recentValueBytes - recentValueBytes / 8);
     if (window.isEmpty() || (heldBytes + bytes > MAX_HELD_BYTES && call != window.peek())) {
       return false;
     }
-    call.heldBytes += bytes;
-    heldBytes += bytes;
+    int more = Math.max(0, bytes - call.reservedBytes);
+    if (more > 0 && !room.take(more)) {
+      return false;
+    }
+    call.reservedBytes -= bytes - more;
+    call.heldBytes += more;
+    heldBytes += more;
     return true;
   }
 
   void release(Call call, int bytes) {
-    call.heldBytes -= bytes;
-    heldBytes -= bytes;
+    call.heldBytes -= bytes + call.reservedBytes;
+    heldBytes -= bytes + call.reservedBytes;
+    call.reservedBytes = 0;
   }
 
-  void postpone(Call call) {
+  /** Runs a call again once it is first in line, and has room for so many bytes. */
+  void postpone(Call call, int bytes) {
+    call.reservedBytes = bytes;
     call.waitsForHead = true;
     onProgress.run();
   }

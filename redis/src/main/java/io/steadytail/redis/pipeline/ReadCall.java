@@ -19,7 +19,7 @@ public final class ReadCall extends KeyByKey {
   private final Function<@Nullable Found[], Resp> format;
   private final @Nullable Found[] found;
   private int valueBytes;
-  private boolean crowdedOut;
+  private long crowdedOutBytes;
   private @Nullable Resp error;
 
   /** The format sees one result for each key, null where it is absent. */
@@ -54,7 +54,7 @@ public final class ReadCall extends KeyByKey {
       error = Resp.error("ERR reply is over the limit of 32 MiB; ask for fewer keys at once");
       return false;
     } else if (withValues && !pipeline.hold(this, bytes)) {
-      crowdedOut = true;
+      crowdedOutBytes += Math.max(1, bytes);
       return false;
     }
     valueBytes += bytes;
@@ -64,16 +64,18 @@ public final class ReadCall extends KeyByKey {
 
   @Override
   void conclude(Pipeline pipeline) {
-    if (error == null && !crowdedOut) {
+    if (error == null && crowdedOutBytes == 0) {
       pipeline.finish(this, format.apply(found));
       return;
     }
+    // Keys that it did not get to need room too. Doubling keeps the attempts few.
+    long wanted = (valueBytes + crowdedOutBytes) * (keys.length == 1 ? 1 : 2);
     pipeline.release(this, valueBytes);
     Arrays.fill(found, null);
     valueBytes = 0;
-    crowdedOut = false;
+    crowdedOutBytes = 0;
     if (error == null) {
-      pipeline.postpone(this);
+      pipeline.postpone(this, (int) Math.min(wanted, MAX_REPLY_BYTES));
     } else {
       pipeline.finish(this, error);
     }

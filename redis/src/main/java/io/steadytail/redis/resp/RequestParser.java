@@ -67,6 +67,11 @@ public final class RequestParser {
     return requestBytes + word.length;
   }
 
+  /** What it will take once the word that has begun is whole. */
+  public int announcedBytes() {
+    return expecting == Expecting.BYTES && !skipping ? requestBytes + wordLength : heldBytes();
+  }
+
   /** Consumes bytes up to the end of one request. Null means that all are consumed. */
   public @Nullable Request next(ByteBuf in) {
     Request request = null;
