@@ -45,9 +45,11 @@ public final class RigOptions {
   String jvm = "";
 
   /** For a check on few cores, where optimising compilers would crowd out the nodes themselves. */
-public void compileLightly() { jvm += " -XX:TieredStopAtLevel=1"; }
+  public void compileLightly() {
+    jvm += " -XX:TieredStopAtLevel=1";
+  }
 
-/** The standard layout with the overrides applied. */
+  /** The standard layout with the overrides applied. */
   public Layout adjust(Layout standard) {
     return new Layout(
         nodes > 0 ? nodes : standard.nodes(),

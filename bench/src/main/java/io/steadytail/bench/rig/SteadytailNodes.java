@@ -1,5 +1,13 @@
 package io.steadytail.bench.rig;
 
+import io.steadytail.cli.Steadytail;
+import io.steadytail.cluster.admin.AdminClient;
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.ClusterId;
+import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.NettyNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,10 +19,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A Steadytail cluster on a rig, run with the same commands that an operator would use. */
 public final class SteadytailNodes {
@@ -22,6 +29,7 @@ public final class SteadytailNodes {
   private static final int GATEWAY_OFFSET = 299;
 
   private final Rig rig;
+  private final AdminClient admin;
   private final Map<String, String> settings;
   private final String launcher = Rig.launcher();
 
@@ -30,6 +38,14 @@ public final class SteadytailNodes {
       throws IOException, InterruptedException {
     this.rig = rig;
     this.settings = settings;
+    NettyLoop loop = new NettyLoop("admin", Steadytail::halt);
+    admin =
+        new AdminClient(
+            loop,
+            new NettyNetwork(loop, AdminClient.codecs(), ClusterId.learned(), Access.PLAIN),
+            IntStream.range(0, rig.layout().nodes())
+                .mapToObj(node -> new Endpoint(host(node), port(node), Endpoint.CONTROL))
+                .toList());
     for (int node = 0; node < rig.layout().nodes(); node++) {
       start(node);
     }
@@ -55,7 +71,7 @@ public final class SteadytailNodes {
   private void awaitHealthy() throws IOException, InterruptedException {
     for (int tries = 0; !isHealthy(); tries++) {
       rig.requireAlive();
-      if (tries == 100) {
+      if (tries == 240) {
         throw new IOException("the cluster did not become healthy:\n" + command("status"));
       }
       Thread.sleep(500);
@@ -123,17 +139,18 @@ public final class SteadytailNodes {
     return rig.runTool(command);
   }
 
-  public JsonNode status() throws IOException, InterruptedException {
-    return JsonMapper.shared().readTree(command("status", "--json"));
+  /** Asks what {@code status} asks, without the cost of starting a JVM on the generator's cores. */
+  private boolean statusShows(Predicate<ClusterStatus> wanted) {
+    return admin.status().handle((status, error) -> error == null && wanted.test(status)).join();
   }
 
-  public boolean isHealthy() throws IOException, InterruptedException {
-    return status().path("healthy").asBoolean();
+  public boolean isHealthy() {
+    return statusShows(ClusterStatus::healthy);
   }
 
   /** Whether no partition is moving or waiting to move. */
-  public boolean isBalanced() throws IOException, InterruptedException {
-    return status().required("balanced").asBoolean();
+  public boolean isBalanced() {
+    return statusShows(ClusterStatus::balanced);
   }
 
   private void awaitListening(InetSocketAddress address) throws IOException, InterruptedException {

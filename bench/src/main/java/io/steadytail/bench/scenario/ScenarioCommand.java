@@ -52,7 +52,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     }
     if (options.form == Form.CI) {
       options.client.bePatient();
-options.rig.compileLightly();
+      options.rig.compileLightly();
     }
     String runName = runName(name);
     System.out.printf(

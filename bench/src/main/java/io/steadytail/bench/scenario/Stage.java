@@ -162,7 +162,7 @@ public final class Stage implements AutoCloseable {
       verdict.atScale(what + " within " + seconds + " s", took <= seconds, took + " s");
     } else {
       verdict.always(what, false, "not after " + took + " s");
-System.out.println(nodes().command("status"));
+      System.out.println(nodes().command("status"));
     }
   }
 
