@@ -46,7 +46,8 @@ record Reporter(
         Tally.WORKS.stream()
             .filter(work -> demand.waitingSlices[work.ordinal()] > 0)
             .map(work -> work == Work.FOREGROUND ? "log upkeep" : words(work))
-            .collect(Collectors.joining(" and "));
+            .collect(Collectors.joining(", "))
+            .replaceFirst(", ([^,]*)$", " and $1");
     if (waiting.isEmpty()) {
       return "nothing held back";
     }
@@ -57,7 +58,7 @@ record Reporter(
     if (!near.isEmpty()) {
       return "keeping " + waiting + " below the disk's limit on " + words(near.getFirst());
     }
-    return "pacing " + waiting + (settings.followsLatency() ? "" : " at a fixed rate");
+    return "pacing " + waiting + (settings.fixedBytesPerSecond() > 0 ? " at a fixed rate" : "");
   }
 
   private WorkStats workStats(Work work) {

@@ -57,6 +57,20 @@ class SchedulerTest {
   }
 
   @Test
+  void swampedClientsStopHedgesButNeverCauseARefusal() {
+    for (int i = 0; i < 100; i++) {
+      pacer.reportClientLatency(200_000);
+      world.runFor(Duration.ofMillis(50));
+      assertThat(pacer.admitRead(false, true)).isTrue();
+      assertThat(pacer.admitWrite()).isTrue();
+    }
+    assertThat(pacer.admitRead(true, false)).isFalse();
+
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(pacer.admitRead(true, false)).isTrue();
+  }
+
+  @Test
   void heldCompactionWaitsWhileOtherWorkRuns() {
     List<Work> ran = new ArrayList<>();
     scheduler.holdCompaction(Duration.ofSeconds(30));

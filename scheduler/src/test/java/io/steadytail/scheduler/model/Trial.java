@@ -117,7 +117,7 @@ public enum Trial {
     long fixed = design.fixedBytesPerSecond() >> 20;
     return String.format(
         Locale.ROOT,
-        "| %s | %s | %.1f | %.1f | %d | %.0f | %.2f | %d | %s",
+        "| %s | %s | %.1f | %.1f | %d | %.0f | %.2f | %d |",
         this,
         design.policy() + (fixed > 0 ? " " + fixed + " MiB/s" : ""),
         result.tail.p99(),
@@ -125,7 +125,6 @@ public enum Trial {
         result.slowWindows,
         result.seconds,
         result.peakDebt,
-        result.refused,
-        result.node.scheduler.stats().limits());
+        result.refused);
   }
 }
