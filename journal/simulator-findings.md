@@ -26,7 +26,7 @@ Five failures were the simulator's own.
 | A partition waited for an operator after one wipe | Another node's reads were failing at the time. It can't tell that from damage, so two disks were bad | Failing reads spend the budget of one lost disk |
 | The last write was refused as "disk full" | It came within 100 ms of the space being freed, before the store had looked again | The end of a run waits for one tick of the engine, and for the flag to clear |
 | A drain never ended | A node was given up meanwhile, which left two to hold three copies | The end of a run adds a node if fewer than three are staying |
-| Two Raft leaders in one term (seed 119419 just before 4ebd274, one of 25,000) | All three control folders were wiped within 1.2 s, each after the last node's *data* was whole, and two then came back as old copies. No disk remembered the later terms. Raft seats take seconds longer to heal than data, so this was three lost disks at once. Membership seed 207394 was of the same kind: one seat wiped and another rolled back, and the map stopped mid-move | After one node's control folder is wiped, no other node's is rolled back in that run. The check is unchanged, and the limit is in the guarantees |
+| Two Raft leaders in one term (seed 119419 just before 4ebd274, one of 25,000) | All three control folders were wiped within 1.2 s, each after the last node's *data* was whole, and two then came back as old copies. No disk remembered the later terms. Raft seats take seconds longer to heal than data, so this was three lost disks at once. Membership seed 207394 was of the same kind: one seat wiped and another rolled back, and the map stopped mid-move. So was seed 223544, with two leaders | After one node's control folder is wiped, no other node's is rolled back in that run. The check is unchanged, and the limit is in the guarantees |
 | A scenario passed with R2 broken | Its damaged value was served from the cache, and it accepted either outcome | It restarts the node first, and demands a refusal |
 
 ## How it is built, and why
