@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.steadytail.protocol.net.Endpoint;
@@ -109,7 +110,14 @@ final class DialledLink implements Link {
     if (ended || loop.eventLoop().isShuttingDown()) {
       return;
     }
-    Channel channel = Sockets.newClient();
+    Channel channel;
+    try {
+      channel = Sockets.newClient();
+    } catch (ChannelException shortage) {
+      network.refused(to, "no socket can be opened: " + shortage.getMessage());
+      lost();
+      return;
+    }
     Sockets.tune(channel);
     Tls tls = network.access().tls();
     if (tls != null) {
