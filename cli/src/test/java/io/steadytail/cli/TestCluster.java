@@ -14,12 +14,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Real node processes, driven as a user would through {@code bin/steadytail}. */
 final class TestCluster implements AutoCloseable {
+  private static final int PORT_BLOCKS = 28;
+
+  /** No block is dealt twice, since a stopped cluster's ports look free. */
+  private static final AtomicInteger NEXT_BLOCK = new AtomicInteger();
+
   final Path dir;
   final int port = freePort();
   private final Path launcher;
@@ -115,9 +120,9 @@ final class TestCluster implements AutoCloseable {
 
   /** Below the ephemeral range, where no outgoing connection takes a stopped node's port. */
   private static int freePort() {
-    return new Random()
-        .ints(0, 28)
-        .map(slot -> 10_000 + 10 * slot)
+    return IntStream.generate(NEXT_BLOCK::getAndIncrement)
+        .takeWhile(block -> block < PORT_BLOCKS)
+        .map(block -> 10_000 + 10 * block)
         .filter(base -> IntStream.range(base, base + 10).allMatch(TestCluster::isFree))
         .findFirst()
         .orElseThrow();
