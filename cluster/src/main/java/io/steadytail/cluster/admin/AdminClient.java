@@ -20,9 +20,10 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** An operator's calls. They may be made from any thread, and complete on the loop. */
+/** An operator's calls. They may be made from any thread, and run on the loop. */
 public final class AdminClient {
   private static final Duration POLL = Duration.ofMillis(400);
   private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(60);
@@ -49,19 +50,18 @@ public final class AdminClient {
 
   /** Takes about two seconds if a node is frozen. It fails only if no node answers. */
   public CompletableFuture<ClusterStatus> status() {
-    return inquiry.census(true).thenApply(Diagnosis::of);
+    return afterCensus(true, now -> completedFuture(Diagnosis.of(now)));
   }
 
   /** The reasons not to stop a node now. */
   public CompletableFuture<List<String>> objectionsToStopping(String name) {
-    return inquiry.census(false).thenApply(now -> StopCheck.objections(now, now.named(name)));
+    return afterCensus(false, now -> completedFuture(StopCheck.objections(now, now.named(name))));
   }
 
   /** Tells a node that it is about to be stopped, or no longer is. */
   public CompletableFuture<Boolean> drain(String name, boolean on) {
-    return inquiry
-        .census(false)
-        .thenCompose(
+    return afterCensus(
+            false,
             now -> inquiry.ask(List.of(now.named(name)), new Control.Drain(on), Report.class))
         .thenApply(answers -> !answers.isEmpty());
   }
@@ -71,53 +71,61 @@ public final class AdminClient {
    * completes once the map says so, which is before the data has moved.
    */
   public CompletableFuture<ClusterMap> remove(List<String> names) {
-    return inquiry
-        .census(false)
-        .thenCompose(
-            now -> {
-              NavigableSet<Integer> live = ids(now, names, now.reports::containsKey);
-              NavigableSet<Integer> dead = ids(now, names, node -> !live.contains(node));
-              long staying =
-                  now.map.present().stream()
-                      .filter(node -> node.status() == Member.Status.ACTIVE)
-                      .filter(node -> !names.contains(node.name()))
-                      .count();
-              if (!live.isEmpty() && staying < 3) {
-                throw new IllegalStateException(
-                    "that would leave " + staying + " nodes, and three are needed: add one first");
-              }
-              return remove(now, live, dead, deadlineNanos());
-            });
+    return afterCensus(
+        false,
+        now -> {
+          NavigableSet<Integer> live = ids(now, names, now.reports::containsKey);
+          NavigableSet<Integer> dead = ids(now, names, node -> !live.contains(node));
+          long staying =
+              now.map.present().stream()
+                  .filter(node -> node.status() == Member.Status.ACTIVE)
+                  .filter(node -> !names.contains(node.name()))
+                  .count();
+          if (!live.isEmpty() && staying < 3) {
+            throw new IllegalStateException(
+                "that would leave " + staying + " nodes, and three are needed: add one first");
+          }
+          return remove(now, live, dead, deadlineNanos());
+        });
   }
 
   /** Lets waiting partitions go on without what only these nodes held. Silent ones are removed. */
   public CompletableFuture<ClusterStatus> acceptLoss(List<String> names) {
-    return inquiry
-        .census(false)
-        .thenCompose(
+    return afterCensus(
+            false,
             now -> {
               NavigableSet<Integer> dead = ids(now, names, node -> !now.reports.containsKey(node));
               Control.AcceptLoss loss = new Control.AcceptLoss(ids(now, names, _ -> true));
               return remove(now, new TreeSet<>(), dead, deadlineNanos())
                   // Replicas need a moment to see that they now wait for an operator.
                   .thenCompose(map -> inquiry.after(POLL.multipliedBy(3)).thenApply(_ -> map))
-                  .thenCompose(map -> inquiry.ask(map.present(), loss, Report.class));
+                  .thenCompose(map -> inquiry.ask(map.present(), loss, Report.class))
+                  .thenCompose(_ -> inquiry.after(POLL));
             })
-        .thenCompose(_ -> inquiry.after(POLL))
         .thenCompose(_ -> status());
   }
 
   /** Rebuilds a map that has lost its Raft group, if every node runs. */
   public CompletableFuture<ClusterMap> rebuildMap() {
-    return inquiry
-        .census(false)
-        .thenCompose(
-            now -> {
-              if (!isLeaderless(now)) {
-                throw new IllegalStateException("other nodes have a leader, or have just started");
-              }
-              return MapRebuild.run(inquiry, now, new TreeSet<>());
-            });
+    return afterCensus(
+        false,
+        now -> {
+          if (!isLeaderless(now)) {
+            throw new IllegalStateException("other nodes have a leader, or have just started");
+          }
+          return MapRebuild.run(inquiry, now, new TreeSet<>());
+        });
+  }
+
+  /**
+   * A step that is chained to a finished future runs on the thread that chains it. So every step
+   * that touches the loop's state has to be chained on the loop too.
+   */
+  private <T> CompletableFuture<T> afterCensus(
+      boolean withFigures, Function<Census, CompletableFuture<T>> steps) {
+    return completedFuture(true)
+        .thenComposeAsync(
+            _ -> inquiry.census(withFigures).thenCompose(steps), inquiry.loop()::execute);
   }
 
   private CompletableFuture<ClusterMap> remove(

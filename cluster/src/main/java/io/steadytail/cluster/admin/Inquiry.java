@@ -18,7 +18,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Asks nodes directly, so that it works with any of them down and without a leader. */
+/**
+ * Asks nodes directly, so that it works with any of them down and without a leader. Use it on the
+ * loop.
+ */
 final class Inquiry {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(10);
@@ -40,9 +43,7 @@ final class Inquiry {
   }
 
   CompletableFuture<Census> census(boolean withFigures) {
-    return after(Duration.ZERO)
-        .thenCompose(
-            _ -> known == null ? fetchMap(seeds) : CompletableFuture.completedFuture(known))
+    return (known == null ? fetchMap(seeds) : CompletableFuture.completedFuture(known))
         .thenCompose(map -> census(map, withFigures, true));
   }
 
@@ -66,7 +67,7 @@ final class Inquiry {
 
   CompletableFuture<Boolean> after(Duration delay) {
     CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-    loop.execute(() -> loop.schedule(delay.toNanos(), () -> elapsed.complete(true)));
+    loop.schedule(delay.toNanos(), () -> elapsed.complete(true));
     return elapsed;
   }
 
