@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,39 @@ class LimitsTest {
       assertThat(client.call("GET", "k").length()).isEqualTo(LARGEST.length());
       assertThat(server.onLoop(server.front::heldBytes)).isLessThanOrEqualTo(64 << 20);
     } while (server.onLoop(server.front::connections) == 13);
+  }
+
+  @Test
+  void theLineMovesWhateverIsSentAndWhoeverVanishes() throws Exception {
+    var seeds = new AtomicInteger();
+    atOnce(
+        40,
+        each -> {
+          int seed = seeds.incrementAndGet();
+          var random = new Random(seed);
+          String key = "k" + seed;
+          for (int round = 0; round < 4; round++) {
+            String value = LARGEST.substring(0, random.nextInt(1 << random.nextInt(14, 23)));
+            int reads = random.nextInt(1, 5);
+            String get = TestServer.Client.framed("GET", key);
+            each.send(TestServer.Client.framed("SET", key, value) + get.repeat(reads));
+            each.send(TestServer.Client.framed("MGET", key, key));
+            if (random.nextInt(12) == 0) {
+              each.socket.close();
+              return;
+            }
+            assertThat(each.reply()).isEqualTo("+OK");
+            assertThat(each.replies(reads).stream().allMatch(value::equals)).isTrue();
+            assertThat(each.reply().length()).isEqualTo(2 * value.length() + 4);
+          }
+        });
+    assertThat(client.call("SET", "k", LARGEST)).isEqualTo("+OK");
+  }
+
+  @Test
+  void twoHundredUploadsWaitWithinTheLimit() throws Exception {
+    String value = "v".repeat(1 << 20);
+    atOnce(200, each -> assertThat(each.call("SET", "k", value)).isEqualTo("+OK"));
   }
 
   private interface Script {
