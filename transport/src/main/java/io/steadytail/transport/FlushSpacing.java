@@ -14,7 +14,7 @@ final class FlushSpacing {
   /** A shorter wait would cost more in timers than it saves in packets. */
   private static final long MIN_GAP_NANOS = 150_000;
 
-  private static final long MAX_GAP_NANOS = 1_000_000;
+  private static final long MAX_GAP_NANOS = 5_000_000;
 
   private long gapNanos;
   private long lastFlushNanos;
