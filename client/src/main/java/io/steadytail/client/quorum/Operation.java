@@ -271,7 +271,7 @@ abstract class Operation<T extends @Nullable Object> {
       long waited = now - call.sentNanos();
       long lostNanos =
           (patience.lostNanos() + NANOS_PER_BYTE * bytes())
-              << (Math.min(seat.asks - 1, 3) + (background ? 2 : 0));
+              << (Math.min(seat.unanswered - 1, 3) + (background ? 2 : 0));
       seat.peer.noteLate(call, now);
       if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.isDead(now))) {
         cause = Count.REPLACEMENTS;

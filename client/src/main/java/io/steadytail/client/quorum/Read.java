@@ -182,7 +182,13 @@ public final class Read extends Operation<@Nullable Found> {
   private void writeBack(Seats seats, int quorum, Version version, Seat holder, long now) {
     int behind = quorum & seats.where(seat -> !seat.highest.isAtLeast(version));
     settle(seats, behind, version, holder, now);
-    if ((behind & seats.timely(now)) == 0) {
+    if ((behind & seats.timely(now)) != 0) {
+      return;
+    }
+    if ((seats.voted() & ~quorum) != 0) {
+      // The third's stamp doesn't combine with the quorum's, which may be the one that is old.
+      retryStamps(seats, now);
+    } else {
       settle(seats, ~quorum, version, holder, now);
     }
   }

@@ -28,6 +28,10 @@ final class Seat implements Call.Caller {
   boolean hedged;
   boolean deniedHedge;
   int asks;
+
+  /** Requests since its last reply. Only silence makes the wait for the next one longer. */
+  int unanswered;
+
   long restUntilNanos;
   @Nullable Reason declined;
 
@@ -69,6 +73,7 @@ final class Seat implements Call.Caller {
   /** A second call beside the awaited one is only listened for. */
   void asked(Call made, boolean forValue) {
     asks++;
+    unanswered++;
     if (call == null) {
       call = made;
       askedForValue = forValue;
@@ -105,6 +110,7 @@ final class Seat implements Call.Caller {
     if (answered == call) {
       call = null;
     }
+    unanswered = call == null ? 0 : 1;
     operation.answered(seats, this, reply, now);
   }
 
