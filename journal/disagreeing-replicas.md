@@ -37,5 +37,5 @@ The third replica is asked for its value too, which usually saves a round, and m
 runs. When disks are short it is asked only for its version, and a key in flux gets its versions before any value. A Zipf
 brownout then made 1.045.
 
-Not built: sharing requests among reads of one key, and caching values by version in the client. Both pay only when one
-coordinator sees much of a key's traffic, which a benchmark's client does and a fleet of clients doesn't.
+Not built: caching values by version in the client. Sharing requests among reads of one key was left out too, on the guess
+that no coordinator in a fleet sees much of a key's traffic. [The fleet](fleet.md) showed that guess wrong.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator implements Operations {
   private final Context context;
   private final boolean background;
+  private final SharedReads valueReads;
 
   public Coordinator(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this(new Context(loop, network, maps, settings), false);
@@ -25,6 +26,7 @@ public final class Coordinator implements Operations {
   private Coordinator(Context context, boolean background) {
     this.context = context;
     this.background = background;
+    valueReads = new SharedReads(context.loop(), this::readValue, context::onSharedRead);
   }
 
   /**
@@ -37,7 +39,11 @@ public final class Coordinator implements Operations {
   @Override
   public void read(
       byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome) {
-    Read.start(context, Sizes.checkKey(key), withValue, background, deadlineNanos, outcome);
+    if (withValue) {
+      valueReads.read(Sizes.checkKey(key), deadlineNanos, outcome);
+    } else {
+      Read.start(context, Sizes.checkKey(key), false, background, deadlineNanos, outcome);
+    }
   }
 
   @Override
@@ -67,6 +73,10 @@ public final class Coordinator implements Operations {
   @Override
   public boolean seemsDown(int nodeId) {
     return context.routes().seemsDown(nodeId);
+  }
+
+  private void readValue(byte[] key, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    Read.start(context, key, true, background, deadlineNanos, outcome);
   }
 
   public CoordinatorStats stats() {

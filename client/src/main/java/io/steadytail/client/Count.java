@@ -2,7 +2,8 @@ package io.steadytail.client;
 
 /** What a coordinator counts. Each request to a replica is counted under exactly one cause. */
 public enum Count {
-  READS("Reads begun"),
+  READS("Quorum reads begun"),
+  SHARED_READS("Reads of a hot key that shared another's quorum read"),
   WRITES("Puts and deletes begun"),
   SCANS("Scan pages begun"),
   REFUSED("Operations that failed without being applied"),

@@ -1,6 +1,7 @@
 package io.steadytail.client.quorum;
 
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Count;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.tail.Budget;
 import io.steadytail.client.tail.Counters;
@@ -40,6 +41,16 @@ public final class Context {
     hedges = new Hedges(settings.hedging(), patience, counters, loop.nowNanos());
     retries = Budget.forRetries(loop.nowNanos());
     alarms = new Alarms(loop);
+  }
+
+  /** A read that shares another's requests still earns its share of retries. */
+  public void onSharedRead() {
+    counters.add(Count.SHARED_READS);
+    retries.earn(loop.nowNanos());
+  }
+
+  public Loop loop() {
+    return loop;
   }
 
   public Routes routes() {

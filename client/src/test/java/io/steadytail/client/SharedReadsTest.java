@@ -1,0 +1,85 @@
+package io.steadytail.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SharedReadsTest {
+  private final SimWorld world = new SimWorld(1);
+  private final List<Outcome<Found>> started = new ArrayList<>();
+  private final Map<String, String> heard = new TreeMap<>();
+  private final SharedReads reads =
+      new SharedReads(world.newLoop(), (key, deadline, outcome) -> started.add(outcome), () -> {});
+
+  @BeforeEach
+  void makeTheKeyHot() {
+    for (int i = 0; i < SharedReads.UNSHARED_AT_ONCE; i++) {
+      read("early" + i, 100);
+    }
+  }
+
+  @Test
+  void waitingCallersShareOnlyAReadThatStartsAfterThem() {
+    read("a", 100);
+    read("b", 100);
+    assertThat(started).hasSize(SharedReads.UNSHARED_AT_ONCE);
+
+    started.getFirst().succeeded(found(1));
+    read("c", 100);
+    started.getLast().succeeded(found(2));
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(heard).isEqualTo(Map.of("early0", "1", "a", "2", "b", "2"));
+  }
+
+  @Test
+  void callerInMoreOfAHurryDoesNotWait() {
+    read("a", 10);
+
+    assertThat(started).hasSize(SharedReads.UNSHARED_AT_ONCE + 1);
+  }
+
+  @Test
+  void patientCallerOutlivesASharedReadsDeadline() {
+    read("a", 100);
+    read("b", 500);
+    started.getFirst().succeeded(found(1));
+    world.runFor(Duration.ofMillis(100));
+    started.getLast().failed(Failure.REFUSED, "late");
+    started.getLast().succeeded(found(2));
+    world.runFor(Duration.ofMillis(1));
+
+    assertThat(heard).containsEntry("a", "late").containsEntry("b", "2");
+  }
+
+  private void read(String caller, long millis) {
+    reads.read(
+        new byte[] {7},
+        world.nowNanos() + millis * 1_000_000,
+        new Outcome<>() {
+          @Override
+          public void succeeded(Found found) {
+            heard.put(caller, "" + found.value()[0]);
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            heard.put(caller, reason);
+          }
+        });
+  }
+
+  private static Found found(int value) {
+    return new Found(new byte[] {(byte) value}, 1, 0, -1);
+  }
+}
