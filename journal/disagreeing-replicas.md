@@ -30,7 +30,7 @@ But that wait grows with the disk's trouble, and the median's does not.
 
 ## Chosen
 
-The median, with write-back when the third replica is late. Asking three at once, which the design suggested, doubles the
+The median, with write-back when the third replica is late. Asking three at once, which the first plan suggested, doubles the
 extra requests on the three hottest shards for a twentieth of p50. It was removed in b9267ca, and write-back-first in ce2b86d.
 
 The third replica is asked for its value too, which usually saves a round, and makes 1.11 value requests a read in these

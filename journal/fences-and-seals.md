@@ -3,7 +3,7 @@
 ## The problem
 
 R4 and R5 need a replica that starts to void every vote of its earlier lives, and need two survivors
-to be able to go on without the third, with no help from the map. The design suggests one number a
+to be able to go on without the third, with no help from the map. The first plan had one number a
 partition, which requests carry and replicas adopt. It leaves open how a seal works without the map.
 
 ## What was tried
@@ -36,7 +36,7 @@ A fence is (term, restarts, out).
   alone would do. One path is less code, and it stops a stale replica from answering until it knows
   what it missed.
 
-Changes from the design's wording, each as safe:
+Changes from the first plan, each as safe:
 
 - Requests carry no fence and no epoch. Replicas pass both to each other at once, in the standing that
   heads every message. So a client can't forge a fence, and a client with an old map keeps working

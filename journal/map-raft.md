@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design asks for a Raft library, running in the simulator, whose members trust no disk after a
+The first plan asked for a Raft library, running in the simulator, whose members trust no disk after a
 start. Two things stood in the way: libraries expect a blocking store, and the rule as written (R6)
 turned out to be too weak.
 
@@ -40,7 +40,7 @@ A restart of any seat now costs an election. That pauses only the map.
 
 ## Losing the quorum
 
-The design has two needs: giving up on a node while the map is frozen, and coming back from a lost
+There are two needs: giving up on a node while the map is frozen, and coming back from a lost
 group. One mechanism serves both. Every remaining node freezes its map under a new generation, the high
 half of the version, and the next map is merged from what they report.
 

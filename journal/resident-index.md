@@ -13,11 +13,11 @@ Two shapes were weighed, and one built.
 
 With 16-byte keys it takes 70 bytes a key when freshly loaded and 95 under uniform overwrites.
 
-The design called for runs sorted by key hash. They are sorted by sequence number instead, because nothing searches them. A flush is then the end of each partition's list, with no separate memtable to fill or sort, and loading is appending. A merge reads no run, since the index is already their merged form.
+The first plan called for runs sorted by key hash. They are sorted by sequence number instead, because nothing searches them. A flush is then the end of each partition's list, with no separate memtable to fill or sort, and loading is appending. A merge reads no run, since the index is already their merged form.
 
 Under the 60 MiB/s cap on two cores, 2 million keys reopen in 4.1 s and 20 million in 18.7 s (`bench engine --capped`, an 8-core virtual machine, one run each).
 
-The design also let runs spill to disk past the memory budget. That was left out: the store refuses new keys there.
+That plan also let runs spill to disk past the memory budget. That was left out: the store refuses new keys there.
 
 ## Memory
 
