@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShortRunIT {
   @Test
   void everyPromiseHolds(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-    Process run =
+    var builder =
         new ProcessBuilder(
                 "../bin/steadytail",
                 "faults",
@@ -22,8 +22,11 @@ class ShortRunIT {
                 "--rate=500",
                 "--set=partitions=64",
                 "--faults=kill_all,freeze,wipe,rollback,damage")
-            .redirectErrorStream(true)
-            .start();
+            .redirectErrorStream(true);
+    // On two cores, the optimising compilers of five starting JVMs would take most of the time.
+    builder.environment().put("STEADYTAIL_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+    builder.environment().put("STEADYTAIL_NODE_JVM", "-XX:+UseSerialGC");
+    Process run = builder.start();
     String output = run.inputReader().readAllAsString();
     assertThat(run.waitFor()).as(output).isZero();
     assertThat(output).contains("KILL_ALL=", "FREEZE=", "WIPE=", "ROLLBACK=", "DAMAGE=");
