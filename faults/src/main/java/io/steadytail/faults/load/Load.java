@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -22,12 +23,15 @@ import java.util.stream.Gatherers;
 public final class Load implements AutoCloseable {
   private static final int CLIENTS = 48;
   private static final int FLOOD_TURNS = 20;
+  private static final int CROWD = 16;
   private static final long SECOND = 1_000_000_000;
   private static final long LAST_READING_PATIENCE = 120 * SECOND;
 
   private final Recorder recorder;
   private final Workload workload =
       new Workload(Long.toString(Instant.now().getEpochSecond(), 36) + "/", CLIENTS);
+  private final Supplier<List<String>> nodes;
+  private final List<String> gateways;
   private final Listings listings;
   private final List<SteadytailClient> javaClients;
   private final List<Thread> threads = new ArrayList<>();
@@ -38,6 +42,8 @@ public final class Load implements AutoCloseable {
   public Load(
       Recorder recorder, Supplier<List<String>> nodes, List<String> gateways, int rate, long seed) {
     this.recorder = recorder;
+    this.nodes = nodes;
+    this.gateways = gateways;
     listings = new Listings(recorder, workload);
     var settings = ClientSettings.of(nodes.get().toArray(String[]::new));
     javaClients = List.of(SteadytailClient.connect(settings), SteadytailClient.connect(settings));
@@ -140,6 +146,37 @@ public final class Load implements AutoCloseable {
                 }
               }
             });
+      }
+    }
+  }
+
+  /**
+   * For a while, many readers of one key share one Java client, one node's port and the gateway,
+   * while two others write that key through another client.
+   */
+  public void crowd(Duration length) {
+    long end = recorder.now() + length.toNanos();
+    List<String> oneNode = nodes.get().subList(0, 1);
+    List<Route> readers = new ArrayList<>();
+    for (int i = 0; i < CROWD; i++) {
+      readers.add(new JavaRoute(javaClients.getFirst()));
+      readers.add(new RedisRoute("node", () -> oneNode));
+      readers.add(new RedisRoute("gateway", () -> gateways));
+    }
+    try (var crowd = Executors.newCachedThreadPool()) {
+      readers.forEach(route -> crowd.execute(() -> repeat(route, false, end)));
+      for (int i = 0; i < 2; i++) {
+        crowd.execute(() -> repeat(new JavaRoute(javaClients.getLast()), true, end));
+      }
+    }
+  }
+
+  private void repeat(Route route, boolean writes, long end) {
+    try (route) {
+      while (recorder.now() < end) {
+        boolean ok = send(route, List.of(workload.crowd(writes)));
+        LockSupport.parkNanos(
+            ok ? ThreadLocalRandom.current().nextLong(SECOND / 1_000) : SECOND / 20);
       }
     }
   }

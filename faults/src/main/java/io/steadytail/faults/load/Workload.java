@@ -55,6 +55,11 @@ final class Workload {
     return writes ? put(keys, 0) : Request.get(keys);
   }
 
+  Request crowd(boolean writes) {
+    List<String> keys = List.of(key("kept", 0));
+    return writes ? put(keys, 0) : Request.get(keys);
+  }
+
   private List<Request> pipeline(String key, RandomGenerator random) {
     List<String> keys = List.of(key);
     Request second = random.nextBoolean() ? delete(keys) : put(keys, 0);

@@ -24,5 +24,7 @@ public enum Fault {
   /** One backup, while the other faults go on. */
   BACKUP,
   /** A flood of writes, then SIGKILL for all nodes: what was acknowledged must have been saved. */
-  OVERLOAD
+  OVERLOAD,
+  /** Many readers of one key that is being written, with another fault meanwhile. */
+  CROWD
 }

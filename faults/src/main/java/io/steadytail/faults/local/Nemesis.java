@@ -69,6 +69,7 @@ public final class Nemesis {
       case RESTART -> restart();
       case BACKUP -> backUp();
       case OVERLOAD -> overload();
+      case CROWD -> crowd();
     }
   }
 
@@ -159,6 +160,14 @@ public final class Nemesis {
     recorder.note(Note.Kind.PLANNED, "restart " + node);
     operator.restartGently(node);
     recorder.note(Note.Kind.PLANNED_END, "restart " + node);
+  }
+
+  private void crowd() throws IOException, InterruptedException {
+    recorder.note(Note.Kind.FAULT, "CROWD");
+    Thread crowd = Thread.startVirtualThread(() -> load.crowd(Duration.ofSeconds(10)));
+    Thread.sleep(3_000);
+    perhapsAnOutage();
+    crowd.join();
   }
 
   private void overload() throws IOException, InterruptedException {
