@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Errors, slowness and lack of room on any disk, and lost data within the {@link LossBudget}. */
 final class DiskFaults {
@@ -24,8 +22,6 @@ final class DiskFaults {
   private final LossBudget losses;
 
   private final Map<String, List<Backup>> backups = new HashMap<>();
-
-  private final Set<String> lostSeats = new TreeSet<>();
 
   private DiskFaults(Chaos chaos, LossBudget losses) {
     this.chaos = chaos;
@@ -98,9 +94,6 @@ final class DiskFaults {
       chaos.note("wipe", node + describe(node, folders));
       node.crash();
       folders.forEach(SimDisk::wipe);
-      if (folders.contains(node.disks().getFirst())) {
-        lostSeats.add(node.name());
-      }
       if (folders.equals(node.disks())) {
         losses.setMayHideDamage(false);
       }
@@ -164,11 +157,6 @@ final class DiskFaults {
     if (!taken.isEmpty() && losses.tryLose(node)) {
       Backup backup = dice.oneIn(2) ? taken.getLast() : dice.pick(taken);
       List<SimDisk> folders = someFolders(node);
-      if (lostSeats.stream().anyMatch(name -> !name.equals(node.name()))) {
-        // The map's Raft group also survives one lost disk at a time, and it heals much later than
-        // the data. An old seat next to a wiped one would be two.
-        folders = node.disks().subList(1, node.disks().size());
-      }
       chaos.note("rollback", node + describe(node, folders) + " to " + backup.taken);
       node.crash();
       folders.forEach(disk -> disk.rollBack(backup.folders.get(node.disks().indexOf(disk))));
@@ -197,6 +185,6 @@ final class DiskFaults {
   }
 
   private static String describe(SimNode node, List<SimDisk> folders) {
-    return " folders " + folders.stream().map(node.disks()::indexOf).toList();
+    return folders.size() > 1 ? "" : " folder " + node.disks().indexOf(folders.getFirst());
   }
 }
