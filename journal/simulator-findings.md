@@ -17,16 +17,32 @@ because one process ran with `-ea` and the other without. MicroRaft had asserted
 error. That was in one of only 40 seeds. My first guess had been an iteration order. The lesson is that a protocol's own
 invariant, checked on the wire, is far more sensitive than the harm it leads to.
 
+### Healthy too soon
+
+At 4713e7d, seeds 119419 and 223544 had two Raft leaders in one term, and membership seed 207394 stopped mid-move. Each lost two
+or three control folders within seconds, though each node's *data* was whole before the next loss. In the first, all three were
+wiped within 1.2 s and two came back as old copies, so no disk remembered the later terms.
+
+The first response, 66ddda5, took this for the simulator's mistake and stopped it from rolling back one control folder after
+another was wiped. That was wrong. The promise is one disk at a time until `status` is healthy, and `status` looked only at data,
+so an operator who kept the rule could have done the same.
+
+Now each node reports its seat, and `SeatCheck` withholds health until the group has healed. It goes by the newest log among the
+reports and not by the leader's word, since a cluster with no leader can be healthy. The restriction is gone, and the simulator
+asks `SeatCheck` before a second node loses its control folder. Shards still wait only for the data, which is harsher than the
+promise. With this change applied to 4713e7d, the three seeds pass, and each spares a control folder at least twice. Raft is no
+stronger than it was: what changed is that the operator is told to wait. The price is that random seeds no longer wipe several
+seats in quick succession, which is left to `MapQuorumTest`.
+
 ## In the simulator
 
-Five failures were the simulator's own.
+Four failures were the simulator's own.
 
 | Failure | Why the product was right | Change |
 |---|---|---|
 | A partition waited for an operator after one wipe | Another node's reads were failing at the time. It can't tell that from damage, so two disks were bad | Failing reads spend the budget of one lost disk |
 | The last write was refused as "disk full" | It came within 100 ms of the space being freed, before the store had looked again | The end of a run waits for one tick of the engine, and for the flag to clear |
 | A drain never ended | A node was given up meanwhile, which left two to hold three copies | The end of a run adds a node if fewer than three are staying |
-| Two Raft leaders in one term (seed 119419 just before 4ebd274, one of 25,000) | All three control folders were wiped within 1.2 s, each after the last node's *data* was whole, and two then came back as old copies. No disk remembered the later terms. Raft seats take seconds longer to heal than data, so this was three lost disks at once. Membership seed 207394 was of the same kind: one seat wiped and another rolled back, and the map stopped mid-move. So was seed 223544, with two leaders | After one node's control folder is wiped, no other node's is rolled back in that run. The check is unchanged, and the limit is in the guarantees |
 | A scenario passed with R2 broken | Its damaged value was served from the cache, and it accepted either outcome | It restarts the node first, and demands a refusal |
 
 ## How it is built, and why

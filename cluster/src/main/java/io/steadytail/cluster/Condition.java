@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.steadytail.cluster.raft.SeatHolder;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Json;
 import io.steadytail.cluster.wire.Note;
@@ -31,6 +32,7 @@ final class Condition {
 
   private final Site site;
   private final HeldMap maps;
+  private final SeatHolder seats;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private boolean started;
   private int reportsUnderWay;
@@ -38,9 +40,10 @@ final class Condition {
   private @Nullable Outlook outlook;
   private long ledAtNanos;
 
-  Condition(Site site, HeldMap maps) {
+  Condition(Site site, HeldMap maps, SeatHolder seats) {
     this.site = site;
     this.maps = maps;
+    this.seats = seats;
     ledAtNanos = site.loop().nowNanos();
     drainEndNanos = ledAtNanos;
   }
@@ -117,6 +120,7 @@ final class Condition {
                   shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
                   outlook(),
                   NANOSECONDS.toMillis(unledNanos()),
+                  seats.state(),
                   figures));
         };
     site.node().inspect(answer);

@@ -8,6 +8,7 @@ import io.steadytail.cluster.raft.SeatHolder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Links;
 import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
@@ -84,6 +85,10 @@ public final class ControlLane implements Receiver {
     if (participant != null) {
       participant.condition().onMoveDone(partition, epoch);
     }
+  }
+
+  public @Nullable SeatState seat() {
+    return seats.state();
   }
 
   /** Falls silent, and saves the last map. */

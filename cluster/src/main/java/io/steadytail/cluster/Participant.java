@@ -44,7 +44,7 @@ final class Participant {
     this.seats = seats;
     self = identity.member();
     maps = new HeldMap(site.loop(), file, identity, this::onMap);
-    condition = new Condition(site, maps);
+    condition = new Condition(site, maps, seats);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
     generations = new Generations(site, maps, condition, seats::token);
   }

@@ -4,8 +4,10 @@ import static io.steadytail.cluster.admin.ClusterStatus.Problem.BY_ITSELF;
 
 import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.cluster.raft.SeatCheck;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Placement.Phase;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -59,6 +62,9 @@ final class Diagnosis {
     if (swapped > 0) {
       problems.add(
           new Problem("a move is handing over, with two voters", swapped, null, BY_ITSELF));
+    }
+    if (problems.isEmpty()) {
+      examineSeats();
     }
     problems.sort(Comparator.comparing(problem -> !problem.needsOperator()));
     examineLeader();
@@ -181,15 +187,27 @@ final class Diagnosis {
     return new Problem(node.name() + " " + what, group.size(), longest(group), remedy);
   }
 
-  private void examineLeader() {
+  /** Seats heal after the data, and whatever holds up the data is the better explanation. */
+  private void examineSeats() {
+    List<SeatState> states =
+        census.reports.values().stream().map(Report::seat).filter(Objects::nonNull).toList();
+    for (String fault : SeatCheck.faults(census.map, census.reports.keySet(), states)) {
+      problems.add(new Problem(fault, 0, null, remedyForSilence()));
+    }
+  }
+
+  private String remedyForSilence() {
     List<Integer> silent = census.silent().stream().map(Member::id).toList();
+    return silent.isEmpty() ? BY_ITSELF : startOrRemove(census.names(silent, " "));
+  }
+
+  private void examineLeader() {
     if (outlook.isEmpty()) {
-      String remedy = silent.isEmpty() ? BY_ITSELF : startOrRemove(census.names(silent, " "));
       String what = "the map has no leader, so nodes can't join or be replaced";
-      warnings.add(new Problem(what, 0, census.unledMillis(), remedy));
-    } else if (!outlook.get().brake().isEmpty() && !silent.isEmpty()) {
+      warnings.add(new Problem(what, 0, census.unledMillis(), remedyForSilence()));
+    } else if (!outlook.get().brake().isEmpty() && !census.silent().isEmpty()) {
       String what = "automatic replacement has stopped: " + outlook.get().brake();
-      warnings.add(new Problem(what, 0, null, startOrRemove(census.names(silent, " "))));
+      warnings.add(new Problem(what, 0, null, remedyForSilence()));
     }
   }
 

@@ -11,6 +11,7 @@ import io.steadytail.cluster.wire.Control.Recalled;
 import io.steadytail.cluster.wire.RaftImage;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.cluster.wire.Seat;
+import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
@@ -68,6 +69,21 @@ public final class SeatHolder {
 
   public @Nullable Seat seat() {
     return store == null || store.isRetired() ? null : store.seat();
+  }
+
+  /** Null if it holds no seat, or has yet to resume it. */
+  public @Nullable SeatState state() {
+    if (store == null || store.isRetired() || !store.group().equals(group)) {
+      return null;
+    }
+    RaftImage image = store.image();
+    return new SeatState(
+        group,
+        store.seat(),
+        recollection != null,
+        image.lastTerm(),
+        image.lastIndex(),
+        image.configurations().getLast());
   }
 
   /**

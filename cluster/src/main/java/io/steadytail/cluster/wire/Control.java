@@ -111,6 +111,7 @@ public sealed interface Control extends Message {
    * @param started whether its stores are open
    * @param outlook null if no leader has been heard lately
    * @param unledMillis how long ago one was heard, or else the node started
+   * @param seat null if it holds none
    * @param figures counters for people and benchmarks
    */
   record Report(
@@ -122,6 +123,7 @@ public sealed interface Control extends Message {
       List<ShardStatus.Behind> behind,
       @JsonSetter(nulls = Nulls.SET) @Nullable Outlook outlook,
       long unledMillis,
+      @JsonSetter(nulls = Nulls.SET) @Nullable SeatState seat,
       JsonNode figures)
       implements Control {}
 

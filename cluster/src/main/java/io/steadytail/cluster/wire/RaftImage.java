@@ -57,6 +57,10 @@ public record RaftImage(
     return endpoints.stream().map(Seat.class::cast).toList();
   }
 
+  public int lastTerm() {
+    return last().getTerm();
+  }
+
   public long lastIndex() {
     return last().getIndex();
   }

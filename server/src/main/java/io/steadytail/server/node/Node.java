@@ -6,6 +6,7 @@ import io.steadytail.client.Coordinator;
 import io.steadytail.cluster.ControlLane;
 import io.steadytail.cluster.LocalNode;
 import io.steadytail.cluster.wire.ControlCodec;
+import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
@@ -116,6 +117,11 @@ public final class Node {
   public @Nullable ShardReplicas replicas(int shard) {
     ShardLane.Open open = shards.get(shard).open();
     return open == null ? null : open.replicas();
+  }
+
+  /** On the control loop only. Null unless it has a seat in the map's Raft group. */
+  public @Nullable SeatState seat() {
+    return controlLane == null ? null : controlLane.seat();
   }
 
   /** Answers on the control loop, once every loop has had its turn. */

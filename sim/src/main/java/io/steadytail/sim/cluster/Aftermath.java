@@ -51,6 +51,7 @@ final class Aftermath {
     requireSuccess(readEveryKey(WHILE_CATCHING_UP, false));
     cluster.awaitNo(() -> convergence.whatIsNotSettled().or(convergence::whatIsUnreadable));
     requireSuccess(readEveryKey(ONCE_SETTLED, true));
+    cluster.awaitNo(cluster::whatSeatIsNotHealed);
   }
 
   private void heal() {

@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.cluster.raft.SeatCheck;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Member;
@@ -17,9 +18,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Production nodes and clients in one {@link SimWorld}, with the record of what clients saw. */
@@ -124,6 +127,17 @@ public final class SimCluster {
     return map().isRemoved(node.id())
         && map().placements().stream().noneMatch(held -> held.holders().contains(node.id()))
         && members().stream().allMatch(SimNode::isWhole);
+  }
+
+  /** By the rule that {@code status} applies to the map's Raft group. */
+  public Optional<String> whatSeatIsNotHealed() {
+    List<SimNode> running = members().stream().filter(SimNode::isRunning).toList();
+    return SeatCheck.faults(
+            map(),
+            running.stream().map(SimNode::id).collect(Collectors.toSet()),
+            running.stream().map(SimNode::seat).filter(Objects::nonNull).toList())
+        .stream()
+        .findFirst();
   }
 
   public Blueprint blueprint() {

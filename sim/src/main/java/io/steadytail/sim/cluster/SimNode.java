@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.Store;
@@ -156,6 +157,10 @@ public final class SimNode {
   /** Whether it follows the newest map, and has every value that the map gives it. */
   public boolean isWhole() {
     return started && mapVersion() == cluster.map().version() && behind().isEmpty();
+  }
+
+  @Nullable SeatState seat() {
+    return node == null ? null : node.seat();
   }
 
   boolean isFull() {

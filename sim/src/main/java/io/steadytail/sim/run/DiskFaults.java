@@ -66,7 +66,9 @@ final class DiskFaults {
     String which = dice.pick(List.of("reads", "writes", "syncs"));
     if (which.equals("reads")) {
       // A node can't tell data that it fails to read from data that is damaged.
-      if (losses.policy() != Policy.ONE_AT_A_TIME || !losses.tryLose(node)) {
+      if (losses.policy() != Policy.ONE_AT_A_TIME
+          || !losses.tryLose(node)
+          || !losses.tryLoseFolder(node, disk)) {
         return;
       }
       losses.setMayHideDamage(true);
@@ -167,7 +169,10 @@ final class DiskFaults {
   private void damage(SimNode node) {
     if (losses.tryLose(node)) {
       losses.setMayHideDamage(true);
-      SimDisk disk = dice.oneIn(4) ? node.disks().getFirst() : node.disks().getLast();
+      SimDisk disk =
+          dice.oneIn(4) && losses.tryLoseFolder(node, node.disks().getFirst())
+              ? node.disks().getFirst()
+              : node.disks().getLast();
       boolean whileDown = dice.oneIn(2);
       if (whileDown) {
         node.crash();
@@ -181,10 +186,11 @@ final class DiskFaults {
   }
 
   private List<SimDisk> someFolders(SimNode node) {
-    return dice.oneIn(4) ? List.of(dice.pick(node.disks())) : node.disks();
+    List<SimDisk> drawn = dice.oneIn(4) ? List.of(dice.pick(node.disks())) : node.disks();
+    return drawn.stream().filter(folder -> losses.tryLoseFolder(node, folder)).toList();
   }
 
   private static String describe(SimNode node, List<SimDisk> folders) {
-    return folders.size() > 1 ? "" : " folder " + node.disks().indexOf(folders.getFirst());
+    return " folders " + folders.stream().map(node.disks()::indexOf).toList();
   }
 }

@@ -2,6 +2,9 @@ package io.steadytail.sim.run;
 
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Damage can lie unnoticed on a node that calls itself whole. So once a node is damaged, no
  * other loses anything until that node has been wiped or replaced.
+ *
+ * <p>A control folder is lost only once the map's Raft group has healed from the last, as {@code
+ * status} judges it. Shards don't wait for that, or few runs would be long enough to lose two.
  */
 final class LossBudget {
   private final SimCluster cluster;
   private final Policy policy;
   private @Nullable SimNode loser;
+  private final Set<String> lostSeats = new TreeSet<>();
   private boolean mayHideDamage;
   private boolean forGood;
 
@@ -48,9 +55,28 @@ final class LossBudget {
     return true;
   }
 
+  /** Whether a node that may lose data may lose this folder. If so, it is taken to do so. */
+  boolean tryLoseFolder(SimNode node, SimDisk folder) {
+    if (!folder.equals(node.disks().getFirst())) {
+      return true;
+    }
+    if (cluster.whatSeatIsNotHealed().isEmpty()) {
+      lostSeats.clear();
+    }
+    if (!lostSeats.stream().allMatch(node.name()::equals)) {
+      cluster.coverage().count("budget: control folder spared, since a seat had not healed");
+      return false;
+    }
+    lostSeats.add(node.name());
+    return true;
+  }
+
   boolean tryLoseForGood(SimNode node) {
     boolean allowed = tryLose(node);
     forGood |= allowed;
+    if (allowed) {
+      lostSeats.add(node.name());
+    }
     return allowed;
   }
 
