@@ -104,6 +104,23 @@ class SecureClusterIT {
         .containsIgnoringCase("admin");
   }
 
+  /** A running node of three is never removed, whoever asks, so one is stopped first. */
+  @Test
+  void onlyAnAdminGivesUpOnData() throws IOException, InterruptedException {
+    String password = "--password-file=" + passwordFile("write");
+    assertThat(cluster.run("accept-loss", "node-2", "--user=write", password).failed())
+        .contains("needs ADMIN rights");
+    cluster.kill(2);
+    try {
+      assertThat(cluster.run("node", "remove", "node-2", "--user=write", password).failed())
+          .contains("needs ADMIN rights");
+    } finally {
+      cluster.up("--secure");
+    }
+    cluster.awaitHealthy();
+    assertThat(cluster.run("status", "--json").succeeded()).doesNotContain("REMOVED", "LEAVING");
+  }
+
   @Test
   void aNodeWillNotListenBeyondLoopbackUnguarded() throws IOException {
     String config = "name = a\ndata = a\nseeds = localhost:1\nadvertise = localhost\n";
