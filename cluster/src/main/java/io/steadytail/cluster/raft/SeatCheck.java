@@ -31,7 +31,9 @@ public final class SeatCheck {
     }
     List<Seat> listed =
         held.stream()
-            .max(Comparator.comparingInt(SeatState::lastTerm).thenComparing(SeatState::lastIndex))
+            .max(
+                Comparator.comparingInt(SeatState::lastTerm)
+                    .thenComparingLong(SeatState::lastIndex))
             .orElseThrow()
             .listed();
     List<String> faults = new ArrayList<>();
