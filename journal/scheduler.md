@@ -78,6 +78,10 @@ classes on paths that they run for the first time, and C2 discards hot methods t
 | Pin each shard to a core | Worse: 0.8% of ticks over 2 ms late, against 0.4%. With the JVM's other threads at idle priority too, 0.25% |
 | A lower floor for re-replication | Not run. The busiest source already needed 128 s of the 180 |
 
+`lost` misses for longer. Its p99 was 11 to 14 ms for 20 s after the removal, and 4.5 to 7.2 ms until the copies were whole, 122 s
+after it. Five nodes then carry the load of six, and the busiest source reads 3,500 values a second for its peers. Sources were
+loaded unevenly, so spreading the copying better would allow a lower floor.
+
 Not tried: a class archive from a training run that includes failures, which would remove the class definitions from the loops.
 
 ## Wrong guesses, and what changed
