@@ -42,6 +42,9 @@ final class SlowPacer implements Pacer {
   }
 
   @Override
+  public void reportFull() {}
+
+  @Override
   public int queueMicros() {
     return 0;
   }

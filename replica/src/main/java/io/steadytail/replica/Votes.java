@@ -159,6 +159,7 @@ final class Votes {
       if (ExpirySweep.expire(partition, entry, Work.FOREGROUND)) {
         await(link, read.id(), store::whenDurable, () -> lookUp(link, replica, read, deadline));
       } else {
+        pacer.reportFull();
         decline(link, read.id(), Reason.BUSY);
       }
     } else if (toWrite) {
@@ -284,6 +285,9 @@ final class Votes {
 
   /** Goes on with a request after an event, or says "busy" if too many wait already. */
   private void await(Link link, long id, Consumer<Runnable> event, Runnable then) {
+    if (waiting >= MAX_WAITING / 2) {
+      pacer.reportFull();
+    }
     if (waiting >= MAX_WAITING) {
       decline(link, id, Reason.BUSY);
       return;
@@ -330,7 +334,10 @@ final class Votes {
     return entry.hasExpiry() && entry.expiresAtMillis() <= nowMillis;
   }
 
-  private static @Nullable Reason reasonFor(Store.Put put) {
+  private @Nullable Reason reasonFor(Store.Put put) {
+    if (put == Store.Put.BUSY) {
+      pacer.reportFull();
+    }
     return switch (put) {
       case ACCEPTED -> null;
       case BUSY -> Reason.BUSY;

@@ -42,6 +42,7 @@ final class Admission {
   private int overloadedTicks;
   private int stalledTicks;
   private int overloadedWindows;
+  private boolean wasFull;
 
   /** This window's reports from swamped clients, less those from the others. */
   private int swampedVotes;
@@ -102,6 +103,13 @@ final class Admission {
     return false;
   }
 
+  void queueIsFull() {
+    wasFull = true;
+    if (!controller.orders().shedding().includes(Shedding.HEDGES)) {
+      controller.dropHedgesNow();
+    }
+  }
+
   void clientWaited(long nanos) {
     swampedVotes += nanos > SWAMPED_CLIENT_NANOS ? 1 : -1;
   }
@@ -131,7 +139,7 @@ final class Admission {
       demand.needed = Shedding.READS;
     } else if (lagShare > 0 || debtShare > 0 || orders.writesSaturated()) {
       demand.needed = Shedding.WRITES;
-    } else if ((2 * busyTicks > ticks && ticks > 1) || swampedVotes > 0) {
+    } else if ((2 * busyTicks > ticks && ticks > 1) || swampedVotes > 0 || wasFull) {
       demand.needed = Shedding.HEDGES;
     } else {
       demand.needed = 3 * stalledTicks > ticks ? Shedding.BACKGROUND : Shedding.NOTHING;
@@ -140,6 +148,7 @@ final class Admission {
     busyTicks = 0;
     overloadedTicks = 0;
     stalledTicks = 0;
+    wasFull = false;
     swampedVotes = 0;
   }
 }

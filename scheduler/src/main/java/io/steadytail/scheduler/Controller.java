@@ -81,6 +81,11 @@ final class Controller {
     }
   }
 
+  synchronized void dropHedgesNow() {
+    ladder.jumpToHedges();
+    issueOrders();
+  }
+
   synchronized void holdCompaction(long nanos) {
     holdNanos = nanos;
   }
@@ -112,6 +117,12 @@ final class Controller {
     }
     planner.plan(demand, shards.size());
     ladder.moveToward(demand.needed);
+    issueOrders();
+    window.clear();
+    saveLimits();
+  }
+
+  private void issueOrders() {
     orders =
         new Orders(
             ladder.step(),
@@ -119,8 +130,6 @@ final class Controller {
             device.isSaturated(Direction.WRITE),
             planner.pieceBytes(),
             pressure.slowNanos());
-    window.clear();
-    saveLimits();
   }
 
   /** Saves only once the disk is calm: the file is on it, and the estimate has then settled. */

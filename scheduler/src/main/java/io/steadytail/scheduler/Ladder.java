@@ -3,8 +3,9 @@ package io.steadytail.scheduler;
 /**
  * The node's place in the overload order.
  *
- * <p>Invariant: it moves one step a window at most. So by the time a request is refused, background
- * work has been at its floor for two windows and hedges have been dropped for one, on every shard.
+ * <p>Invariant: but for a full queue, it moves one step a window at most. So by the time it refuses
+ * a request, background work has been at its floor for two windows and hedges have been dropped for
+ * one, on every shard.
  */
 final class Ladder {
   private static final int CALM_WINDOWS_PER_STEP = 3;
@@ -14,6 +15,12 @@ final class Ladder {
 
   Shedding step() {
     return step;
+  }
+
+  /** A full queue can't wait for the steps, so it takes the first two together. */
+  void jumpToHedges() {
+    calmWindows = 0;
+    step = step.includes(Shedding.HEDGES) ? step : Shedding.HEDGES;
   }
 
   void moveToward(Shedding needed) {

@@ -75,6 +75,12 @@ final class ShardPacer implements Pacer {
   }
 
   @Override
+  public void reportFull() {
+    keepTicking();
+    admission.queueIsFull();
+  }
+
+  @Override
   public int queueMicros() {
     return (int) Math.min(Integer.MAX_VALUE, (lagNanos + disk.readQueueNanos()) / 1000);
   }

@@ -32,6 +32,9 @@ public final class UnlimitedPacer implements Pacer {
   }
 
   @Override
+  public void reportFull() {}
+
+  @Override
   public int queueMicros() {
     return 0;
   }

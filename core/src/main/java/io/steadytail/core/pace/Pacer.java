@@ -21,6 +21,12 @@ public interface Pacer {
   /** Whether to let a write pass its first step. */
   boolean admitWrite();
 
+  /**
+   * Says that a bounded queue is too full to take a request. When this returns, the whole node
+   * holds background work at its floor and drops hedges, so the request may be refused.
+   */
+  void reportFull();
+
   /** How long a request would queue here now. Replies carry it, for replica choice. */
   int queueMicros();
 
