@@ -19,7 +19,7 @@ invariant, checked on the wire, is far more sensitive than the harm it leads to.
 
 ### Healthy too soon
 
-At 4713e7d, seeds 119419 and 223544 had two Raft leaders in one term, and membership seed 207394 stopped mid-move. Each lost two
+At 7b1cd76, seeds 119419 and 223544 had two Raft leaders in one term, and membership seed 207394 stopped mid-move. Each lost two
 or three control folders within seconds, though each node's *data* was whole before the next loss. In the first, all three were
 wiped within 1.2 s and two came back as old copies, so no disk remembered the later terms.
 
@@ -30,7 +30,7 @@ so an operator who kept the rule could have done the same.
 Now each node reports its seat, and `SeatCheck` withholds health until the group has healed. It goes by the newest log among the
 reports and not by the leader's word, since a cluster with no leader can be healthy. The restriction is gone, and the simulator
 asks `SeatCheck` before a second node loses its control folder. Shards still wait only for the data, which is harsher than the
-promise. With this change applied to 4713e7d, the three seeds pass, and each spares a control folder at least twice. Raft is no
+promise. With this change applied to 7b1cd76, the three seeds pass, and each spares a control folder at least twice. Raft is no
 stronger than it was: what changed is that the operator is told to wait. The price is that random seeds no longer wipe several
 seats in quick succession, which is left to `MapQuorumTest`.
 
