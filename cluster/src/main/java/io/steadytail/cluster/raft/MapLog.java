@@ -130,7 +130,7 @@ public final class MapLog {
 
   void handle(RaftMessage message) {
     if (message instanceof AppendEntriesSuccessResponse ack) {
-      majority.admit(ack, node.getTerm().getTerm(), seats()).forEach(node::handle);
+      majority.admit(ack, node.getTerm().getTerm(), seats(), handover()).forEach(node::handle);
     } else {
       node.handle(message);
     }
@@ -139,6 +139,15 @@ public final class MapLog {
   /** As abrupt as a crash, which Raft tolerates. */
   void stop() {
     stopped = true;
+  }
+
+  private TrueMajority.@Nullable Handover handover() {
+    long index = node.getEffectiveMembers().getLogIndex();
+    if (index == node.getCommittedMembers().getLogIndex()) {
+      return null;
+    }
+    List<List<Seat>> lists = store.image().configurations();
+    return lists.size() < 2 ? null : new TrueMajority.Handover(index, lists.getFirst(), seat());
   }
 
   private void changeSeats(Seat seat, MembershipChangeMode mode) {

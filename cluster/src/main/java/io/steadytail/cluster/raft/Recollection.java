@@ -75,7 +75,7 @@ final class Recollection {
     Set<Integer> nodes = new TreeSet<>(callers);
     store.image().configurations().forEach(seats -> seats.forEach(seat -> nodes.add(seat.node())));
     nodes.remove(store.seat().node());
-    nodes.removeAll(answered);
+    // Those that have answered are asked again: their lists may since have dropped a dead seat.
     Recall recall = new Recall(store.group(), store.seat().node(), start, nonce);
     nodes.forEach(node -> host.send(node, recall));
   }
