@@ -28,6 +28,9 @@ satisfies R6 for free, but every whole-cluster restart would need all nodes befo
 | "Take the term and log of a majority of the others" is not enough with five seats. B acknowledges an entry, is rolled back, and recollects from C, D and E. Then C acknowledges, and the leader counts itself, the old B and C. B, D and E elect a leader without the entry | By reasoning from R5, then reproduced: two maps with one version | R5 for Raft. A start takes a number, the others record it before they answer, and every message carries the numbers. A seat that learns of a new one restarts MicroRaft, which drops what it had counted | `anAcknowledgementFromBeforeARollback...` |
 | MicroRaft counts a candidate's own vote even if it is not in its own list of seats. A removed seat gets into that state by recollecting | The random membership seeds: two leaders in one term, in about 1 of 40. 150 seeds of `MapChaosTest` had missed it | Such a seat never asks for votes | The membership seeds |
 | With four seats MicroRaft commits on two. A deposed leader that holds an uncommitted list of three or five can be elected by seats that miss those two. Every change of seats passes through four | By reading the source after the last one. The fork itself was not reproduced, only the commit on two | `TrueMajority` holds acknowledgements until three seats have the entry | `twoOfFourSeatsCommitNothing` |
+| A list of two seats grows to three, and commits on the newcomer and one old seat. That one is rolled back, recollects from the old list, whose other seat never heard of the change, and the two go on | One of 100,032 membership seeds (2025866): two maps with one version | A change of seats also waits for most of the old list | That seed, at a54a924. It has no scenario of its own |
+| A starting seat took an early answer whose list still named a dead seat, and never asked again | Six of those seeds never healed | It keeps asking everyone | Those seeds, such as 2076424 |
+| A drained node is removed while the group has two seats. It stops, one seat loses its disk, and the rebuild waits for the stopped node. My first guess, that the wiped node had no live seeds, was wrong | Seed 2035019 | A drain ends only while there are three seats | That seed |
 | A node that missed the founding message, and asked a seed instead, would count as a wiped disk, and two such would block a new cluster. A late founding message would make a wiped disk good | By reasoning | The founding message names a random token of each process, and seeds pass it on | `foundersThatHearFromASeedFirst...`, `aLateCharter...` |
 | With all three members of a partition removed, accepting the loss left the newcomer waiting for a whole source | `partitionsThatLostTwoOrThreeNodes...` | The replica's rule allows none, if all three losses are accepted | The same |
 

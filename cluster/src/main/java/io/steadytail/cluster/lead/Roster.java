@@ -52,7 +52,10 @@ final class Roster {
       } else if (giveUp != null && member.status() == Status.ACTIVE && active > 3) {
         active--;
         changes.add(member.withStatus(Status.LEAVING));
-      } else if (member.status() == Status.LEAVING && isFree(map, seats, member.id())) {
+      } else if (member.status() == Status.LEAVING
+          && isFree(map, seats, member.id())
+          && seats.size() >= 3) {
+        // Two seats can't outlive a lost disk, and a rebuild would wait for this node, which stops.
         changes.add(member.withStatus(Status.REMOVED));
       }
     }
