@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
     name = "capacity",
     description = "Searches for the steady capacity of the Side-by-side rig.")
 final class Capacity implements Scenario {
-  private static final double STEP_DOWN = 0.92;
+
   private static final double SHARE_FOR_EVENTS = 0.6;
 
   @Option(names = "--no-search", description = "Begin the long trials at --rate.")
@@ -20,6 +20,14 @@ final class Capacity implements Scenario {
 
   @Option(names = "--trials", description = "The most long trials (default: 10).")
   int longTrials = 10;
+
+  @Option(names = "--step", description = "The factor on the rate after a miss (default: 0.92).")
+  double stepDown = 0.92;
+
+  @Option(
+      names = "--within",
+      description = "Seconds after which no long trial begins (default: no limit).")
+  int withinSeconds = Integer.MAX_VALUE;
 
   @Option(
       names = "--events",
@@ -38,9 +46,11 @@ final class Capacity implements Scenario {
     int windows = Math.ceilDiv(stage.time(300, 60, 10), Window.SECONDS);
     double rate = noSearch || stage.options.form == Form.CI ? stage.rate : 0.95 * search.highest();
     boolean found = false;
-    for (int i = 0; i < longTrials && rate > 0 && !found; i++) {
+    for (int i = 0;
+        i < longTrials && rate > 0 && !found && (i == 0 || stage.now() < withinSeconds);
+        i++) {
       found = search.holds(rate, windows) && debtIsLevel(stage, search);
-      rate *= found ? 1 : STEP_DOWN;
+      rate *= found ? 1 : stepDown;
     }
     stage.waive(0, search.start());
 

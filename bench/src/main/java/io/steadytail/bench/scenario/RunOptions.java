@@ -17,6 +17,11 @@ public final class RunOptions {
   double timeScale = 1;
 
   @Option(
+      names = "--warm-up",
+      description = "Seconds of load before measuring (default: 20, Cassandra 40).")
+  int warmUpSeconds;
+
+  @Option(
       names = "--rate",
       description = "Operations per second, or where a search starts (default: the rig's).")
   int rate;

@@ -57,13 +57,15 @@ final class Search {
       }
       if (window.disturbed() || !meetsObjectives(window)) {
         trials.add(
-            "%.0fk missed%s (%s/%s, write %s%s)"
+            "%.0fk missed%s (%s/%s, write %s, CPU %.0f+%.0f%s)"
                 .formatted(
                     rate / 1e3,
                     windows > 1 ? " after " + met : "",
                     Latency.show(window.of(Kind.READ).p99Millis()),
                     Latency.show(window.of(Kind.READ).p999Millis()),
                     Latency.show(window.of(Kind.WRITE).p99Millis()),
+                    window.serverMicrosPerOperation(),
+                    window.clientMicrosPerOperation(),
                     window.disturbed() ? ", noisy" : ""));
         rest(rate);
         return false;

@@ -68,7 +68,8 @@ public final class Stage implements AutoCloseable {
       verdict.always("cleaning has begun", false, "not after overwriting the data ten times");
     }
     versus = Optional.ofNullable(options.versus).map(option -> new Versus(this, option));
-    warmUpSeconds = options.form == Form.CI ? 3 : isCassandra() ? 40 : 20;
+    int usualWarmUp = options.form == Form.CI ? 3 : isCassandra() ? 40 : 20;
+    warmUpSeconds = options.warmUpSeconds > 0 ? options.warmUpSeconds : usualWarmUp;
     long start = Instant.now().getEpochSecond() + 2 + warmUpSeconds;
     load =
         new Load(
