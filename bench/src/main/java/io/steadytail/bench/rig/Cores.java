@@ -8,10 +8,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Deals out cores: nodes from the front of the list, the generator from its end. A list that is too
- * short is shared, which suits a check of answers and spoils a measurement.
+ * Deals out cores: nodes from the front of the list, a gateway and the generator from its end. A
+ * list that is too short is shared, which suits a check of answers and spoils a measurement.
  */
-record Cores(List<Integer> all, int perNode, int forGenerator) {
+record Cores(List<Integer> all, int perNode, int forGateway, int forGenerator) {
   /** Parses a list such as {@code 0-3,8}. */
   static List<Integer> parse(String list) {
     return Arrays.stream(list.split(",", -1))
@@ -36,8 +36,12 @@ record Cores(List<Integer> all, int perNode, int forGenerator) {
     return run(-forGenerator, forGenerator);
   }
 
+  String ofGateway() {
+    return forGateway == 0 ? ofGenerator() : run(-forGenerator - forGateway, forGateway);
+  }
+
   boolean sufficeFor(int nodes) {
-    return nodes * perNode + forGenerator <= all.size();
+    return nodes * perNode + forGateway + forGenerator <= all.size();
   }
 
   private String run(int from, int count) {

@@ -94,9 +94,11 @@ public final class Rig implements AutoCloseable {
     running.put(node, startLogged(words, environment, log(node)));
   }
 
-  /** Starts a process that shares the generator's cores and network, as a sidecar does. */
+  /** Starts a process that shares the generator's network, as a sidecar does. */
   void startSidecar(String name, List<String> command) throws IOException, InterruptedException {
-    sidecars.add(startLogged(command, Map.of(), logs.resolve(name + ".log")).toHandle());
+    List<String> words = new ArrayList<>(List.of("taskset", "-c", cores.ofGateway()));
+    words.addAll(command);
+    sidecars.add(startLogged(words, Map.of(), logs.resolve(name + ".log")).toHandle());
   }
 
   /** Runs an operator's tool at a lower priority than the generator. */

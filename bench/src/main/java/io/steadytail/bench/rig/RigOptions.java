@@ -37,6 +37,12 @@ public final class RigOptions {
   int generatorCores;
 
   @Option(
+      names = "--gateway-cores",
+      description =
+          "Cores for a gateway, with a loop on each (default: it shares the generator's).")
+  int gatewayCores;
+
+  @Option(
       names = "--set",
       description = "A line for each node's configuration, such as background=unthrottled.")
   Map<String, String> settings = new LinkedHashMap<>();
@@ -69,6 +75,7 @@ public final class RigOptions {
 
   Cores cores(Layout layout) throws IOException {
     String list = cores != null ? cores : System.getProperty(Relaunch.CORES, Cores.allowed());
-    return new Cores(Cores.parse(list), layout.coresPerNode(), layout.generatorCores());
+    return new Cores(
+        Cores.parse(list), layout.coresPerNode(), gatewayCores, layout.generatorCores());
   }
 }

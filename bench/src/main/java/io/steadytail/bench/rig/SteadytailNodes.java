@@ -130,7 +130,11 @@ public final class SteadytailNodes {
   /** Starts a gateway beside the generator, and returns its address. */
   public InetSocketAddress startGateway() throws IOException, InterruptedException {
     int port = rig.options().port + GATEWAY_OFFSET;
-    rig.startSidecar("gateway", commandLine("gateway", "--port", "" + port));
+    List<String> command = commandLine("gateway", "--port", "" + port);
+    if (rig.options().gatewayCores > 0) {
+      command.addAll(List.of("--threads", "" + rig.options().gatewayCores));
+    }
+    rig.startSidecar("gateway", command);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     awaitListening(address);
     return address;
