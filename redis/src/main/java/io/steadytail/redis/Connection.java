@@ -4,8 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelProgressiveFuture;
-import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.client.Operations;
@@ -17,7 +15,6 @@ import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
 import io.steadytail.redis.resp.Resp;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,10 +43,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final StallWatch stalls;
   private final Pipeline pipeline;
   private final RequestParser parser = new RequestParser();
-  private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(2);
+  private final Unparsed backlog = new Unparsed();
   private final Runnable turn = this::turn;
 
-  private long backlogBytes;
   private long commandBytes;
   private long unsentBytes;
   private boolean turnDue;
@@ -92,9 +88,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       bytes.release();
     } else {
       backlog.add(bytes);
-      backlogBytes += bytes.capacity();
+
       stalls.moved(bytes.readableBytes());
-      if (backlogBytes >= SharedMemory.SMALL_BYTES && memory.othersWait()) {
+      if (backlog.heldBytes() >= SharedMemory.SMALL_BYTES && memory.othersWait()) {
         channel.config().setAutoRead(false); // It may have to wait too, and should hold little.
       }
       wake();
@@ -160,13 +156,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void admitRequests() {
     while (!backlog.isEmpty() && pipeline.hasRoom() && !session.hasEnded() && reserve()) {
-      ByteBuf bytes = backlog.element();
+
       parser.setAnonymous(session.isAnonymous());
-      Request request = parser.next(bytes);
-      if (!bytes.isReadable()) {
-        backlogBytes -= bytes.capacity();
-        backlog.remove().release();
-      }
+      Request request = backlog.feed(parser);
       if (request != null) {
         commandBytes = 0;
         memory.tookCommand();
@@ -203,28 +195,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     int bytes = replies.capacity();
     unsentBytes += bytes;
-    ChannelPromise sent = bytes > SharedMemory.SMALL_BYTES ? watchedWrite() : channel.newPromise();
+    ChannelPromise sent =
+        bytes > SharedMemory.SMALL_BYTES ? stalls.watchedWrite(channel) : channel.newPromise();
     channel.write(replies, sent).addListener(write -> onSent(bytes, write.isSuccess()));
     return true;
-  }
-
-  /** A large reply on a slow network is not a stall. */
-  private ChannelPromise watchedWrite() {
-    return channel
-        .newProgressivePromise()
-        .addListener(
-            new ChannelProgressiveFutureListener() {
-              private long before;
-
-              @Override
-              public void operationProgressed(ChannelProgressiveFuture write, long sent, long all) {
-                stalls.moved(sent - before);
-                before = sent;
-              }
-
-              @Override
-              public void operationComplete(ChannelProgressiveFuture write) {}
-            });
   }
 
   private void onSent(int bytes, boolean success) {
@@ -242,7 +216,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void prepareNextTurn() {
     if (session.hasEnded()) {
       // Reading goes on, since closing over unread input could reset away the last replies.
-      dropBacklog();
+      backlog.clear();
     }
     boolean moreRequests = !backlog.isEmpty();
     boolean ending = session.hasEnded() || inputEnded;
@@ -251,7 +225,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     long command = Math.max(commandBytes, parser.heldBytes());
-    memory.hold(backlogBytes, command, pipeline.heldBytes() + unsentBytes);
+    memory.hold(backlog.heldBytes(), command, pipeline.heldBytes() + unsentBytes);
     if (closed) {
       return;
     }
@@ -261,7 +235,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       wake();
     }
     int allowed = isStuck() && !session.isAnonymous() ? MAX_STUCK_BACKLOG_BYTES : MAX_BACKLOG_BYTES;
-    boolean reading = waiting ? !moreRequests : backlogBytes < allowed;
+    boolean reading = waiting ? !moreRequests : backlog.heldBytes() < allowed;
     channel.config().setAutoRead(reading);
     if (stuck == null && unsentBytes > 0 && (ending || !reading)) {
       stuck = loop.schedule(MAX_STUCK_NANOS, () -> evict("it has read no reply for 30 s"));
@@ -272,12 +246,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean isStuck() {
     return unsentBytes >= MAX_UNSENT_BYTES;
-  }
-
-  private void dropBacklog() {
-    backlog.forEach(ByteBuf::release);
-    backlog.clear();
-    backlogBytes = 0;
   }
 
   private void stopStuckTimer() {
@@ -293,7 +261,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     closed = true;
     stopStuckTimer();
-    dropBacklog();
+    backlog.clear();
     pipeline.abandon();
     stalls.watch(false);
     memory.close();

@@ -1,5 +1,9 @@
 package io.steadytail.redis;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.ChannelPromise;
 import io.steadytail.core.Loop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,25 @@ final class StallWatch {
     if (timer != null && movedBytes >= MIN_MOVED_BYTES) {
       startPeriod();
     }
+  }
+
+  /** A large reply on a slow network is not a stall. */
+  ChannelPromise watchedWrite(Channel channel) {
+    return channel
+        .newProgressivePromise()
+        .addListener(
+            new ChannelProgressiveFutureListener() {
+              private long before;
+
+              @Override
+              public void operationProgressed(ChannelProgressiveFuture write, long sent, long all) {
+                moved(sent - before);
+                before = sent;
+              }
+
+              @Override
+              public void operationComplete(ChannelProgressiveFuture write) {}
+            });
   }
 
   /** Says whether it is the client that the connection is waiting for. */
