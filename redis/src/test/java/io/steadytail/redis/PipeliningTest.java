@@ -7,6 +7,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,17 @@ class PipeliningTest {
       }
     }
     assertThat(client.pipeline(commands.toArray(String[]::new))).isEqualTo(expected);
+  }
+
+  @Test
+  void theFirstWriteAfterManyReadsWaitsForThem() throws IOException {
+    client.pipeline("SET k 0");
+    for (int round = 0; round < 30; round++) {
+      List<String> commands = new ArrayList<>(Collections.nCopies(20, "GET k"));
+      commands.add("MSET other x k " + (round + 1));
+      assertThat(client.pipeline(commands.toArray(String[]::new)).subList(0, 20))
+          .containsOnly("" + round);
+    }
   }
 
   @Test

@@ -2,8 +2,8 @@ package io.steadytail.redis.pipeline;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.steadytail.protocol.map.Slots;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class SlotOrder {
   private final IntObjectHashMap<Unfinished> bySlot = new IntObjectHashMap<>();
 
+  /** Reads since the last moment with a write unfinished. Most connections never list them. */
+  private final ArrayDeque<Call> unlisted = new ArrayDeque<>();
+
+  private int writers;
+
   /** A slot's last writer, and the readers since. Earlier commands all precede that writer. */
   private static final class Unfinished {
     @Nullable Call writer;
@@ -29,11 +34,27 @@ final class SlotOrder {
 
   /** Returns whether the call may start now. */
   boolean enter(Call call) {
-    call.slots =
-        call.keys.length == 1
-            ? new int[] {Slots.of(call.keys[0])}
-            : Arrays.stream(call.keys).mapToInt(Slots::of).toArray();
-    for (int slot : call.slots) {
+    if (call.writes) {
+      writers++;
+      for (Call read = unlisted.poll(); read != null; read = unlisted.poll()) {
+        if (read.reply == null) {
+          list(read);
+        }
+      }
+    }
+    if (writers == 0) {
+      unlisted.add(call);
+    } else {
+      list(call);
+    }
+    return call.blockers == 0;
+  }
+
+  private void list(Call call) {
+    call.slots = new int[call.keys.length];
+    for (int i = 0; i < call.keys.length; i++) {
+      int slot = Slots.of(call.keys[i]);
+      call.slots[i] = slot;
       Unfinished earlier = bySlot.get(slot);
       if (earlier == null) {
         earlier = new Unfinished();
@@ -51,10 +72,14 @@ final class SlotOrder {
         earlier.readers.add(call);
       }
     }
-    return call.blockers == 0;
   }
 
+  /** The call has its reply. */
   void leave(Call call, Consumer<Call> unblocked) {
+    writers -= call.writes ? 1 : 0;
+    while (!unlisted.isEmpty() && unlisted.element().reply != null) {
+      unlisted.remove();
+    }
     for (int slot : call.slots) {
       Unfinished others = bySlot.get(slot);
       if (others != null) {

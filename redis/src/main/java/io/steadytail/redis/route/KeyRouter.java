@@ -23,6 +23,9 @@ public final class KeyRouter implements Operations {
   /** For values on their way back, which no connection has found room for yet. */
   private static final int MAX_RETURNING_BYTES = 8 << 20;
 
+  /** {@link #MAX_AWAY} bounds these, which spares the loops a counter that they all write. */
+  private static final int MAX_UNCOUNTED_BYTES = 2 << 10;
+
   private final Lane home;
   private final List<@Nullable Neighbour> byIndex = new ArrayList<>();
   private final AtomicLong returningBytes = new AtomicLong();
@@ -67,7 +70,7 @@ public final class KeyRouter implements Operations {
     } else {
       new Trip<>(owner, outcome) {
         @Override
-        public void run() {
+        void start() {
           owner.coordinator.put(key, value, expiry, deadlineNanos, this);
         }
       }.leave();
@@ -82,7 +85,7 @@ public final class KeyRouter implements Operations {
     } else {
       new Trip<>(owner, outcome) {
         @Override
-        public void run() {
+        void start() {
           owner.coordinator.delete(key, deadlineNanos, this);
         }
       }.leave();
@@ -107,15 +110,24 @@ public final class KeyRouter implements Operations {
         : byIndex.get(map.partitionOf(key) % byIndex.size());
   }
 
-  /** An operation that {@link #run} starts on another loop, where it also hears the outcome. */
+  /**
+   * An operation that runs twice: on the owner's loop to start, and at home to tell its outcome. It
+   * is one object, since capturing lambdas are slow under the JVM's steady-code flags.
+   */
   private abstract class Trip<T extends @Nullable Object> implements Runnable, Outcome<T> {
     final Neighbour owner;
-    private final Outcome<T> outcome;
+    private final Outcome<T> caller;
+    private boolean ended;
+    private @Nullable T result;
+    private @Nullable Failure failure;
+    private String reason = "";
 
-    Trip(Neighbour owner, Outcome<T> outcome) {
+    Trip(Neighbour owner, Outcome<T> caller) {
       this.owner = owner;
-      this.outcome = outcome;
+      this.caller = caller;
     }
+
+    abstract void start();
 
     final void leave() {
       away++;
@@ -123,21 +135,40 @@ public final class KeyRouter implements Operations {
     }
 
     @Override
-    public void succeeded(T result) {
-      comeBack(() -> outcome.succeeded(result));
+    @SuppressWarnings("NullAway") // The result is null only where T allows it.
+    public final void run() {
+      if (!ended) {
+        start();
+        return;
+      }
+      away--;
+      if (failure == null) {
+        deliver(result);
+      } else {
+        caller.failed(failure, reason);
+      }
+    }
+
+    void deliver(T outcome) {
+      caller.succeeded(outcome);
     }
 
     @Override
-    public final void failed(Failure failure, String reason) {
-      comeBack(() -> outcome.failed(failure, reason));
+    public void succeeded(T outcome) {
+      result = outcome;
+      comeBack();
     }
 
-    final void comeBack(Runnable atHome) {
-      owner.back.post(
-          () -> {
-            away--;
-            atHome.run();
-          });
+    @Override
+    public final void failed(Failure how, String why) {
+      failure = how;
+      reason = why;
+      comeBack();
+    }
+
+    private void comeBack() {
+      ended = true;
+      owner.back.post(this);
     }
   }
 
@@ -145,7 +176,9 @@ public final class KeyRouter implements Operations {
     private final byte[] key;
     private final boolean withValue;
     private final long deadlineNanos;
-    private final Outcome<@Nullable Found> caller;
+    private final Outcome<@Nullable Found> reader;
+    private int bytes;
+    private boolean dropped;
 
     ReadTrip(
         Neighbour owner,
@@ -157,27 +190,38 @@ public final class KeyRouter implements Operations {
       this.key = key;
       this.withValue = withValue;
       this.deadlineNanos = deadlineNanos;
-      caller = outcome;
+      reader = outcome;
     }
 
     @Override
-    public void run() {
+    void start() {
       owner.coordinator.read(key, withValue, deadlineNanos, this);
     }
 
     @Override
     public void succeeded(@Nullable Found found) {
-      int bytes = withValue && found != null ? found.valueBytes() : 0;
-      if (returningBytes.getAndAdd(bytes) < MAX_RETURNING_BYTES) {
-        comeBack(
-            () -> {
-              returningBytes.addAndGet(-bytes);
-              caller.succeeded(found);
-            });
-      } else {
-        // Read again at home, where a socket hands over values no faster than they are taken.
+      int valueBytes = withValue && found != null ? found.valueBytes() : 0;
+      if (valueBytes > MAX_UNCOUNTED_BYTES) {
+        dropped = returningBytes.getAndAdd(valueBytes) >= MAX_RETURNING_BYTES;
+        if (dropped) {
+          returningBytes.addAndGet(-valueBytes);
+        } else {
+          bytes = valueBytes;
+        }
+      }
+      super.succeeded(dropped ? null : found);
+    }
+
+    @Override
+    void deliver(@Nullable Found found) {
+      if (bytes > 0) {
         returningBytes.addAndGet(-bytes);
-        comeBack(() -> home.coordinator.read(key, withValue, deadlineNanos, caller));
+      }
+      if (dropped) {
+        // Read again at home, where a socket hands over values no faster than they are taken.
+        home.coordinator.read(key, withValue, deadlineNanos, reader);
+      } else {
+        reader.succeeded(found);
       }
     }
   }
