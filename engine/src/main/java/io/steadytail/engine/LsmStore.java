@@ -252,7 +252,7 @@ public final class LsmStore implements Store, AutoCloseable {
   }
 
   private byte @Nullable [] cached(int ref, Work work) {
-    byte[] value = index.cachedValue(ref, work == Work.FOREGROUND);
+    byte[] value = index.cached.get(ref, work == Work.FOREGROUND);
     parts.device.counters.cacheHits += value == null ? 0 : 1;
     return value;
   }

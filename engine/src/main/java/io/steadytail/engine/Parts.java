@@ -74,7 +74,7 @@ final class Parts {
         runs.tailBytes(),
         catalog.runs.size(),
         index.heldBytes(),
-        index.cacheBytes(),
+        index.cached.heldBytes(),
         space.isFull(),
         counters.ingestedBytes,
         counters.writtenBytes,

@@ -39,7 +39,7 @@ final class Window {
     values.removeIf(
         value -> {
           int ref = refIfLive(index, value);
-          byte[] cached = ref == Index.NONE ? null : index.cachedValue(ref, false);
+          byte[] cached = ref == Index.NONE ? null : index.cached.get(ref, false);
           if (cached != null) {
             each.accept(value, cached);
           }

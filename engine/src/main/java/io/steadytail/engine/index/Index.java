@@ -7,7 +7,6 @@ import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Change.Move;
-import io.steadytail.engine.index.ValueCache.Claim;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -28,12 +27,13 @@ public final class Index {
   }
 
   public final Entries entries;
+  public final CachedValues cached;
   public final Tally tally = new Tally();
 
   private final ArrayDeque<EntryList> dropped = new ArrayDeque<>();
   private final Pages pages;
   private final Chunks chunks;
-  private final ValueCache cache;
+
   private final Prefetch prefetch;
   private final Usage usage;
   private final long budgetBytes;
@@ -46,8 +46,8 @@ public final class Index {
     // Tight packing pays once the index outweighs the cache, or nears its own limit.
     chunks = new Chunks(pages, Math.min(settings.cacheBytes(), budgetBytes / 2));
     entries = new Entries(pages);
-    cache = new ValueCache(settings, this::repoint);
-    prefetch = new Prefetch(this::at, entries, chunks, cache);
+    cached = new CachedValues(settings, entries, this::at);
+    prefetch = new Prefetch(this::at, entries, chunks, cached.cache);
   }
 
   public void prefetch(Lookups lookups) {
@@ -105,7 +105,7 @@ public final class Index {
     if (entry.valueBytes() < 0) {
       in.highestTombstoneCounter = Math.max(in.highestTombstoneCounter, entry.version().counter());
     }
-    entries.setCacheRef(ref, recache(entry.partition(), tag, cacheRef, value, expectsReads));
+    entries.setCacheRef(ref, cached.replace(entry.partition(), tag, cacheRef, value, expectsReads));
   }
 
   /** Removes a key's entry, unless it is newer than a sequence number. */
@@ -115,9 +115,7 @@ public final class Index {
     if (in == null || ref == NONE || entries.sequence(ref) > sequence) {
       return;
     }
-    if (entries.cacheRef(ref) != ValueCache.NONE) {
-      cache.free(entries.cacheRef(ref));
-    }
+    cached.forget(ref);
     in.tree.removeAtCursor();
     count(-1, in, ref);
     in.list.remove(ref);
@@ -161,20 +159,6 @@ public final class Index {
   public void sweepDropped() {
     if (hasDropped() && dropped.getFirst().dismantle(CHUNKS_PER_SLICE, this::release)) {
       dropped.removeFirst();
-    }
-  }
-
-  public byte @Nullable [] cachedValue(int ref, boolean countsAsHit) {
-    int cacheRef = entries.cacheRef(ref);
-    return cacheRef == ValueCache.NONE ? null : cache.get(cacheRef, countsAsHit);
-  }
-
-  public void cacheValue(int partition, int ref, int tag, byte[] value) {
-    if (entries.cacheRef(ref) == ValueCache.NONE) {
-      boolean missedBefore = entries.wasMissed(ref);
-      entries.setMissed(ref, !missedBefore);
-      entries.setCacheRef(
-          ref, cache.add(partition, tag, value, missedBefore ? Claim.PROVEN : Claim.NEWCOMER));
     }
   }
 
@@ -238,30 +222,12 @@ public final class Index {
     return pages.heldBytes();
   }
 
-  public long cacheBytes() {
-    return cache.heldBytes();
-  }
-
   /** Gives a little unused memory back, and says whether there was any. */
   public boolean trim() {
-    long before = heldBytes() + cacheBytes();
+    long before = heldBytes() + cached.heldBytes();
     pages.trim(SLABS_PER_TRIM);
-    cache.trim(SLABS_PER_TRIM);
-    return heldBytes() + cacheBytes() < before;
-  }
-
-  private int recache(
-      int partition, int tag, int oldRef, byte @Nullable [] value, boolean expectsReads) {
-    boolean wasCached = oldRef != ValueCache.NONE;
-    if (wasCached && value != null && cache.overwrite(oldRef, value)) {
-      return oldRef;
-    }
-    Claim claim = expectsReads ? Claim.NEWCOMER : Claim.GUEST;
-    if (wasCached) {
-      claim = cache.isProven(oldRef) ? Claim.PROVEN : claim;
-      cache.free(oldRef);
-    }
-    return value == null ? ValueCache.NONE : cache.add(partition, tag, value, claim);
+    cached.cache.trim(SLABS_PER_TRIM);
+    return heldBytes() + cached.heldBytes() < before;
   }
 
   private void count(int sign, PartitionIndex in, int ref) {
@@ -278,15 +244,6 @@ public final class Index {
       usage.count(-1, entries.location(ref), entries.valueBytes(ref));
     }
     return true;
-  }
-
-  private boolean repoint(int partition, int tag, int oldCacheRef, int newCacheRef) {
-    PartitionIndex in = at(partition);
-    int owner = in == null ? NONE : in.find(tag, ref -> entries.cacheRef(ref) == oldCacheRef);
-    if (owner != NONE) {
-      entries.setCacheRef(owner, newCacheRef);
-    }
-    return owner != NONE;
   }
 
   private @Nullable PartitionIndex at(int partition) {
