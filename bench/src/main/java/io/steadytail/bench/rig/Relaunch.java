@@ -1,6 +1,7 @@
 package io.steadytail.bench.rig;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,25 +32,14 @@ public final class Relaunch {
       command.addAll(List.of("unshare", "--net"));
     }
     command.addAll(List.of("taskset", "-c", cores.ofGenerator()));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    // The launcher's flags, and after them a heap that never grows, since that looks like tail.
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    for (String size : List.of("-Xms", "-Xmx", "-XX:SoftMaxHeapSize=")) {
+      command.add(size + layout.generatorCores() + "g");
+    }
     command.addAll(
         List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseZGC",
-            // A heap that grows takes page faults on the client's loops, and they look like tail.
-            "-Xms" + layout.generatorCores() + "g",
-            "-Xmx" + layout.generatorCores() + "g",
-            "-XX:+AlwaysPreTouch",
-            // As docs/java-client.md advises: a node's death must not discard the client's code.
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
-            "-XX:-UseTypeSpeculation",
-            "-XX:-ProfileExceptionHandlers",
-            "-XX:+PerfDisableSharedMem",
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-            "-Dio.netty.leakDetection.level=disabled",
-            "-Dsteadytail.home=" + Rig.home(),
             "-D" + CORES + "=" + Cores.allowed(),
             "-cp",
             System.getProperty("java.class.path"),
