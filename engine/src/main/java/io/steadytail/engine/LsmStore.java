@@ -121,8 +121,10 @@ public final class LsmStore implements Store, AutoCloseable {
   public Put room(boolean newKey, boolean tombstone) {
     Put room = writes.room(newKey, tombstone, Work.FOREGROUND);
     // The value's size is not known yet, and a later refusal would leave the outcome uncertain.
-    boolean mayBeRefused = !tombstone && parts.ahead.isBackedUp(Work.FOREGROUND);
-    return room == Put.ACCEPTED && mayBeRefused ? Put.BUSY : room;
+    boolean mayBeRefused = parts.ahead.isBackedUp(Work.FOREGROUND);
+    return room == Put.ACCEPTED && !tombstone && (mayBeRefused || parts.debt.refusesValue())
+        ? Put.BUSY
+        : room;
   }
 
   @Override

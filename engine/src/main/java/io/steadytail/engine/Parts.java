@@ -4,6 +4,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.clean.Cleaner;
+import io.steadytail.engine.clean.CleaningDebt;
 import io.steadytail.engine.clean.Scrub;
 import io.steadytail.engine.format.Catalog;
 import io.steadytail.engine.format.Change;
@@ -37,6 +38,7 @@ final class Parts {
   final ValueReads reads;
   final Runs runs;
   final Cleaner cleaner;
+  final CleaningDebt debt;
   final Scrub scrub;
 
   Parts(
@@ -60,6 +62,7 @@ final class Parts {
     reads = new ValueReads(device, segments, index, settings.sliceBytes(), onDamage);
     runs = new Runs(device, settings, catalog, index, memtable, log, space);
     cleaner = new Cleaner(device, settings, index, segments, supply, log, space, onDamage);
+    debt = new CleaningDebt(device, settings, index.tally, segments, cleaner);
     scrub = new Scrub(device, settings, catalog, index, segments, runs, onDamage);
   }
 

@@ -116,7 +116,7 @@ public interface Store {
   enum Put {
     /** It, or a newer one, is held or on its way to the disk. */
     ACCEPTED,
-    /** Too much is waiting for the disk. */
+    /** Too much is waiting for the disk, or cleaning has fallen behind the writes. */
     BUSY,
     DISK_FULL,
     /** The index has no memory for another key. */

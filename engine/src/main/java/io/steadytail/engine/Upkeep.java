@@ -13,7 +13,7 @@ final class Upkeep {
   private static final long TRIM_PAUSE_NANOS = 5_000_000;
   private static final double NORMAL_URGENCY = 0.3;
 
-  /** Higher would refuse every write. A full store refuses only values, and does so itself. */
+  /** The top of the scale is left to a copy that is at risk. */
   private static final double MAX_URGENCY = 0.9;
 
   private final Parts parts;
@@ -81,6 +81,7 @@ final class Upkeep {
     }
     sweepDropped();
     compact();
+    parts.debt.tick();
     parts.device.after(parts.settings.tickNanos(), this::tick);
   }
 

@@ -63,6 +63,11 @@ final class ShardPacer implements Pacer {
   }
 
   @Override
+  public boolean isCompactionHeld() {
+    return controller.isHoldingCompaction();
+  }
+
+  @Override
   public boolean admitRead(boolean hedge, boolean fromDisk) {
     onRequest();
     return hedge ? admission.admitHedge(fromDisk) : admission.admitRead(fromDisk);

@@ -15,6 +15,11 @@ public interface Pacer {
    */
   void reportDebt(Work work, double urgency);
 
+  /** Whether an experiment keeps compaction from running at all. */
+  default boolean isCompactionHeld() {
+    return false;
+  }
+
   /** Whether to serve a read now. If not, the replica says "busy" at once. */
   boolean admitRead(boolean hedge, boolean fromDisk);
 

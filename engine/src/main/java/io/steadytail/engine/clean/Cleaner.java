@@ -122,7 +122,9 @@ public final class Cleaner {
     int now = newest + 1;
     candidates.sort(Comparator.comparingDouble(segment -> -merit(segment, now)));
     double share = ROUND_SHARE * segments.sizeBytes();
-    double wantedBytes = due ? share + Math.min((double) excess, share) : Double.MAX_VALUE;
+    // On a busy loop the walk takes seconds, so a large debt is paid in few rounds.
+    double owed = Math.max(Math.min((double) excess, share), excess / 2.0);
+    double wantedBytes = due ? share + owed : Double.MAX_VALUE;
     var victims = new ArrayList<Segment>();
     int values = 0;
     for (Segment segment : candidates) {

@@ -64,6 +64,10 @@ public final class Device {
     pacer.reportDebt(Work.COMPACTION, urgency);
   }
 
+  public boolean isCompactionHeld() {
+    return pacer.isCompactionHeld();
+  }
+
   public void soon(Runnable task) {
     loop.execute(guarded(task));
   }

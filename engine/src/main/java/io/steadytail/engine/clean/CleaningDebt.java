@@ -1,0 +1,63 @@
+package io.steadytail.engine.clean;
+
+import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.index.Tally;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.log.Segments;
+
+/**
+ * Refuses a share of clients' values while they make garbage faster than cleaning frees it.
+ *
+ * <p>The size of the debt alone refuses nothing. A mass delete leaves a large one, which cleaning
+ * pays off while writes go on. What counts is the <i>lead</i>: how far the log has grown, beyond
+ * what new data needs, since the debt became large.
+ */
+public final class CleaningDebt {
+  private static final double SLACK_OVER_LIVE = 0.2;
+
+  /** The log grows by whole segments, and a round of cleaning frees nothing while it plans. */
+  private static final double FREE_LEAD = 0.5;
+
+  /** Lets a small store take a burst. */
+  private static final int LEAST_SLACK_SEGMENTS = 8;
+
+  private final Device device;
+  private final EngineSettings settings;
+  private final Tally live;
+  private final Segments segments;
+  private final Cleaner cleaner;
+  private long lastLogBytes;
+  private long lastLiveBytes;
+
+  /** In units of the slack. What is beyond {@link #FREE_LEAD} is the share that is refused. */
+  private double lead;
+
+  public CleaningDebt(
+      Device device, EngineSettings settings, Tally live, Segments segments, Cleaner cleaner) {
+    this.device = device;
+    this.settings = settings;
+    this.live = live;
+    this.segments = segments;
+    this.cleaner = cleaner;
+  }
+
+  public boolean refusesValue() {
+    return lead > FREE_LEAD && device.loop.random().nextDouble() < lead - FREE_LEAD;
+  }
+
+  public void tick() {
+    double slack =
+        Math.max(
+            SLACK_OVER_LIVE * live.liveBytes(),
+            (double) LEAST_SLACK_SEGMENTS * settings.maxSegmentBytes());
+    double needed = settings.spaceRatio() * Math.max(0, live.liveBytes() - lastLiveBytes);
+    double grown = segments.sizeBytes() - lastLogBytes - needed;
+    lastLogBytes = segments.sizeBytes();
+    lastLiveBytes = live.liveBytes();
+    if (!cleaner.isCleaning() || device.isCompactionHeld()) {
+      lead = 0; // Refusing would free nothing.
+    } else if (lead > 0 || cleaner.excessBytes() > slack) {
+      lead = Math.clamp(lead + grown / slack, 0, FREE_LEAD + 1);
+    }
+  }
+}
