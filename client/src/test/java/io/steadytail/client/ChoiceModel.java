@@ -212,7 +212,10 @@ final class ChoiceModel {
       long doneAt = loopFreeAt;
       if (value) {
         valueRequests[(int) (now / (2 * MILLI) % valueRequests.length)]++;
-        if (cache.get(ByteBuffer.wrap(read.key())) == null) {
+        boolean missed = cache.get(ByteBuffer.wrap(read.key())) == null;
+        if (missed && read.budgetMicros() == 0) {
+          value = false;
+        } else if (missed) {
           if (diskFreeAt - now > read.budgetMicros() * MICRO) {
             return; // It would expire in the queue.
           }

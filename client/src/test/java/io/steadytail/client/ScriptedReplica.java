@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** A replica in memory, whose state, delays and declines a test sets. */
 final class ScriptedReplica implements Receiver {
@@ -30,9 +31,11 @@ final class ScriptedReplica implements Receiver {
   final List<Request> heard = new ArrayList<>();
   Stamp stamp = new Stamp(1, 1, 1);
   long floor;
+  long diskReads;
   long nowMillis = 5_000;
   Function<Request, Reason> declines = _ -> null;
   LongSupplier diskNanos = () -> 0;
+  Predicate<byte[]> caches = _ -> false;
   LongSupplier syncNanos = () -> 0;
 
   /** Requests are served in turn, and the replica never notices its queue. */
@@ -91,8 +94,12 @@ final class ScriptedReplica implements Receiver {
       case Request.Scan scan when reason != null ->
           link.send(new Reply.Declined(scan.id(), reason));
       case Request.Read read -> {
-        Reply held = held(read.id(), read.key(), read.want() == Want.VALUE);
-        after(read.want() == Want.VALUE ? diskNanos.getAsLong() : 0, () -> link.send(held));
+        boolean wanted = read.want() == Want.VALUE;
+        long wait = wanted && !caches.test(read.key()) ? diskNanos.getAsLong() : 0;
+        boolean leftOut = wait > 0 && read.budgetMicros() == 0;
+        diskReads += wait > 0 && !leftOut ? 1 : 0;
+        Reply held = held(read.id(), read.key(), wanted && !leftOut);
+        after(leftOut ? 0 : wait, () -> link.send(held));
       }
       case Request.Write write ->
           storeThen(write.item(), () -> link.send(new Reply.Stored(write.id(), stamp)));

@@ -115,7 +115,17 @@ class TailTest {
     rig.node(2).diskNanos = () -> 30 * MILLI;
     Window slow = load(2000);
     assertThat(slow.percentile(1)).isLessThan(3 * MILLI);
-    assertThat(rig.node(2).valueRequests() / (double) slow.reads()).isLessThan(0.01);
+    assertThat(rig.node(2).diskReads / (double) slow.reads()).isLessThan(0.01);
+  }
+
+  @Test
+  void aReplicaWithASlowDiskStillServesWhatItHasCached() {
+    rig.node(2).diskNanos = () -> 30 * MILLI;
+    rig.node(2).caches = key -> key[key.length - 1] % 5 != 0;
+    Window slow = load(2000);
+    assertThat(slow.percentile(1)).isLessThan(3 * MILLI);
+    long others = rig.node(1).valueRequests() + rig.node(3).valueRequests();
+    assertThat(others / (double) slow.reads()).isLessThan(0.8);
   }
 
   @Test

@@ -144,10 +144,11 @@ final class Votes {
   private void readValue(
       Link link, Partition partition, Request.Read read, Entry entry, long now, long deadline) {
     byte[] cached = store.cachedValue(partition.id, read.key());
-    if (!holdups.admitRead(link, read.id(), read.hedge(), cached == null)) {
+    boolean fromDisk = cached == null && read.budgetMicros() > 0;
+    if (!holdups.admitRead(link, read.id(), read.hedge(), fromDisk)) {
       return;
     }
-    boolean queues = cached == null && !read.background();
+    boolean queues = fromDisk && !read.background();
     long enteredNanos = queues ? shard.now() : 0;
     if (queues && !valueQueue.tryEnter(enteredNanos)) {
       pacer.reportFull();
@@ -159,7 +160,7 @@ final class Votes {
     // The vote is cast now. The disk only delays it, as the network might.
     Stamp stamp = partition.stamp();
     long seal = sealMark(partition);
-    if (cached != null) {
+    if (!fromDisk) {
       link.send(held(read, stamp, entry, cached, seal, now));
       return;
     }

@@ -26,6 +26,22 @@ class VotesTest {
   }
 
   @Test
+  void readThatWillNotWaitForTheDiskGetsAVoteAndOnlyACachedValue() {
+    Item fare = item("fare", 1, "12");
+    rig.a.write(fare);
+    rig.a.crash();
+    rig.a.start();
+    rig.await(() -> rig.a.read("other") instanceof Reply.Held);
+    var hasty = new Request.Read(1, fare.key(), Request.Want.VALUE, false, false, 0);
+
+    var cold = (Reply.Held) rig.a.ask(hasty);
+    assertThat(cold.version()).isEqualTo(fare.version());
+    assertThat(cold.value()).isNull();
+    assertThat(rig.a.value("fare")).isEqualTo("12");
+    assertThat(((Reply.Held) rig.a.ask(hasty)).value()).isEqualTo(fare.value());
+  }
+
+  @Test
   void absurdVersionIsRefused() {
     assertThat(rig.a.write(item("fare", Long.MAX_VALUE, "0"), 0))
         .isEqualTo(new Reply.Declined(1, Reply.Reason.BAD_VERSION));

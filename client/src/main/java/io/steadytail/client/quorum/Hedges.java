@@ -46,7 +46,7 @@ final class Hedges {
       return;
     }
     boolean frozen = late.peer.silentNanos(now) >= patience.frozenNanos();
-    boolean value = call.kind() == Kind.VALUE;
+    boolean value = call.kind().isForValue();
     boolean needsVote = Votes.quorum(seats) == 0;
     if (!(frozen || (patience.isLate(call, now) && !read.isTransferring(call, now)))
         || !(value || needsVote)) {
@@ -55,7 +55,8 @@ final class Hedges {
     int idle =
         seats.responsive(now) & seats.where(seat -> seat.answer == null && !isSpared(seat, now));
     int unheard = idle & ~seats.voted();
-    Seat target = seats.pick(unheard != 0 || !value ? unheard : idle, call.kind(), now);
+    Seat target =
+        seats.pick(unheard != 0 || !value ? unheard : idle, value ? Kind.VALUE : Kind.VERSION, now);
     if (target != null
         && (!value || isWorthIt(target, now - call.sentNanos(), frozen, now))
         && affords(late, frozen, now)) {

@@ -200,7 +200,7 @@ abstract class Operation<T extends @Nullable Object> {
       seat.restUntilNanos = now + backoffNanos(1);
       return false;
     }
-    seat.asked(call, kind == Kind.VALUE);
+    seat.asked(call, kind.isForValue());
     context.counters.add(why);
     return true;
   }

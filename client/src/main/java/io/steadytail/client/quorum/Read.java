@@ -36,6 +36,7 @@ public final class Read extends Operation<@Nullable Found> {
   private int valueBytes;
 
   private boolean compared;
+  private boolean triedCache;
 
   private Read(
       Context context,
@@ -114,7 +115,7 @@ public final class Read extends Operation<@Nullable Found> {
 
   @Override
   boolean isTransferring(Call call, long now) {
-    return call.kind() == Kind.VALUE
+    return call.kind().isForValue()
         && now - call.sentNanos() < TRANSFER_NANOS_PER_BYTE * valueBytes;
   }
 
@@ -124,12 +125,16 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   boolean ask(Seat seat, boolean value, Count why, long now) {
-    Want want = value ? Want.VALUE : Want.VERSION;
+    return ask(seat, value ? Kind.VALUE : Kind.VERSION, why, now);
+  }
+
+  private boolean ask(Seat seat, Kind kind, Count why, long now) {
+    Want want = kind.isForValue() ? Want.VALUE : Want.VERSION;
+    int budget = kind == Kind.CACHED_VALUE ? 0 : budgetMicros(now);
     var read =
-        new Request.Read(
-            seat.peer.nextId(), key, want, why == Count.HEDGES, background, budgetMicros(now));
-    boolean sent = send(seat, read, value ? Kind.VALUE : Kind.VERSION, why, now);
-    if (sent && value) {
+        new Request.Read(seat.peer.nextId(), key, want, why == Count.HEDGES, background, budget);
+    boolean sent = send(seat, read, kind, why, now);
+    if (sent && kind.isForValue()) {
       valueAsks++;
       context.counters.add(Count.VALUE_REQUESTS);
     }
@@ -147,7 +152,7 @@ public final class Read extends Operation<@Nullable Found> {
         && seats.awaitedValues() == 0
         && seats.where(seat -> seat.answer != null) == 0) {
       boolean first = valueAsks == 0;
-      askForValue(seats, seats.free(now), cause, now);
+      askForValue(seats, seats.free(now), valueCause(), now);
       if (first && inFlux && !background && callers >= seats.all.length) {
         askOthersForValue(seats, now);
       }
@@ -205,8 +210,7 @@ public final class Read extends Operation<@Nullable Found> {
     }
     if (seats.awaitedValues() == 0) {
       int free = seats.free(now);
-      Count why = cause == Count.FIRST_REQUESTS && valueAsks > 0 ? Count.VALUE_REFETCHES : cause;
-      askForValue(seats, free & ((sources & free) != 0 ? sources : ~quorum), why, now);
+      askForValue(seats, free & ((sources & free) != 0 ? sources : ~quorum), valueCause(), now);
     }
     if (Integer.bitCount(sources) == 1) {
       writeBack(seats, quorum, oldestAllowed, seats.first(sources), now);
@@ -237,10 +241,17 @@ public final class Read extends Operation<@Nullable Found> {
     }
   }
 
+  private Count valueCause() {
+    return cause == Count.FIRST_REQUESTS && valueAsks > 0 ? Count.VALUE_REFETCHES : cause;
+  }
+
   /** Passing a read from one overloaded replica to another adds load, so that is budgeted. */
   private void askForValue(Seats seats, int eligible, Count why, long now) {
     Seat seat = seats.pick(eligible, Kind.VALUE, now);
     if (seat == null) {
+      return;
+    }
+    if (triesCacheFirst(seats, eligible, seat, why, now)) {
       return;
     }
     boolean overloaded =
@@ -250,6 +261,24 @@ public final class Read extends Operation<@Nullable Found> {
     if ((!overloaded || mayAskBusyReplica(now)) && !ask(seat, true, why, now)) {
       askForValue(seats, eligible & ~seat.bit(), why, now);
     }
+  }
+
+  /**
+   * Asks a replica with a slow disk for what it has cached, before the {@code fallback} reads its
+   * own disk. A miss is a second request for the value, so it is budgeted when both are slow.
+   */
+  private boolean triesCacheFirst(Seats seats, int eligible, Seat fallback, Count why, long now) {
+    if (triedCache && valueAsks == 1 && fallback.peer.hasSlowDisk(now)) {
+      context.retries.trySpend(now);
+    }
+    Seat warm = valueAsks == 0 && !background ? seats.warmButSlow(now) : null;
+    triedCache =
+        warm != null
+            && warm != fallback
+            && (eligible & warm.bit()) != 0
+            && (context.retries.hasSpare() || !fallback.peer.hasSlowDisk(now))
+            && ask(warm, Kind.CACHED_VALUE, why, now);
+    return triedCache;
   }
 
   private static @Nullable Found found(Held held) {

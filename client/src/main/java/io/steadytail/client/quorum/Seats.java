@@ -39,6 +39,11 @@ final class Seats {
     return index == ReplicaChoice.NONE ? null : all[index];
   }
 
+  @Nullable Seat warmButSlow(long now) {
+    int index = context.choice.warmButSlow(route, slot, now);
+    return index == ReplicaChoice.NONE ? null : all[index];
+  }
+
   int free(long now) {
     int set = 0;
     for (Seat seat : all) {

@@ -11,8 +11,14 @@ public final class Call {
     VERSION,
     /** May wait for the disk. */
     VALUE,
+    /** Brings the value only if it is in memory, and so says nothing about the disk. */
+    CACHED_VALUE,
     /** Waits for a sync, a peer or the scheduler, and says nothing about reads. */
-    UNTIMED
+    UNTIMED;
+
+    public boolean isForValue() {
+      return this == VALUE || this == CACHED_VALUE;
+    }
   }
 
   /** Hears how a call ended. */

@@ -44,7 +44,7 @@ public final class Patience {
   public long lateNanos(Kind kind) {
     long version = Math.min((long) versionNanos, 100 * MILLI);
     long value = Math.max(version, Math.min((long) valueNanos, MOST_LATE_NANOS));
-    return kind == Kind.VERSION ? version : kind == Kind.VALUE ? value : 3 * value;
+    return kind == Kind.VALUE ? value : kind == Kind.UNTIMED ? 3 * value : version;
   }
 
   public boolean isLate(Call call, long now) {

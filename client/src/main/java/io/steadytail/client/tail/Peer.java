@@ -148,6 +148,11 @@ public final class Peer {
     return valueLatency.peakNanos(now);
   }
 
+  /** Whether its values are slow though its loop is not. */
+  public boolean hasSlowDisk(long now) {
+    return valueLatency.peakNanos(now) > 2 * versionLatency.peakNanos(now) + MILLI;
+  }
+
   /** See {@link Backlog#waitNanos}. */
   public long backlogNanos(long now) {
     return backlog.waitNanos(calls.count(Kind.VERSION), now);
@@ -206,7 +211,7 @@ public final class Peer {
       backlog.record(latencyNanos, now);
     }
     if (reply instanceof Reply.Held held) {
-      if (kind == Kind.VALUE && held.valueBytes() >= Bulky.LARGE_BYTES) {
+      if (kind.isForValue() && held.valueBytes() >= Bulky.LARGE_BYTES) {
         return; // Its time tells of its size, not of the replica.
       }
       latency(kind).record(latencyNanos, now);

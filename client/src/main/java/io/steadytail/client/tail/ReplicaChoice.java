@@ -81,6 +81,21 @@ public final class ReplicaChoice {
     return best;
   }
 
+  /**
+   * The voter that caches the slot's values, if only its disk is a reason to pass it over, or else
+   * {@link #NONE}. Leaving it altogether would send all of its reads to the others' disks.
+   */
+  public int warmButSlow(Route route, int slot, long now) {
+    int index = Placement.firstToRead(slot, route.size());
+    Peer peer = route.voter(index);
+    return settings.keyAffinity()
+            && peer.hasSlowDisk(now)
+            && standing(route, index, now) == WELL
+            && peer.ramp.admits(slot, now)
+        ? index
+        : NONE;
+  }
+
   /** Whether a request that an operation could do without is likely to be answered. */
   public boolean isResponsive(Route route, int index, long now) {
     return !route.avoids(index, now) && !route.voter(index).isSilent(now);

@@ -22,7 +22,8 @@ public sealed interface Request extends Message {
    * Answered by {@link Reply.Held}.
    *
    * @param background for a backup or restore, which the scheduler paces
-   * @param budgetMicros how long the coordinator will still wait
+   * @param budgetMicros how long the coordinator will still wait for the disk. With none, a value
+   *     that is not cached is left out of the reply
    */
   record Read(long id, byte[] key, Want want, boolean hedge, boolean background, int budgetMicros)
       implements Request {}
