@@ -36,7 +36,6 @@ public final class Read extends Operation<@Nullable Found> {
   private int valueBytes;
 
   private boolean compared;
-  private boolean triedCache;
 
   private Read(
       Context context,
@@ -251,7 +250,7 @@ public final class Read extends Operation<@Nullable Found> {
     if (seat == null) {
       return;
     }
-    if (triesCacheFirst(seats, eligible, seat, why, now)) {
+    if (asksWarmReplica(seats, eligible, seat, why, now)) {
       return;
     }
     boolean overloaded =
@@ -264,21 +263,15 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   /**
-   * Asks a replica with a slow disk for what it has cached, before the {@code fallback} reads its
-   * own disk. A miss is a second request for the value, so it is budgeted when both are slow.
+   * A replica with a slow disk still serves what it has cached, and only the rest goes to the
+   * {@code fallback}. If that one's disk is short as well, a miss has nowhere better to go.
    */
-  private boolean triesCacheFirst(Seats seats, int eligible, Seat fallback, Count why, long now) {
-    if (triedCache && valueAsks == 1 && fallback.peer.hasSlowDisk(now)) {
-      context.retries.trySpend(now);
-    }
+  private boolean asksWarmReplica(Seats seats, int eligible, Seat fallback, Count why, long now) {
     Seat warm = valueAsks == 0 && !background ? seats.warmButSlow(now) : null;
-    triedCache =
-        warm != null
-            && warm != fallback
-            && (eligible & warm.bit()) != 0
-            && (context.retries.hasSpare() || !fallback.peer.hasSlowDisk(now))
-            && ask(warm, Kind.CACHED_VALUE, why, now);
-    return triedCache;
+    return warm != null
+        && warm != fallback
+        && (eligible & warm.bit()) != 0
+        && ask(warm, fallback.peer.isShortOfDisk(now) ? Kind.VALUE : Kind.CACHED_VALUE, why, now);
   }
 
   private static @Nullable Found found(Held held) {

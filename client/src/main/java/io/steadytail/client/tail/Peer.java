@@ -148,8 +148,13 @@ public final class Peer {
     return valueLatency.peakNanos(now);
   }
 
+  /** Whether a value that is not in its cache would be too late anyway. */
+  public boolean isShortOfDisk(long now) {
+    return valueLatency.peakNanos(now) > 10 * MILLI;
+  }
+
   /** Whether its values are slow though its loop is not. */
-  public boolean hasSlowDisk(long now) {
+  boolean hasSlowDisk(long now) {
     return valueLatency.peakNanos(now) > 2 * versionLatency.peakNanos(now) + MILLI;
   }
 
