@@ -71,8 +71,25 @@ The price of the first is that with three seats, one emptied and one restarted l
 its rebuild. Seeds now lose two control folders at a time, and the map was rebuilt in 494 of 1,200 plain ones and 255 of 1,200 with
 membership changes. The price of the second is up to 1.5 s after an election, when a node is down.
 
-Two old copies, with every node that knows better out of reach, look exactly like a history in which nothing was forgotten. Closing that
-would take a promotion that counts only once two old members have stored it, which was not built.
+### Two old copies, and nobody in reach who knows better
+
+That last cure left a gap, and three tests of `TwoLostSeatsTest` fork the map through it at fa83151. By reasoning, it can give wrong answers. The real map
+promotes a newcomer U, and only U and one staying member X hear of it. The fork aborts the same move, under the same epoch. X with U, and the other two with
+each other, are then quorums that never meet.
+
+| Cure | Verdict |
+|---|---|
+| A newcomer votes only once both staying members have stored its promotion | Not built. One death during a handover would stop the partition, and some partition is always at a handover while nodes join |
+| A leader changes a partition only after hearing from all its holders | Not built. A leader that follows a dead one could not undo a swap |
+| Five seats commit on four | Not built. A lost zone would stop the map |
+| Any restart of most seats rebuilds the map | Not built. Every `down` and `up` would take the rarest path, whose cost grows with the cluster |
+| **A starting seat doesn't count others that are starting. Failing that majority, it needs every seat** | Built. An old copy has always just started, so running seats can be believed, and of the three seats that committed an entry one outlasts two old copies |
+
+Three seats commit on two, so there every node must also testify: its map, and any newer placement in its data folders, must be in the log. If not, the seat
+never votes, and the map is rebuilt. A node also asks back when another follows it with a newer map, which finds nodes whose joining was forgotten.
+
+The price: after a power cut that one seat doesn't survive, that node is not replaced automatically. Unless it had been sealed out, its partitions
+needed the operator anyway. Seeds now roll back two control folders at a time.
 
 ## A folder from another cluster
 

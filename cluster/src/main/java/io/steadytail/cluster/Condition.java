@@ -9,6 +9,7 @@ import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Json;
 import io.steadytail.cluster.wire.Note;
 import io.steadytail.cluster.wire.Outlook;
+import io.steadytail.cluster.wire.Testimony;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Behind;
@@ -101,6 +102,20 @@ final class Condition {
       site.node().figures(figures -> report(Json.tree(figures), to));
     } else {
       report(Json.tree(Map.of()), to);
+    }
+  }
+
+  void testify(Consumer<Testimony> to) {
+    if (!started) {
+      to.accept(new Testimony(maps.current(), null));
+    } else if (reportsUnderWay < MAX_REPORTS_UNDER_WAY) {
+      reportsUnderWay++;
+      site.node()
+          .placements(
+              known -> {
+                reportsUnderWay--;
+                to.accept(new Testimony(maps.current(), Testimony.ahead(maps.current(), known)));
+              });
     }
   }
 

@@ -9,6 +9,7 @@ import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Links;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.cluster.wire.SeatState;
+import io.steadytail.cluster.wire.Testimony;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
@@ -23,6 +24,7 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,6 +198,13 @@ public final class ControlLane implements Receiver {
     public void elected(MapLog log) {
       if (participant != null) {
         participant.lead(log);
+      }
+    }
+
+    @Override
+    public void testify(Consumer<Testimony> to) {
+      if (participant != null && !stopped) {
+        participant.condition().testify(to);
       }
     }
   }

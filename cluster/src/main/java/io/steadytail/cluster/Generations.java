@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.cluster.wire.Testimony;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.MapDelta;
@@ -66,7 +67,11 @@ final class Generations {
             site.node()
                 .placements(
                     known ->
-                        link.send(new Control.Frozen(maps.current(), known, token.getAsLong()))));
+                        link.send(
+                            new Control.Frozen(
+                                maps.current(),
+                                Testimony.ahead(maps.current(), known),
+                                token.getAsLong()))));
   }
 
   /**

@@ -11,6 +11,7 @@ import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.MapFeed;
 import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Rights;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,10 @@ final class HeldMap {
 
   void serve(Link link, Follow follow) {
     feed.follow(link, follow);
+    if (follow.version() > current().version() && link.rights().include(Rights.NODE)) {
+      // It may be a node that joined after our map, which nobody here would think of asking.
+      link.send(new Follow(current().version()));
+    }
   }
 
   void forget(Link link) {

@@ -6,10 +6,14 @@ import io.steadytail.cluster.wire.Control.Recall;
 import io.steadytail.cluster.wire.Control.Recalled;
 import io.steadytail.cluster.wire.RaftImage;
 import io.steadytail.cluster.wire.Seat;
+import io.steadytail.cluster.wire.Testimony;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -19,17 +23,33 @@ import java.util.TreeSet;
  * first for the highest number that any start of this node took, and then to record a higher one
  * and hand over their term and log. Without the number, a vote or an acknowledgement from before
  * the start could still complete a quorum with a seat that had already answered.
+ *
+ * <p>A seat that is starting too may be an old copy as well, so it is not counted in that majority.
+ * If too many are starting, it takes every seat, of which one outlasts two old copies. With three
+ * seats even that is not so, and every node must also testify that the log has forgotten nothing.
  */
 final class Recollection {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Up to this many seats, an entry may have been committed on only two. */
+  private static final int FEW_SEATS = 3;
 
   private final Loop loop;
   private final ImageStore store;
   private final SeatHolder.Host host;
   private final Runnable done;
+  private final int self;
   private final long nonce;
   private final Set<Integer> answered = new TreeSet<>();
+
+  /** Those of them whose logs are known to be no old copies. */
+  private final Set<Integer> vouching = new TreeSet<>();
+
   private final Set<Integer> callers = new TreeSet<>();
+
+  /** Each node's first complete one, so that a map which goes on changing can't outrun the log. */
+  private final Map<Integer, Testimony> testimonies = new TreeMap<>();
+
   private int start;
   private boolean over;
 
@@ -38,6 +58,7 @@ final class Recollection {
     this.store = store;
     this.host = host;
     this.done = done;
+    self = store.seat().node();
     nonce = loop.random().nextLong();
     loop.execute(this::tick);
   }
@@ -48,18 +69,32 @@ final class Recollection {
   }
 
   void onRecalled(Recalled answer) {
-    RaftImage image = answer.image();
-    // A node without a log may have lost the very entry that this seat has forgotten.
-    if (over || answer.nonce() != nonce || answer.start() != start || image == null) {
+    if (over || answer.nonce() != nonce || answer.start() != start) {
       return;
     }
-    store.absorb(image);
-    answered.add(answer.node());
+    if (answer.testimony() != null) {
+      hear(answer.node(), answer.testimony());
+    }
+    RaftImage image = answer.image();
+    // A node without a log may have lost the very entry that this seat has forgotten.
+    if (image != null) {
+      store.absorb(image);
+      answered.add(answer.node());
+      if (answer.vouches()) {
+        vouching.add(answer.node());
+      }
+    }
     advance();
   }
 
   void cancel() {
     over = true;
+  }
+
+  private void hear(int node, Testimony testimony) {
+    if (testimony.ahead() != null) {
+      testimonies.putIfAbsent(node, testimony);
+    }
   }
 
   private void tick() {
@@ -72,10 +107,15 @@ final class Recollection {
 
   private void ask() {
     Set<Integer> nodes = new TreeSet<>(callers);
-    store.image().configurations().forEach(seats -> seats.forEach(seat -> nodes.add(seat.node())));
-    nodes.remove(store.seat().node());
+    RaftImage image = store.image();
+    image.configurations().forEach(seats -> seats.forEach(seat -> nodes.add(seat.node())));
+    if (image.configurations().stream().anyMatch(this::needsTestimonies)) {
+      image.lastMap().present().forEach(member -> nodes.add(member.id()));
+      host.testify(own -> hear(self, own));
+    }
+    nodes.remove(self);
     // Those that have answered are asked again: their lists may since have dropped a dead seat.
-    Recall recall = new Recall(store.group(), store.seat().node(), start, nonce);
+    Recall recall = new Recall(store.group(), self, start, nonce);
     nodes.forEach(node -> host.send(node, recall));
   }
 
@@ -83,10 +123,10 @@ final class Recollection {
     if (over || !store.image().configurations().stream().allMatch(this::hasHeardEnoughOf)) {
       return;
     }
-    int self = store.seat().node();
     if (start == 0) {
       start = store.startOf(self) + 1;
       answered.clear();
+      vouching.clear();
       ask();
     } else {
       over = true;
@@ -97,8 +137,35 @@ final class Recollection {
   }
 
   private boolean hasHeardEnoughOf(List<Seat> seats) {
-    List<Seat> others = seats.stream().filter(seat -> seat.node() != store.seat().node()).toList();
-    long heard = others.stream().filter(seat -> answered.contains(seat.node())).count();
-    return others.isEmpty() || 2 * heard > others.size();
+    if (isMajorityOfOthers(vouching, seats)) {
+      return true;
+    }
+    if (!isMajorityOfOthers(answered, seats)) {
+      return false;
+    }
+    ClusterMap last = store.image().lastMap();
+    return others(seats).stream().allMatch(node -> answered.contains(node) || last.isRemoved(node))
+        && (seats.size() > FEW_SEATS
+            || last.present().stream().allMatch(member -> bearsOut(member, last)));
+  }
+
+  private boolean needsTestimonies(List<Seat> seats) {
+    return seats.size() <= FEW_SEATS
+        && isMajorityOfOthers(answered, seats)
+        && !isMajorityOfOthers(vouching, seats);
+  }
+
+  private boolean bearsOut(Member member, ClusterMap last) {
+    Testimony testimony = testimonies.get(member.id());
+    return testimony != null && testimony.isWithin(last);
+  }
+
+  private boolean isMajorityOfOthers(Set<Integer> nodes, List<Seat> seats) {
+    List<Integer> others = others(seats);
+    return others.isEmpty() || 2 * others.stream().filter(nodes::contains).count() > others.size();
+  }
+
+  private List<Integer> others(List<Seat> seats) {
+    return seats.stream().map(Seat::node).filter(node -> node != self).toList();
   }
 }

@@ -12,12 +12,14 @@ import io.steadytail.cluster.wire.RaftImage;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.cluster.wire.Seat;
 import io.steadytail.cluster.wire.SeatState;
+import io.steadytail.cluster.wire.Testimony;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Link;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in the map's Raft group: the seat that it holds, if any, over its whole life. */
@@ -33,6 +35,9 @@ public final class SeatHolder {
     void committed(ClusterMap map);
 
     void elected(MapLog log);
+
+    /** Hands over what the node has seen of the map. A flood of calls is dropped. */
+    void testify(Consumer<Testimony> to);
   }
 
   private final Loop loop;
@@ -149,7 +154,15 @@ public final class SeatHolder {
         record(store, Map.of(recall.node(), recall.start()));
       }
       RaftImage image = store == null ? null : store.image();
-      file.whenSaved(() -> link.send(new Recalled(self, recall.start(), recall.nonce(), image)));
+      // A retired seat never checks its disk.
+      boolean unchecked = recollection != null || seat() == null;
+      host.testify(
+          testimony ->
+              file.whenSaved(
+                  () ->
+                      link.send(
+                          new Recalled(
+                              self, recall.start(), recall.nonce(), image, unchecked, testimony))));
     }
   }
 

@@ -94,10 +94,23 @@ public sealed interface Control extends Message {
    */
   record Recall(String group, int node, int start, long nonce) implements Control {}
 
-  /** What another node's disk holds of the group, if anything. */
+  /**
+   * What another node's disk holds of the group, if anything. Earlier releases end at the image.
+   *
+   * @param unchecked whether that disk has not been checked since the node started
+   */
   record Recalled(
-      int node, int start, long nonce, @JsonSetter(nulls = Nulls.SET) @Nullable RaftImage image)
-      implements Control {}
+      int node,
+      int start,
+      long nonce,
+      @JsonSetter(nulls = Nulls.SET) @Nullable RaftImage image,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Boolean unchecked,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Testimony testimony)
+      implements Control {
+    public boolean vouches() {
+      return !Boolean.TRUE.equals(unchecked);
+    }
+  }
 
   /** Offers a seat, with the log to start from. */
   record Invite(Seat seat, RaftImage image) implements Control {}
@@ -143,7 +156,7 @@ public sealed interface Control extends Message {
   /** Ends the node's part in every earlier generation. Answered by {@link Frozen}. */
   record Freeze(int generation, long attempt, NavigableSet<Integer> gone) implements Control {}
 
-  /** A node's last map, and the placements that its replicas know, which may be newer. */
+  /** A node's last map, and the newer placements that its replicas know. */
   record Frozen(ClusterMap map, SortedMap<Integer, Placement> placements, long token)
       implements Control {}
 }

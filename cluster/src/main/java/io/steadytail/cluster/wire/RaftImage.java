@@ -7,6 +7,7 @@ import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
+import io.steadytail.protocol.map.ClusterMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -55,6 +56,17 @@ public record RaftImage(
 
   public static List<Seat> seats(Collection<RaftEndpoint> endpoints) {
     return endpoints.stream().map(Seat.class::cast).toList();
+  }
+
+  /** The map that the log ends at, committed or not. */
+  public ClusterMap lastMap() {
+    ClusterMap map = ((Change) snapshot.getOperation()).delta().applyTo(null);
+    for (LogEntry entry : entries) {
+      if (entry.getOperation() instanceof Change(var delta) && delta.advances(map)) {
+        map = delta.applyTo(map);
+      }
+    }
+    return map;
   }
 
   public int lastTerm() {

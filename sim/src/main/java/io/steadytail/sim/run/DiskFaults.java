@@ -68,7 +68,7 @@ final class DiskFaults {
       // A node can't tell data that it fails to read from data that is damaged.
       if (losses.policy() != Policy.ONE_AT_A_TIME
           || !losses.tryLose(node)
-          || !losses.tryLoseFolder(node, disk, false)) {
+          || !losses.tryLoseFolder(node, disk)) {
         return;
       }
       losses.setMayHideDamage(true);
@@ -92,7 +92,7 @@ final class DiskFaults {
 
   private void wipe(SimNode node) {
     if (losses.tryLose(node)) {
-      List<SimDisk> folders = someFolders(node, false);
+      List<SimDisk> folders = someFolders(node);
       chaos.note("wipe", node + describe(node, folders));
       node.crash();
       folders.forEach(SimDisk::wipe);
@@ -158,7 +158,7 @@ final class DiskFaults {
     List<Backup> taken = backups.getOrDefault(node.name(), List.of());
     if (!taken.isEmpty() && losses.tryLose(node)) {
       Backup backup = dice.oneIn(2) ? taken.getLast() : dice.pick(taken);
-      List<SimDisk> folders = someFolders(node, true);
+      List<SimDisk> folders = someFolders(node);
       chaos.note("rollback", node + describe(node, folders) + " to " + backup.taken);
       node.crash();
       folders.forEach(disk -> disk.rollBack(backup.folders.get(node.disks().indexOf(disk))));
@@ -170,7 +170,7 @@ final class DiskFaults {
     if (losses.tryLose(node)) {
       losses.setMayHideDamage(true);
       SimDisk disk =
-          dice.oneIn(4) && losses.tryLoseFolder(node, node.disks().getFirst(), false)
+          dice.oneIn(4) && losses.tryLoseFolder(node, node.disks().getFirst())
               ? node.disks().getFirst()
               : node.disks().getLast();
       boolean whileDown = dice.oneIn(2);
@@ -185,9 +185,9 @@ final class DiskFaults {
     }
   }
 
-  private List<SimDisk> someFolders(SimNode node, boolean toOldCopy) {
+  private List<SimDisk> someFolders(SimNode node) {
     List<SimDisk> drawn = dice.oneIn(4) ? List.of(dice.pick(node.disks())) : node.disks();
-    return drawn.stream().filter(folder -> losses.tryLoseFolder(node, folder, toOldCopy)).toList();
+    return drawn.stream().filter(folder -> losses.tryLoseFolder(node, folder)).toList();
   }
 
   private static String describe(SimNode node, List<SimDisk> folders) {

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * other loses anything until that node has been wiped or replaced.
  *
  * <p>Two control folders may be lost before the map's Raft group has healed, as {@code status}
- * judges it, but only one of them to an old copy.
+ * judges it.
  */
 final class LossBudget {
   private final SimCluster cluster;
   private final Policy policy;
   private @Nullable SimNode loser;
   private final Set<String> lostSeats = new TreeSet<>();
-  private final Set<String> oldSeats = new TreeSet<>();
+
   private boolean mayHideDamage;
   private boolean forGood;
 
@@ -57,25 +57,21 @@ final class LossBudget {
   }
 
   /** Whether a node that may lose data may lose this folder. If so, it is taken to do so. */
-  boolean tryLoseFolder(SimNode node, SimDisk folder, boolean toOldCopy) {
+  boolean tryLoseFolder(SimNode node, SimDisk folder) {
     if (!folder.equals(node.disks().getFirst())) {
       return true;
     }
     if (cluster.whatSeatIsNotHealed().isEmpty()) {
       lostSeats.clear();
-      oldSeats.clear();
     }
-    if (lostSeats.stream().filter(name -> !name.equals(node.name())).count() >= 2
-        || (toOldCopy && !oldSeats.stream().allMatch(node.name()::equals))) {
+    if (lostSeats.stream().filter(name -> !name.equals(node.name())).count() >= 2) {
       cluster.coverage().count("budget: control folder spared, since seats had not healed");
       return false;
     }
     if (lostSeats.add(node.name()) && lostSeats.size() == 2) {
       cluster.coverage().count("budget: second control folder lost before the seats healed");
     }
-    if (toOldCopy) {
-      oldSeats.add(node.name());
-    }
+
     return true;
   }
 

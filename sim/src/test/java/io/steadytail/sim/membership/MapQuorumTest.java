@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The map's own Raft group, with members that die, restart and lose their disks. */
 class MapQuorumTest {
@@ -42,6 +44,31 @@ class MapQuorumTest {
     assertThat(Generation.of(centre.map().version())).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void theWholeClusterRestartsWithoutARebuild(int nodes) {
+    Datacentre centre = Datacentre.of(nodes);
+    centre.machines.forEach(Machine::kill);
+    centre.machines.forEach(Machine::start);
+    centre.runFor(5);
+    assertThat(centre.status().balanced()).isTrue();
+    assertThat(Generation.of(centre.map().version())).isZero();
+  }
+
+  @Test
+  void theWholeClusterRestartsWithOneNodeMissingThatHasNoSeat() {
+    Datacentre centre = Datacentre.of(6);
+    List<Machine> seated = centre.seated();
+    Machine missing = centre.machines.stream().filter(m -> !seated.contains(m)).findAny().get();
+    centre.machines.forEach(Machine::kill);
+    seated.forEach(Machine::start);
+    centre.runFor(5);
+    centre.remove(missing);
+    centre.awaitBalanced();
+    assertThat(Generation.of(centre.map().version())).isZero();
+  }
+
+  /** Two of the four could be old copies, so they elect nobody until the fifth is given up. */
   @Test
   void theWholeClusterRestartsWithOneSeatMissing() {
     Datacentre centre = Datacentre.of(6);
@@ -49,9 +76,10 @@ class MapQuorumTest {
     centre.machines.forEach(Machine::kill);
     centre.machines.stream().filter(m -> !m.equals(missing)).forEach(Machine::start);
     centre.runFor(5);
+    assertThat(centre.status().leader()).isNull();
     centre.remove(missing);
-    centre.awaitBalanced();
-    assertThat(Generation.of(centre.map().version())).isZero();
+    assertThat(centre.awaitBalanced().node(missing.name).partitions()).isZero();
+    assertThat(Generation.of(centre.map().version())).isEqualTo(1);
   }
 
   @Test

@@ -72,4 +72,104 @@ class TwoLostSeatsTest {
     }
     load.finish();
   }
+
+  /** The one seat that remembers, and every node that followed it, are out of reach. */
+  @Test
+  void twoOldCopiesAmongFiveSeatsWaitForTheSeatThatRemembers() {
+    Datacentre centre = Datacentre.of(5);
+    Machine remembers = centre.leader();
+    List<Machine> old = centre.allBut(remembers).subList(0, 2);
+    List<Machine> absent = centre.allBut(remembers).subList(2, 4);
+    absent.forEach(Machine::kill);
+
+    forgetAJoin(centre, old, absent, remembers);
+  }
+
+  @Test
+  void twoOldCopiesAmongThreeSeatsWaitForTheNodeThatRemembers() {
+    Datacentre centre = Datacentre.of(4);
+    List<Machine> seated = centre.seated();
+    Machine leader = centre.leader();
+    List<Machine> followers = seated.stream().filter(seat -> !seat.equals(leader)).toList();
+    Machine remembers =
+        centre.machines.stream().filter(node -> !seated.contains(node)).findFirst().orElseThrow();
+    followers.getLast().kill();
+
+    forgetAJoin(
+        centre, List.of(leader, followers.getFirst()), List.of(followers.getLast()), remembers);
+  }
+
+  /** Every node of the old map runs, and none of their control folders knows better. */
+  @Test
+  void twoOldCopiesAreStoppedByWhatTheirReplicasRemember() {
+    Datacentre centre = Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(8));
+    CheckedLoad load = new CheckedLoad(centre);
+    Machine replaced = centre.allBut(centre.leader()).getLast();
+    List<Machine> old = centre.allBut(replaced);
+    replaced.kill();
+    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
+    Machine successor = centre.build(1).getFirst();
+    successor.start();
+    centre.remove(replaced);
+    centre.awaitBalanced();
+    int epoch = centre.map().placements().getFirst().epoch();
+
+    successor.kill();
+    rollBack(old, copies);
+    replaced.start();
+    centre.build(1).forEach(Machine::start);
+    centre.await(status -> status.balanced() && Generation.of(status.mapVersion()) == 1);
+
+    assertThat(centre.map().placements()).allMatch(placement -> placement.epoch() >= epoch);
+    load.finish();
+  }
+
+  @Test
+  void oldCopiesHearOfANewerMapFromANodeThatTheyHaveForgotten() {
+    Datacentre centre = Datacentre.of(3);
+    Machine absent = centre.allBut(centre.leader()).getLast();
+    List<Machine> old = centre.allBut(absent);
+    absent.kill();
+    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
+    Machine forgotten = centre.build(1).getFirst();
+    forgotten.start();
+    centre.world.await(() -> forgotten.started);
+
+    rollBack(old, copies);
+    centre.runFor(15);
+    absent.start(List.of(old.getFirst().control()), List.of());
+
+    centre.await(status -> status.balanced() && status.nodes().size() == 4);
+    assertThat(forgotten.started).isTrue();
+  }
+
+  /** A second node must not be admitted in the place of one whose joining was forgotten. */
+  private static void forgetAJoin(
+      Datacentre centre, List<Machine> old, List<Machine> absent, Machine remembers) {
+    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
+    Machine first = centre.build(1).getFirst();
+    first.start();
+    centre.world.await(() -> first.started);
+    centre.runFor(1);
+
+    List.of(remembers, first).forEach(Machine::kill);
+    rollBack(old, copies);
+    absent.forEach(Machine::start);
+    Machine second = centre.build(1).getFirst();
+    second.start();
+    centre.runFor(60);
+    assertThat(second.started).isFalse();
+
+    List.of(remembers, first).forEach(Machine::start);
+    centre.await(status -> status.balanced() && status.nodes().size() == centre.machines.size());
+    assertThat(second.node.id()).isEqualTo(first.node.id() + 1);
+  }
+
+  private static void rollBack(List<Machine> machines, List<SimDisk.Snapshot> copies) {
+    machines.forEach(Machine::kill);
+    for (int i = 0; i < machines.size(); i++) {
+      machines.get(i).controlDisk.rollBack(copies.get(i));
+      machines.get(i).start(machines.stream().map(Machine::control).toList(), List.of());
+    }
+  }
 }
