@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,8 +25,6 @@ import picocli.CommandLine.Parameters;
       "The work goes on if this command is interrupted. It can't be undone."
     })
 final class RemoveCommand implements Callable<Integer> {
-  /** How many polls without progress it takes to believe that only an operator can help. */
-  private static final int POLLS_BEFORE_STUCK = 20;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
@@ -42,8 +39,8 @@ final class RemoveCommand implements Callable<Integer> {
     Admin admin = new Admin(cluster);
     admin.call(client -> client.remove(names));
     markRemoved(admin.call(AdminClient::status));
-    int least = Integer.MAX_VALUE;
-    for (int idlePolls = 0; !noWait; idlePolls++) {
+    RemovalWatch watch = new RemovalWatch();
+    while (!noWait) {
       ClusterStatus status = admin.call(AdminClient::status);
       markRemoved(status);
       List<NodeStatus> nodes = names.stream().distinct().map(status::node).toList();
@@ -58,16 +55,12 @@ final class RemoveCommand implements Callable<Integer> {
         System.out.println("Removed. Its partitions lack a copy until another node is added.");
         break;
       }
-      if (left < least) {
-        least = left;
-        idlePolls = 0;
+      long nowNanos = System.nanoTime();
+      if (watch.note(left, status, nowNanos)) {
         System.out.println(left + (removed ? " copies left to restore" : " copies left to move"));
       }
-      List<Problem> stuck =
-          Stream.concat(status.problems().stream(), status.warnings().stream())
-              .filter(Problem::needsOperator)
-              .toList();
-      if (idlePolls >= POLLS_BEFORE_STUCK && !stuck.isEmpty()) {
+      List<Problem> stuck = watch.obstacles(status, nowNanos);
+      if (!stuck.isEmpty()) {
         StatusText.problems(stuck).forEach(System.out::println);
         throw new CommandFailure("the removal is held up, and goes on once that is put right");
       }

@@ -1,0 +1,42 @@
+package io.steadytail.cli.admin;
+
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Tells a removal that is slow from one that only an operator can help. */
+final class RemovalWatch {
+  /** The leader takes 30 s to plan around a silent node, and nothing may move until then. */
+  private static final Duration PATIENCE = Duration.ofSeconds(45);
+
+  private int least = Integer.MAX_VALUE;
+  private long movedBytes = -1;
+  private long progressNanos;
+
+  /** Notes a poll, and says whether fewer copies are left than ever. */
+  boolean note(int copiesLeft, ClusterStatus status, long nowNanos) {
+    long moved =
+        status.nodes().stream()
+            .flatMap(node -> Stream.ofNullable(node.figures().get("replica")))
+            .mapToLong(counters -> counters.path("MOVE_BYTES_FETCHED").asLong(0))
+            .sum();
+    boolean fewer = copiesLeft < least;
+    if (fewer || moved != movedBytes) {
+      progressNanos = nowNanos;
+    }
+    least = Math.min(least, copiesLeft);
+    movedBytes = moved;
+    return fewer;
+  }
+
+  /** What waits for an operator, once not a byte has moved for long. */
+  List<Problem> obstacles(ClusterStatus status, long nowNanos) {
+    return nowNanos - progressNanos < PATIENCE.toNanos()
+        ? List.of()
+        : Stream.concat(status.problems().stream(), status.warnings().stream())
+            .filter(Problem::needsOperator)
+            .toList();
+  }
+}
