@@ -2,6 +2,7 @@ package io.steadytail.sim.cluster;
 
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
@@ -33,7 +34,16 @@ public final class Operator {
 
   /** Drains a node if it answers, and gives up on it if not. */
   public void remove(SimNode node) {
-    insist("remove " + node, () -> admin().remove(List.of(node.name())));
+    insist("remove " + node, () -> removeOrSwitchOff(node));
+  }
+
+  /** A rebuilt map lacks a node whose joining only the Raft log held, and so can't remove it. */
+  private CompletableFuture<?> removeOrSwitchOff(SimNode node) {
+    if (cluster.memberNamed(node.name()) == null && Generation.of(cluster.map().version()) > 0) {
+      node.destroy();
+      return CompletableFuture.completedFuture(true);
+    }
+    return admin().remove(List.of(node.name()));
   }
 
   public void acceptLoss(List<SimNode> nodes) {
