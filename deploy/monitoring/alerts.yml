@@ -46,6 +46,10 @@ groups:
         expr: steadytail_disk_full > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has no room for writes"}
+      - alert: SteadytailIndexFilling
+        expr: steadytail_index_share > 0.85
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is running out of memory for keys"}
       - alert: SteadytailDiskFailing
         expr: increase(steadytail_disk_errors_total[10m]) + increase(steadytail_damaged_values_total[10m]) > 0
         labels: {severity: warning}

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -137,6 +138,7 @@ final class Condition {
                   outlook(),
                   NANOSECONDS.toMillis(unledNanos()),
                   seats.state(),
+                  shards.stream().flatMap(shard -> Stream.ofNullable(shard.shortage())).toList(),
                   figures));
         };
     site.node().inspect(answer);

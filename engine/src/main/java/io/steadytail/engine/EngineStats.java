@@ -7,6 +7,7 @@ package io.steadytail.engine;
  * @param diskBytes every file
  * @param garbageBytes log past the size at which cleaning rests; with the runs, it is the debt
  * @param tailBytes log that a restart would replay
+ * @param indexShare how much of its budget the index uses; from 1, new keys are refused
  * @param ingestedBytes keys and values accepted
  * @param writtenBytes everything written to the disk, for any reason
  * @param commits writes to the log, each with one sync
@@ -24,6 +25,7 @@ public record EngineStats(
     long tailBytes,
     int runs,
     long indexBytes,
+    double indexShare,
     long cacheBytes,
     boolean diskFull,
     long ingestedBytes,

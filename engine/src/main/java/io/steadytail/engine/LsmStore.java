@@ -118,6 +118,11 @@ public final class LsmStore implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean hasRoomForCopy(boolean newKey) {
+    return !writes.room(newKey, false, Work.REPAIR).isFull();
+  }
+
+  @Override
   public Put room(boolean newKey, boolean tombstone) {
     Put room = writes.room(newKey, tombstone, Work.FOREGROUND);
     // The value's size is not known yet, and a later refusal would leave the outcome uncertain.

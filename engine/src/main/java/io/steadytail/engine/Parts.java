@@ -77,6 +77,7 @@ final class Parts {
         runs.tailBytes(),
         catalog.runs.size(),
         index.heldBytes(),
+        index.shareOfBudget(),
         index.cached.heldBytes(),
         space.isFull(),
         counters.ingestedBytes,

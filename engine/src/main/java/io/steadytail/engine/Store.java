@@ -62,6 +62,11 @@ public interface Store {
   /** Whether to admit a client's write. It says {@link Put#BUSY} well before {@link #put} does. */
   Put room(boolean newKey, boolean tombstone);
 
+  /** Whether a peer's value would find room, so that it is worth fetching. */
+  default boolean hasRoomForCopy(boolean newKey) {
+    return true;
+  }
+
   /** Runs a task once every change made so far is durable. That may be within this call. */
   void whenDurable(Runnable task);
 
@@ -120,7 +125,11 @@ public interface Store {
     BUSY,
     DISK_FULL,
     /** The index has no memory for another key. */
-    INDEX_FULL
+    INDEX_FULL;
+
+    public boolean isFull() {
+      return this == DISK_FULL || this == INDEX_FULL;
+    }
   }
 
   /**

@@ -4,13 +4,9 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.Fencing.Fenced;
 import io.steadytail.replica.Fencing.Waiting;
-import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardStatus.Stage;
-import io.steadytail.replica.peer.Standing;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +22,7 @@ final class CatchUp {
   private final ShardContext shard;
   private final Coverage coverage;
   private final MissingKeys missing;
+  private final Round round;
 
   /** Rises at each restart, which abandons whatever was under way. */
   private int attempt;
@@ -42,14 +39,6 @@ final class CatchUp {
   private boolean copied;
   private int unsavedRebuilds;
 
-  /** The last answers of the sources that the current step has finished with. */
-  private final Map<Integer, Standing> pulled = new TreeMap<>();
-
-  private int nextSource;
-
-  /** A source that fails at once is never busy, so after a failure each is tried in turn. */
-  private boolean sourceFailed;
-
   CatchUp(Partition partition) {
     this.partition = partition;
     this.state = partition.state;
@@ -58,8 +47,7 @@ final class CatchUp {
     this.missing = new MissingKeys(shard.missingBudget());
     this.notBeforeNanos = shard.now();
     this.behindSinceNanos = shard.now();
-    // The first source sends nearly all the values, so partitions start with different ones.
-    this.nextSource = shard.loop().random().nextInt(6);
+    this.round = new Round(partition, coverage);
   }
 
   boolean knowsEveryVersion() {
@@ -104,7 +92,7 @@ final class CatchUp {
     skipListing = false;
     copied = false;
     fenced = null;
-    pulled.clear();
+    round.clear();
     missing.clear();
     notBeforeNanos = shard.now();
     shard.loop().execute(this::advance);
@@ -131,7 +119,7 @@ final class CatchUp {
       nodes = waiting.nodes();
     } else {
       stage = isListing() ? Stage.LISTING_VERSIONS : Stage.FETCHING_VALUES;
-      nodes = remaining(fenced.sources());
+      nodes = round.remaining(fenced.sources());
     }
     return new ShardStatus.Behind(
         partition.id,
@@ -186,7 +174,7 @@ final class CatchUp {
             over.run();
           }
         };
-    if (pulled.isEmpty()) {
+    if (round.pulled().isEmpty()) {
       turns.take(job);
     } else {
       turns.takeNext(job);
@@ -205,7 +193,7 @@ final class CatchUp {
                   case Fenced plan -> {
                     fenced = plan;
                     diskChecked = true;
-                    discardIfItMissedAPurge();
+                    partition.discardIfItMissedAPurge();
                   }
                   case Waiting wait -> {
                     waiting = wait;
@@ -218,111 +206,68 @@ final class CatchUp {
         .start();
   }
 
-  /** Waits until peers are known to cover it, since until then it may be the only copy (R8). */
-  private void discardIfItMissedAPurge() {
-    if (state.eras.missedPurge()) {
-      state.markDamaged();
-      partition.save();
-      shard.store().drop(partition.id);
-      state.eras = state.eras.withClean(state.eras.purged());
-      partition.save();
-      shard.counters().add(Event.PARTITIONS_DISCARDED, 1);
-    }
-  }
-
   private void copy(Runnable over) {
-    discardIfItMissedAPurge();
+    partition.discardIfItMissedAPurge();
     List<Integer> sources =
         partition.sources().stream().filter(node -> !shard.peers().isRemoved(node)).toList();
     Work work = sources.size() < partition.sources().size() ? Work.REPAIR : Work.REBALANCE;
-    pullNext(sources, work, null, 0, () -> copied = true, over);
+    pullNext(new Round.Order(sources, work, null, 0), () -> copied = true, over);
   }
 
   private void pull(Fenced plan, Runnable over) {
-    List<Integer> left = remaining(plan.sources());
-    if (left.stream().anyMatch(this::isGivenUp)) {
+    if (round.remaining(plan.sources()).stream().anyMatch(coverage::isGivenUp)) {
       restart();
       over.run();
       return;
     }
+    MissingKeys listOnly = isListing() ? missing : null;
     pullNext(
-        plan.sources(),
-        Work.REPAIR,
-        isListing() ? missing : null,
-        plan.rank(),
+        new Round.Order(plan.sources(), Work.REPAIR, listOnly, plan.rank()),
         () -> finishStep(plan),
         over);
   }
 
-  /** Whether a new fence would go on without a source. */
-  private boolean isGivenUp(int node) {
-    return shard.peers().isRemoved(node) || (coverage.isAccepted(node) && !partition.reaches(node));
-  }
-
-  /** Pulls from one source at a time, so that no value is fetched twice. */
-  private void pullNext(
-      List<Integer> sources,
-      Work work,
-      @Nullable MissingKeys listOnly,
-      long rank,
-      Runnable allPulled,
-      Runnable over) {
-    List<Integer> left = remaining(sources);
-    if (left.isEmpty()) {
+  private void pullNext(Round.Order order, Runnable allPulled, Runnable over) {
+    if (round.remaining(order.sources()).isEmpty()) {
       allPulled.run();
       over.run();
       return;
     }
     int mine = attempt;
-    int source =
-        sourceFailed
-            ? left.get(nextSource % left.size())
-            : shard.sourceLoad().leastBusy(left, nextSource);
-    shard.sourceLoad().began(source);
-    new Pull(
-            partition,
-            source,
-            work,
-            listOnly,
-            coverage.isAccepted(source),
-            () -> mine == attempt,
-            last -> {
-              shard.sourceLoad().ended(source);
-              if (mine == attempt) {
-                sourceFailed = last == null;
-                if (last != null && last.fence().rank() >= rank) {
-                  pulled.put(source, last);
-                } else if (listOnly != null && listOnly.isFull()) {
-                  skipListing = true;
-                  pulled.clear();
-                  missing.clear();
-                } else {
-                  nextSource++;
-                  if (!versionsKnown && fenced != null && !partition.reaches(source)) {
-                    // The others may have sealed since, and status should name whom we wait for.
-                    restart();
-                  }
-                  backOff();
-                }
-              }
-              over.run();
-            })
-        .start();
+    round.pullNext(
+        order,
+        () -> mine == attempt,
+        (source, counts) -> {
+          if (mine == attempt && !counts) {
+            afterFailure(order, source);
+          }
+          over.run();
+        });
+  }
+
+  private void afterFailure(Round.Order order, int source) {
+    if (order.listOnly() != null && missing.isFull()) {
+      skipListing = true;
+      round.clear();
+      missing.clear();
+      return;
+    }
+    if (!versionsKnown && fenced != null && !partition.reaches(source)) {
+      // The others may have sealed since, and status should name whom we wait for.
+      restart();
+    }
+    backOff();
   }
 
   private void finishStep(Fenced plan) {
-    int first = plan.throughSeal() ? plan.sources().getFirst() : 0;
-    Standing sealedPeer = pulled.get(first);
-    boolean covered =
-        sealedPeer != null ? coverage.isSealed(first, sealedPeer) : coverage.suffice(pulled);
-    if (!covered) {
+    if (!coverage.stillHolds(plan, round.pulled())) {
       restart();
       backOff();
       return;
     }
     boolean valuesToo = !isListing();
     versionsKnown = true;
-    pulled.clear();
+    round.clear();
     if (valuesToo) {
       partition.whole = true;
       missing.clear();
@@ -341,11 +286,9 @@ final class CatchUp {
     }
   }
 
-  private List<Integer> remaining(List<Integer> sources) {
-    return sources.stream().filter(node -> !pulled.containsKey(node)).toList();
-  }
-
   private void backOff() {
-    notBeforeNanos = shard.now() + shard.settings().retryInterval().toNanos() / 4;
+    long retryNanos = shard.settings().retryInterval().toNanos();
+    // Room seldom comes soon, and each try costs a peer a page of its listing.
+    notBeforeNanos = shard.now() + (partition.starved ? 5 * retryNanos : retryNanos / 4);
   }
 }

@@ -1,5 +1,6 @@
 package io.steadytail.replica;
 
+import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,19 @@ final class Coverage {
             .filter(peer -> peer.whole() && !partition.missedPurge(peer))
             .count();
     return whole >= 2 || (lost.size() >= 2 && tolerable && whole + lost.size() >= 3);
+  }
+
+  /** Whether what a fence was taken on is still so, going by its sources' last answers. */
+  boolean stillHolds(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
+    int first = plan.throughSeal() ? plan.sources().getFirst() : Member.NONE;
+    Standing sealedPeer = pulled.get(first);
+    return sealedPeer != null ? isSealed(first, sealedPeer) : suffice(pulled);
+  }
+
+  /** Whether a new fence would go on without a source. */
+  boolean isGivenUp(int node) {
+    return partition.shard.peers().isRemoved(node)
+        || (isAccepted(node) && !partition.reaches(node));
   }
 
   /**

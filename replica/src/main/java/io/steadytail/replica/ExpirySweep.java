@@ -67,6 +67,6 @@ final class ExpirySweep {
   }
 
   private List<Entry> expired() {
-    return shard.store().expired(partition.id, partition.agreedMillis(), KEYS_PER_SLICE);
+    return shard.store().expired(partition.id, partition.time.agreedMillis(), KEYS_PER_SLICE);
   }
 }

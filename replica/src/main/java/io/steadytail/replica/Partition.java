@@ -6,6 +6,7 @@ import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Peer;
@@ -14,7 +15,6 @@ import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +30,13 @@ final class Partition {
   final int id;
   final PartitionState state;
   final ShardContext shard;
+  final AgreedTime time = new AgreedTime(this);
 
   /** Whether the replica has caught up since it started, values included. */
   boolean whole;
+
+  /** Whether a pull has found no room in the store, since one last reached a peer's head. */
+  boolean starved;
 
   private final Consumer<PeerMessage> onAnswer;
   private Stamp stamp;
@@ -95,20 +99,6 @@ final class Partition {
   boolean reaches(int node) {
     Peer peer = peer(node);
     return peer != null && peer.isReachable();
-  }
-
-  /** The median of the members' wall clocks, so that one wrong clock expires nothing. */
-  long agreedMillis() {
-    return median(earliestClockOf(0), earliestClockOf(1), earliestClockOf(2));
-  }
-
-  /**
-   * When a life that is given as a duration starts. Doubt rounds up here and down in {@link
-   * #agreedMillis}, so neither one wrong clock nor a late reading cuts a life short.
-   */
-  long lifeStartMillis() {
-    long median = median(latestClockOf(0), latestClockOf(1), latestClockOf(2));
-    return median == Long.MAX_VALUE ? shard.loop().wallMillis() : median;
   }
 
   /** Whether a peer's copy may hold values whose tombstones are gone, so nobody pulls from it. */
@@ -236,6 +226,18 @@ final class Partition {
     return closed;
   }
 
+  /** Call it only once peers are known to cover the copy, which may be the only one (R8). */
+  void discardIfItMissedAPurge() {
+    if (state.eras.missedPurge()) {
+      state.markDamaged();
+      save();
+      shard.store().drop(id);
+      state.eras = state.eras.withClean(state.eras.purged());
+      save();
+      shard.counters().add(Event.PARTITIONS_DISCARDED, 1);
+    }
+  }
+
   /** Drops the copy. The state goes first, since items without a state are never trusted. */
   void close() {
     closed = true;
@@ -244,27 +246,6 @@ final class Partition {
     state.markDamaged();
     shard.store().putState(id, null);
     shard.store().drop(id);
-  }
-
-  private long earliestClockOf(int member) {
-    return clockOf(member, Peer::earliestWallMillis, Long.MIN_VALUE);
-  }
-
-  private long latestClockOf(int member) {
-    return clockOf(member, Peer::latestWallMillis, Long.MAX_VALUE);
-  }
-
-  private long clockOf(int member, ToLongFunction<Peer> reading, long unknown) {
-    int node = state.placement.members().get(member);
-    if (node == shard.self()) {
-      return shard.loop().wallMillis();
-    }
-    Peer peer = peer(node);
-    return peer == null ? unknown : reading.applyAsLong(peer);
-  }
-
-  private static long median(long a, long b, long c) {
-    return Math.max(Math.min(a, b), Math.min(Math.max(a, b), c));
   }
 
   private void derive() {

@@ -145,8 +145,12 @@ final class Pull {
   }
 
   private void fetch(List<Entry> values, Page page) {
-    if (!wanted.getAsBoolean() || store.room(false, false) == Store.Put.DISK_FULL) {
+    if (!wanted.getAsBoolean()) {
       done.accept(null);
+      return;
+    }
+    if (!store.hasRoomForCopy(values.stream().anyMatch(this::isNew))) {
+      starve();
       return;
     }
     partition.call(
@@ -192,11 +196,20 @@ final class Pull {
         return;
       }
       if (put != Store.Put.ACCEPTED) {
-        done.accept(null);
+        starve();
         return;
       }
     }
     then.run();
+  }
+
+  private boolean isNew(Entry listed) {
+    return store.newestAccepted(partition.id, listed.key()).equals(Version.ABSENT);
+  }
+
+  private void starve() {
+    partition.starved = true;
+    done.accept(null);
   }
 
   private void endPage(Page page) {
@@ -211,6 +224,7 @@ final class Pull {
             partition.state.cursors.put(source, new Cursor(next, page.standing().fence().rank()));
           }
           if (page.listing().last()) {
+            partition.starved &= listOnly != null;
             done.accept(page.standing());
           } else {
             list(next);

@@ -35,7 +35,7 @@ final class Scans {
               partition.id,
               Math.clamp(scan.fromPlace(), 0, KeyOrder.END - 1),
               Math.clamp(scan.limit(), 1, MAX_SCAN_KEYS));
-      long now = partition.agreedMillis();
+      long now = partition.time.agreedMillis();
       List<Reply.Listed> keys =
           page.entries().stream()
               .map(

@@ -119,7 +119,16 @@ public final class Shard implements ShardReplicas, Receiver {
         values,
         tombstones,
         liveBytes,
-        shard.counters().snapshot());
+        shard.counters().snapshot(),
+        shortage());
+  }
+
+  private @Nullable Shortage shortage() {
+    Store.Put room = shard.store().room(true, false);
+    return room.isFull()
+        ? new Shortage(
+            room, (int) replicas().stream().filter(replica -> replica.partition.starved).count())
+        : null;
   }
 
   @Override

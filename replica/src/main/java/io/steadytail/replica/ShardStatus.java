@@ -1,6 +1,7 @@
 package io.steadytail.replica;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one shard's partitions are doing.
@@ -8,6 +9,7 @@ import java.util.List;
  * @param whole how many vote and have every value, under the newest placement known
  * @param sealed how many of those could alone bring back the other running member
  * @param behind all the others
+ * @param shortage null while there is room for any write
  */
 public record ShardStatus(
     int whole,
@@ -16,7 +18,8 @@ public record ShardStatus(
     long values,
     long tombstones,
     long liveBytes,
-    ReplicaCounters counters) {
+    ReplicaCounters counters,
+    @Nullable Shortage shortage) {
   /**
    * A partition that is not whole here.
    *

@@ -97,7 +97,7 @@ final class Votes {
       return;
     }
     boolean toWrite = read.want() == Want.TO_WRITE || read.want() == Want.TO_DELETE;
-    long now = entry != null && entry.hasExpiry() ? partition.agreedMillis() : 0;
+    long now = entry != null && entry.hasExpiry() ? partition.time.agreedMillis() : 0;
     if (entry != null && hasExpired(entry, now)) {
       expireAndLookUp(link, replica, read, entry, deadline);
     } else if (toWrite) {
@@ -114,7 +114,7 @@ final class Votes {
                   entry,
                   null,
                   partition.state.eras.floor(),
-                  partition.lifeStartMillis())
+                  partition.time.lifeStartMillis())
               : new Reply.Declined(read.id(), refusal));
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
       readValue(link, partition, read, entry, now, deadline);

@@ -8,13 +8,16 @@ import io.steadytail.cluster.raft.SeatCheck;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Outlook;
 import io.steadytail.cluster.wire.SeatState;
+import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Placement.Phase;
 import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.Shortage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,12 +149,37 @@ final class Diagnosis {
     if (unaccounted > 0) {
       problems.add(new Problem(node.name() + " has an old map", unaccounted, null, BY_ITSELF));
     }
+    boolean starved = examineRoom(node, report);
     Map<List<Object>, List<Behind>> alike =
         report.behind().stream()
             .filter(each -> holdsUpPartition(node, each))
+            .filter(each -> !starved || each.stage() != Stage.FETCHING_VALUES)
             .collect(
                 Collectors.groupingBy(Diagnosis::cause, LinkedHashMap::new, Collectors.toList()));
     alike.values().forEach(group -> problems.add(describe(node, group)));
+  }
+
+  /** Says whether the node can't take what its peers hold, which then explains its lag. */
+  private boolean examineRoom(Member node, Report report) {
+    Map<Store.Put, Integer> starved = new EnumMap<>(Store.Put.class);
+    for (Shortage shortage : Objects.requireNonNullElse(report.shortages(), List.<Shortage>of())) {
+      starved.merge(shortage.full(), shortage.starved(), Integer::sum);
+    }
+    starved.forEach(
+        (full, partitions) -> {
+          boolean index = full == Store.Put.INDEX_FULL;
+          String effect =
+              partitions > 0
+                  ? "can't take what its peers hold"
+                  : index ? "refuses new keys" : "refuses writes";
+          String what =
+              "%s's %s is full, so it %s".formatted(node.name(), index ? "index" : "disk", effect);
+          String remedy =
+              (index ? "restart it with a larger `index`" : "give it more space")
+                  + (partitions > 0 ? "" : ", delete keys, or add nodes");
+          (partitions > 0 ? problems : warnings).add(new Problem(what, partitions, null, remedy));
+        });
+    return starved.values().stream().anyMatch(partitions -> partitions > 0);
   }
 
   private boolean holdsUpPartition(Member node, Behind behind) {

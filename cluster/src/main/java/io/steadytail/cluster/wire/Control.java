@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.Shortage;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
@@ -125,6 +126,7 @@ public sealed interface Control extends Message {
    * @param outlook null if no leader has been heard lately
    * @param unledMillis how long ago one was heard, or else the node started
    * @param seat null if it holds none
+   * @param shortages those of its shards; null from earlier releases
    * @param figures counters for people and benchmarks
    */
   record Report(
@@ -137,6 +139,7 @@ public sealed interface Control extends Message {
       @JsonSetter(nulls = Nulls.SET) @Nullable Outlook outlook,
       long unledMillis,
       @JsonSetter(nulls = Nulls.SET) @Nullable SeatState seat,
+      @JsonSetter(nulls = Nulls.SET) @Nullable List<Shortage> shortages,
       JsonNode figures)
       implements Control {}
 

@@ -218,6 +218,10 @@ public final class Index {
     return pages.usedBytes() >= budgetBytes + (forCopy ? budgetBytes / 4 : 0);
   }
 
+  public double shareOfBudget() {
+    return (double) pages.usedBytes() / Math.max(1, budgetBytes);
+  }
+
   public long heldBytes() {
     return pages.heldBytes();
   }

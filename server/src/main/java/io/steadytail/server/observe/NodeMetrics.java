@@ -60,6 +60,11 @@ final class NodeMetrics {
     gauge("garbage_bytes", "Log that cleaning owes", sum(EngineStats::garbageBytes));
     gauge("runs", "Index runs", sum(EngineStats::runs));
     gauge("index_bytes", "Memory used by the index", sum(EngineStats::indexBytes));
+    double fullest = node.engines().stream().mapToDouble(EngineStats::indexShare).max().orElse(0);
+    gauge(
+        "index_share",
+        "The fullest shard's part of its budget for keys",
+        Map.of(Labels.EMPTY, fullest));
     gauge("disk_full", "Shards that are out of disk space", sum(e -> e.diskFull() ? 1 : 0));
     counter("ingested_bytes", "Keys and values accepted", sum(EngineStats::ingestedBytes));
     counter("written_bytes", "Everything written to the disk", sum(EngineStats::writtenBytes));

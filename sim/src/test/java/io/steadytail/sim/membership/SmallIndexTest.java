@@ -1,0 +1,73 @@
+package io.steadytail.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.engine.EngineSettings;
+import org.junit.jupiter.api.Test;
+
+/** One node has far less memory for keys than the two that admit them. */
+class SmallIndexTest {
+  private final Datacentre centre =
+      Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(2));
+  private final Machine small = centre.node(2);
+
+  @Test
+  void aRunningNodeThatFallsBehindSaysWhyUntilItHasRoom() {
+    restartWithIndex(16 << 10);
+    centre.awaitHealthy();
+    new Traffic(centre, 100);
+
+    assertIsBlamedAndThenCured();
+  }
+
+  @Test
+  void soDoesOneThatCannotCatchUp() {
+    new Traffic(centre, 100);
+    small.kill();
+    small.wipe();
+    restartWithIndex(16 << 10);
+
+    assertIsBlamedAndThenCured();
+  }
+
+  private void assertIsBlamedAndThenCured() {
+    centre.runFor(15);
+    long fetched = fetchedBytes();
+    for (int poll = 0; poll < 30; poll++) {
+      centre.runFor(1);
+      ClusterStatus status = centre.status();
+      assertThat(status.healthy()).isFalse();
+      assertThat(status.problems())
+          .singleElement()
+          .satisfies(
+              problem -> {
+                assertThat(problem.what()).startsWith("node-2's index is full");
+                assertThat(problem.remedy()).contains("`index`");
+              });
+    }
+    assertThat(fetchedBytes()).as("values fetched only to be dropped").isEqualTo(fetched);
+
+    restartWithIndex(EngineSettings.tiny().indexBytes());
+    ClusterStatus cured = centre.awaitHealthy();
+    assertThat(cured.warnings()).isEmpty();
+    assertThat(cured.nodes()).allMatch(node -> node.figures().get("values").asInt() == 1200);
+  }
+
+  private long fetchedBytes() {
+    return centre
+        .status()
+        .node(small.name)
+        .figures()
+        .get("replica")
+        .get("REPAIR_BYTES_FETCHED")
+        .asLong();
+  }
+
+  private void restartWithIndex(long bytes) {
+    small.kill();
+    small.engine = small.engine.withMemory(small.engine.cacheBytes(), bytes);
+    small.start();
+  }
+}
