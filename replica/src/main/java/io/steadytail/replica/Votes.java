@@ -103,7 +103,9 @@ final class Votes {
     } else if (toWrite) {
       Reason refusal =
           pacer.admitWrite()
-              ? holdups.reasonFor(store.room(entry == null, read.want() == Want.TO_DELETE))
+              ? holdups.reasonFor(
+                  store.room(
+                      entry == null && read.want() == Want.TO_WRITE, read.want() == Want.TO_DELETE))
               : Reason.BUSY;
       counters.add(refusal == null ? Event.VERSION_READS : Event.WRITES_REFUSED, 1);
       link.send(

@@ -40,6 +40,12 @@ class FullIndexScenariosTest extends Scene {
     deleteAllAndGoOn(keys);
   }
 
+  @Scenario
+  void deletingAnAbsentKeyNeedsNoRoom() {
+    fill();
+    delete("absent");
+  }
+
   /** Writes new keys, several at a time, until all of a burst are refused. */
   private int fill() {
     int burst = 8;
