@@ -42,8 +42,9 @@ class FullIndexScenariosTest extends Scene {
 
   @Scenario
   void deletingAnAbsentKeyNeedsNoRoom() {
-    fill();
+    int keys = fill();
     delete("absent");
+    deleteAllAndGoOn(keys);
   }
 
   /** Writes new keys, several at a time, until all of a burst are refused. */
