@@ -188,7 +188,7 @@ class ReadTest {
     var read = rig.read();
     assertThat(read.failure).isEqualTo(Failure.REFUSED);
     assertThat(read.reason)
-        .contains("node 1 answered", "node 2 has not answered", "node 3 is not connected");
+        .contains("node-1 answered", "node-2 has not answered", "node-3 is not connected");
     assertThat(read.tookNanos).isBetween(1000 * MILLI, 1001 * MILLI);
   }
 

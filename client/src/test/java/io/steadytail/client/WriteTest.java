@@ -129,7 +129,7 @@ class WriteTest {
     rig.put("new").success();
     rig.node(2).declines = _ -> Reason.DISK_FULL;
     var put = rig.put("newer");
-    assertThat(put.reason).contains("node 2 has a full disk");
+    assertThat(put.reason).contains("node-2 has a full disk");
     assertThat(put.tookNanos).isLessThan(MILLI);
   }
 

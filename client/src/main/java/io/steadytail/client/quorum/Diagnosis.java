@@ -14,7 +14,7 @@ final class Diagnosis {
     }
     var text = new StringJoiner(", ").setEmptyValue("the key has no replica left");
     for (Seat seat : seats.all) {
-      text.add("node " + seat.peer.nodeId() + " " + of(seat, now));
+      text.add(seats.nameOf(seat) + " " + of(seat, now));
     }
     return text.toString();
   }

@@ -26,6 +26,10 @@ final class Seats {
     }
   }
 
+  String nameOf(Seat seat) {
+    return context.routes.nameOf(seat.peer.nodeId());
+  }
+
   Seat first(int set) {
     return all[Integer.numberOfTrailingZeros(set)];
   }

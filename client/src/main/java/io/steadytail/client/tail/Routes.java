@@ -67,6 +67,12 @@ public final class Routes {
     return route;
   }
 
+  /** What {@code status} calls a node. */
+  public String nameOf(int nodeId) {
+    Member member = map == null ? null : map.member(nodeId);
+    return member == null ? "node #" + nodeId : member.name();
+  }
+
   public void suspectStale() {
     maps.suspectStale();
   }
