@@ -1,0 +1,73 @@
+package io.steadytail.compat;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.ClientSettings;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.testkit.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Starts the folders that released versions left behind when all three nodes were killed: format 1
+ * from 01d2cac (0.1.0), and format 2 from fa83151. Their maps fix their ports.
+ */
+class ReleasedDataTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @CsvSource({"format-1, 10280", "format-2, 10290"})
+  void aReleasedClusterStartsWholeAndRebuildsANode(String release, int port) throws Exception {
+    unpack(Path.of("releases", release + ".zip"));
+    try (var cluster = new TestCluster(dir)) {
+      cluster.run("up").succeeded();
+      cluster.awaitHealthy();
+      assertThat(cluster.run("status", "--json").succeeded())
+          .as("the Raft log was resumed, and not rebuilt")
+          .containsPattern("\"mapVersion\" ?: 1,");
+      checkContents(port);
+
+      cluster.run("down").succeeded();
+      Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));
+      cluster.run("up").succeeded();
+      cluster.awaitHealthy();
+      checkContents(port);
+    }
+  }
+
+  private static void checkContents(int port) {
+    var settings = ClientSettings.of(TestCluster.HOST + ":" + port);
+    try (var client = SteadytailClient.connect(settings.withTimeout(Duration.ofSeconds(30)))) {
+      for (int i = 0; i < 200; i++) {
+        assertThat(client.get(bytes("rider:" + i)))
+            .isEqualTo(i % 10 == 0 ? null : bytes("fare " + i));
+      }
+      assertThat(client.get(bytes("large"))).isEqualTo(bytes("0123456789".repeat(20_000)));
+      assertThat(client.lookUp(bytes("expires")).expiresAtMillis()).isEqualTo(4_102_444_800_000L);
+      client.put(bytes("rider:1"), bytes("fare 1"));
+    }
+  }
+
+  private void unpack(Path archive) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(archive);
+        var files = Files.walk(zip.getPath(""))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = dir.resolve(file.toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
