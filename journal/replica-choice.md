@@ -60,8 +60,28 @@ Short forms on [half a Slice](controls.md), one run each. Cells are p99 / p999 i
 Choosing earns its place when a node freezes: with a fixed order, five windows missed by more than twice, and none did by latency. With one slow disk the gain
 is small or nothing, since that replica says "busy" and the read moves on anyway.
 
-**A miss.** With uniform keys, three nodes and one disk at a tenth, 168,131 reads failed in about 40 s (098e5e0). The likely cause, not traced: the client leaves the slow replica
-even for the keys that it has cached, so a third of all reads land on cold caches, and the other two pass their 10,000 reads a second. With Zipf keys none failed.
+## A slow disk with a warm cache
+
+With uniform keys and one disk at a tenth, reads failed: 168,131 on three nodes (098e5e0), and 9,083 on a Slice (fa83151). The nodes' counters showed why.
+The client left the slow replica altogether, so it served 2,000 values a second instead of 16,700, although it had three fifths of them cached. Every one of those
+reads then missed a cache elsewhere. The other disks went from 6,800 reads a second to their cap of 10,000, and refused.
+
+The cure asks the slow replica for the value *only if it is cached*. A miss comes back as a vote, and the value is then read elsewhere, one round later.
+The request is an ordinary read that allows no time for the disk, so the wire format is unchanged. `brownout --form short --distribution uniform`, one run each:
+
+| Rule | Slice: failed reads; worst window of the cut | Three nodes: failed reads |
+|---|---|---|
+| Leave the slow replica | 9,083; 146 / failed | 168,131 |
+| Cached values only, and misses from the retry budget when the fallback is slow too (ad6314b) | 0; 3.5 / 6.8 | 146,252 |
+| Cached values only, but an ordinary read when the fallback is short of disk too (chosen, 86686ba) | see [Performance](../docs/performance.md) | 0 |
+
+The budget was meant to keep requests for values under 1.1 a read when every disk is slow. It ran out just when the fallbacks neared their caps, and then sent
+them everything. But if both disks are short, a miss has nowhere better to go, so the last rule needs no budget. With all disks cut it made 1.04 requests a read.
+
+A replica that is *away* has no such cure. With uniform keys on a Slice the other five then read 8,300 to 9,700 values a second from disk. They rode out four freezes
+of 5 s, but serving the catch-up after a 20 s outage took them past the cap, and 10,531 reads failed. Rolling restarts 10 s apart failed up to a tenth of a window's reads,
+since a node with an empty cache needs 16,700 disk reads a second. Saving the cache at a clean stop was considered and not built: under this cap it would keep the
+node away 17 s longer, and being away is already at the limit. Uniform keys at this load need a larger cache or a faster disk.
 
 ## Wrong guess: remember a peak for half a second
 
