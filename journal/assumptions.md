@@ -30,6 +30,15 @@ Netty is at 4.2.21. Source was at hand for its `transport` module. The rest was 
 | A follower flushes as it appends, so holding messages until the save is enough | `AppendEntriesRequestHandler.appendLogEntries` | Holds |
 | A leader counts itself only for what it has flushed | `RaftNodeImpl.findQuorumMatchIndex`, `FlushTask` | Holds. Our flush only starts the save, but the commit is shown to nobody before it ends |
 | What the state machine throws is swallowed | `RaftNodeImpl.applyLogEntry` | Holds, so the new map is handed on outside that call. A bug in `MapDelta.applyTo` itself would only be logged |
+| A log's entries after its snapshot, applied in order, give the map that it ends at | `RaftImage.lastMap` replays them as `MapLog` does, from our own copy of the log | Holds. Only the last change can be uncommitted, since a leader makes one proposal at a time |
+
+## Sockets and control messages
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| Any user may choose Reno for a socket, with option 13 | Linux's `ip-sysctl` page on `tcp_allowed_congestion_control`, and `linux/tcp.h` | Holds by default |
+| The kernel reports a round trip in microseconds | `tcp_get_info` in Linux's `net/ipv4/tcp.c` | Holds |
+| A release ignores JSON fields that it doesn't know, so control messages can grow | Tried: nodes and `status` of fa83151 beside later nodes | Holds. A new constant of an enum would not be ignored, so none is added |
 
 ## Files
 
@@ -52,6 +61,7 @@ Whether a device honours a flush, and writes a sector whole, can't be read anywh
 | A buffer keeps its mapping alive, so an automatic arena can own it | `NativeMemorySegmentImpl.makeByteBuffer` in JDK 25 hands the segment to the buffer | Holds |
 | A discarded slab can be used again without a new mapping | `madvise(2)`: private anonymous pages come back as zeros | Holds on Linux. Nothing relies on the zeros |
 | One thread's priority can be lowered by its id, with no privilege | `getpriority(2)`: on Linux the nice value belongs to the thread | Holds, though the page warns that POSIX says otherwise. Only latency rests on it |
+| A thread can ask for slices of 0.3 ms | `__setparam_fair` in Linux takes `sched_runtime` from 0.1 to 100 ms. The size, two offsets and both processors' call numbers in `ShortSlices`, from Linux's headers | All match |
 | The launcher's compiler and collector flags exist and need no unlocking | `-XX:+PrintFlagsFinal` of Temurin 25 | All are product flags. What they do to compiled code was measured, not read. A JDK that drops one won't start the node |
 
 ## io_uring

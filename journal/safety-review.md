@@ -28,6 +28,15 @@ None of these gave a wrong answer. All but the ceiling could last for ever.
 The rule that a sealed replica's older version settles a read was checked on paper against a later term, a restart through
 the seal, a rollback of either replica, removal of the sealed one, a swap, a purge and an expiry. No gap was found.
 
+## Found by following a read, a write and a catch-up
+
+| Fault | The test, before the fix | Cure |
+|---|---|---|
+| Two old control folders could fork the map | Three tests of `TwoLostSeatsTest` | See [the map's journal](map-raft.md) |
+| A whole replica whose index or disk filled up fell behind for good, while `status` was healthy. It also fetched the same values again at every try | Found by reading. `SmallIndexTest` came with the cure | A pull that finds no room says so, and asks for room before it fetches |
+| A full index refused to delete an absent key, which writes nothing | `deletingAnAbsentKeyNeedsNoRoom` | A delete is never a new key at its first step |
+| A client's errors named nodes by id, so "node 2" was `node-1` | Seen in a session with a full index | They use names |
+
 ## Cures that were weighed and not built
 
 - Telling the size of new files about the large survivor. They are then twice its size, so it lands in a half-empty segment, and is cleaned again.
@@ -40,5 +49,6 @@ the seal, a rollback of either replica, removal of the sealed one, a swap, a pur
 
 ## Left
 
-- A node whose `index` is much smaller than its peers' still can't become whole, and `status` then says that the wait ends by itself. Raising `index` ends it.
+- A node whose `index` is much smaller than its peers' can't become whole. Letting its copies pass the budget would trade that for being killed for
+  memory, and spilling keys to disk would give up the one disk read. So it stays, and `status` names the cause and the cure.
 - The reading missed that closing a store emptied its index while links were open. That was found while the index was being made faster, and is `LookupsTest`.
