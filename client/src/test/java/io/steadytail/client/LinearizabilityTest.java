@@ -110,8 +110,9 @@ class LinearizabilityTest {
     for (int i = 0; i < 3; i++) {
       SimLoop loop = rig.world.newLoop();
       var settings = CoordinatorSettings.defaults().withChoice(Choice.values()[i % 2]);
-      coordinators.add(
-          new Coordinator(loop, rig.network.attach(loop, "client-" + i), rig.maps, settings));
+      // The first is a client's, and the others are those of nodes 1 and 2.
+      var links = new OneLocalLink(rig.network.attach(loop, "client-" + i), Rig.host(i));
+      coordinators.add(new Coordinator(loop, links, rig.maps, settings));
     }
     return coordinators;
   }

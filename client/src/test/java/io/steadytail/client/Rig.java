@@ -51,6 +51,11 @@ final class Rig {
   }
 
   Rig(CoordinatorSettings settings, long seed) {
+    this(settings, seed, 0);
+  }
+
+  /** The coordinator takes its link to node {@code own}, if there is one, for a local one. */
+  Rig(CoordinatorSettings settings, long seed, int own) {
     world = new SimWorld(seed);
     network = new SimNetwork(world);
     network.useCodecs(List.of(new QuorumCodec()));
@@ -62,7 +67,8 @@ final class Rig {
     }
     place(FIRST);
     clientLoop = world.newLoop();
-    coordinator = new Coordinator(clientLoop, network.attach(clientLoop, "client"), maps, settings);
+    var links = new OneLocalLink(network.attach(clientLoop, "client"), host(own));
+    coordinator = new Coordinator(clientLoop, links, maps, settings);
     world.runFor(Duration.ofMillis(10));
   }
 

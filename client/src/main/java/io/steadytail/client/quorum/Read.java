@@ -128,16 +128,20 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   private boolean ask(Seat seat, Kind kind, Count why, long now) {
-    Want want = kind.isForValue() ? Want.VALUE : Want.VERSION;
-    int budget = kind == Kind.CACHED_VALUE ? 0 : budgetMicros(now);
-    var read =
-        new Request.Read(seat.peer.nextId(), key, want, why == Count.HEDGES, background, budget);
-    boolean sent = send(seat, read, kind, why, now);
+    boolean sent = sendRead(seat, kind, why, now);
     if (sent && kind.isForValue()) {
       valueAsks++;
       context.counters.add(Count.VALUE_REQUESTS);
     }
     return sent;
+  }
+
+  private boolean sendRead(Seat seat, Kind kind, Count why, long now) {
+    Want want = kind.isForValue() ? Want.VALUE : Want.VERSION;
+    int budget = kind == Kind.CACHED_VALUE ? 0 : budgetMicros(now);
+    var read =
+        new Request.Read(seat.peer.nextId(), key, want, why == Count.HEDGES, background, budget);
+    return send(seat, read, kind, why, now);
   }
 
   private void seekQuorum(Seats seats, long now) {
@@ -151,12 +155,25 @@ public final class Read extends Operation<@Nullable Found> {
         && seats.awaitedValues() == 0
         && seats.where(seat -> seat.answer != null) == 0) {
       boolean first = valueAsks == 0;
-      askForValue(seats, seats.free(now), valueCause(), now);
+      int free = seats.free(now);
+      if (first && !inFlux && asksOwnCache(seats, free, now)) {
+        return;
+      }
+      askForValue(seats, free, valueCause(), now);
       if (first && inFlux && !background && callers >= seats.all.length) {
         askOthersForValue(seats, now);
       }
     }
     gather(seats, now);
+  }
+
+  /**
+   * A node's own replica answers at once, so the others are asked only after it. On a hit no value
+   * crosses the network. A miss is still a vote, and does not count as a request for the value.
+   */
+  private boolean asksOwnCache(Seats seats, int free, long now) {
+    Seat own = background ? null : seats.ownStandby(free, now);
+    return own != null && own.asks == 0 && sendRead(own, Kind.CACHED_VALUE, cause, now);
   }
 
   /**

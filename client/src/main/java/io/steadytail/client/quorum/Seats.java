@@ -43,6 +43,11 @@ final class Seats {
     return index == ReplicaChoice.NONE ? null : all[index];
   }
 
+  @Nullable Seat ownStandby(int eligible, long now) {
+    int index = context.choice.ownStandby(route, eligible, slot, now);
+    return index == ReplicaChoice.NONE ? null : all[index];
+  }
+
   @Nullable Seat warmButSlow(long now) {
     int index = context.choice.warmButSlow(route, slot, now);
     return index == ReplicaChoice.NONE ? null : all[index];

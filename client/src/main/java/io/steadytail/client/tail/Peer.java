@@ -78,6 +78,10 @@ public final class Peer {
     return nodeId;
   }
 
+  boolean isLocal() {
+    return link.isLocal();
+  }
+
   public boolean isUp() {
     return link.isUp();
   }

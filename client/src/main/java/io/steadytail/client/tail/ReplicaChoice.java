@@ -4,6 +4,7 @@ import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.CoordinatorSettings.Choice;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.protocol.map.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the voter to ask next: first by standing, then by cost.
@@ -31,8 +32,13 @@ public final class ReplicaChoice {
   /** One choice in this many ignores cost, which keeps an idle replica's estimate fresh. */
   private static final int TRICKLE = 61;
 
+  /** About one turn of a busy loop. */
+  private static final long PARTNER_NANOS = 300_000;
+
   private final CoordinatorSettings settings;
   private int untilTrickle = TRICKLE;
+  private @Nullable Peer partner;
+  private long partnerSinceNanos;
 
   public ReplicaChoice(CoordinatorSettings settings) {
     this.settings = settings;
@@ -50,6 +56,31 @@ public final class ReplicaChoice {
     if (settings.choice() == Choice.FIXED || Integer.bitCount(eligible) == 1) {
       return Integer.numberOfTrailingZeros(eligible);
     }
+    return kind == Kind.VERSION && route.own != NONE
+        ? nearest(route, eligible, slot, now)
+        : cheapest(route, eligible, slot, kind, now);
+  }
+
+  /**
+   * In a node, the own replica and then one partner for a while. A turn's requests for versions
+   * then leave in one packet, and come back in one.
+   */
+  private int nearest(Route route, int eligible, int slot, long now) {
+    if (isFit(route, eligible, route.own, now)) {
+      return route.own;
+    }
+    for (int index = 0; index < route.size() && now - partnerSinceNanos < PARTNER_NANOS; index++) {
+      if (route.voter(index) == partner && isFit(route, eligible, index, now)) {
+        return index;
+      }
+    }
+    int best = cheapest(route, eligible, slot, Kind.VERSION, now);
+    partner = route.voter(best);
+    partnerSinceNanos = now;
+    return best;
+  }
+
+  private int cheapest(Route route, int eligible, int slot, Kind kind, long now) {
     boolean sticky = kind == Kind.VALUE && settings.keyAffinity();
     boolean trickle = --untilTrickle == 0;
     if (trickle) {
@@ -96,9 +127,22 @@ public final class ReplicaChoice {
         : NONE;
   }
 
+  /** The own replica, if the slot's values are usually read elsewhere, or else {@link #NONE}. */
+  public int ownStandby(Route route, int eligible, int slot, long now) {
+    return route.own != NONE
+            && route.own != Placement.firstToRead(slot, route.size())
+            && isFit(route, eligible, route.own, now)
+        ? route.own
+        : NONE;
+  }
+
   /** Whether a request that an operation could do without is likely to be answered. */
   public boolean isResponsive(Route route, int index, long now) {
     return !route.avoids(index, now) && !route.voter(index).isSilent(now);
+  }
+
+  private static boolean isFit(Route route, int eligible, int index, long now) {
+    return (eligible & (1 << index)) != 0 && standing(route, index, now) == WELL;
   }
 
   private static int standing(Route route, int index, long now) {

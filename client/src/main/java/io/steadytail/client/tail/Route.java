@@ -1,5 +1,7 @@
 package io.steadytail.client.tail;
 
+import java.util.stream.IntStream;
+
 /** The voters of one partition in one epoch, each on a different node. */
 public final class Route {
   private static final long AVOID_NANOS = 250_000_000;
@@ -7,11 +9,20 @@ public final class Route {
   private final int epoch;
   private final Peer[] voters;
   private final long[] avoidUntilNanos;
+
+  /** The voter on the coordinator's own loop, or {@link ReplicaChoice#NONE}. */
+  final int own;
+
   boolean stale;
 
   Route(int epoch, Peer[] voters, long now) {
     this.epoch = epoch;
     this.voters = voters;
+    own =
+        IntStream.range(0, voters.length)
+            .filter(i -> voters[i].isLocal())
+            .findAny()
+            .orElse(ReplicaChoice.NONE);
     avoidUntilNanos = new long[] {now, now, now};
   }
 

@@ -12,6 +12,11 @@ public interface Link {
   /** Whether it is connected now. An outgoing link reconnects by itself until it is closed. */
   boolean isUp();
 
+  /** Whether its other end is on the same loop, so that a message costs no packet and no wait. */
+  default boolean isLocal() {
+    return false;
+  }
+
   Rights rights();
 
   void close();

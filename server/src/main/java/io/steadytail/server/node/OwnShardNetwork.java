@@ -107,6 +107,11 @@ final class OwnShardNetwork implements Network {
       }
 
       @Override
+      public boolean isLocal() {
+        return true;
+      }
+
+      @Override
       public Rights rights() {
         return Rights.NODE;
       }
