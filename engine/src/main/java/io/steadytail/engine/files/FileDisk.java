@@ -27,6 +27,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private final Path folder;
   private final IoThreads threads;
+  private final Reclaimer reclaimer;
   private final Loop loop;
   private volatile boolean direct;
   private volatile @Nullable Ring ring;
@@ -39,6 +40,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.direct = direct;
     this.loop = loop;
     threads = new IoThreads(loop, "io-" + this.folder.getFileName());
+    reclaimer = new Reclaimer("io-" + this.folder.getFileName() + "-reclaim");
   }
 
   /** The same, but direct reads go through io_uring where the kernel allows it. */
@@ -88,7 +90,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void delete(String name, Completion<Boolean> done) {
-    threads.background(() -> Files.deleteIfExists(folder.resolve(name)), done);
+    threads.background(() -> reclaimer.delete(folder.resolve(name)), done);
   }
 
   @Override
@@ -105,6 +107,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    reclaimer.close();
     Ring started = ring;
     if (started != null) {
       loop.execute(started::close);

@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class BlankFiles {
   record Blank(int fileId, DiskFile file, int sizeBytes) {}
 
+  /** Cleaning frees files in rounds, so a surplus that is younger may yet be used. */
+  private static final int SURPLUS_TICKS = 40;
+
   private final List<Blank> blanks = new ArrayList<>();
   private final Device device;
   private final Catalog catalog;
   private final Space space;
   private boolean making;
+  private int surplusTicks;
 
   BlankFiles(Device device, Catalog catalog, Space space) {
     this.device = device;
@@ -54,11 +58,17 @@ final class BlankFiles {
     return null;
   }
 
-  /** Deletes the files of the wrong size, and those beyond what will soon be needed. */
+  /**
+   * Deletes the files of the wrong size, and those beyond what will soon be needed. Under a steady
+   * load that should be none: a deleted file costs the disk a discard, and then a new file.
+   */
   void trim() {
+    surplusTicks = space.blankBytes > space.maxBlankBytes() ? surplusTicks + 1 : 0;
+    long keptBytes =
+        space.maxBlankBytes() * (surplusTicks > SURPLUS_TICKS || space.isNearlyFull() ? 1 : 3);
     for (int i = blanks.size() - 1; i >= 0; i--) {
       int size = blanks.get(i).sizeBytes;
-      boolean surplus = blanks.size() > 1 && space.blankBytes > space.maxBlankBytes();
+      boolean surplus = blanks.size() > 1 && space.blankBytes > keptBytes;
       if (surplus || space.isTooLarge(size) || (!space.isFull() && !fits(size))) {
         delete(removeAt(i));
       }
