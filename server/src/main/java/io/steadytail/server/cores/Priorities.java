@@ -25,7 +25,9 @@ final class Priorities implements Runnable {
       List.of(
           new Rule("C2 Compiler", 10, 19),
           new Rule("C1 Compiler", 5, 10),
-          new Rule("ZWorker", 10, 10),
+          // A flood's garbage takes more than a tenth of a core, and the heap grows by what it
+          // lacks.
+          new Rule("ZWorker", 5, 5),
           new Rule("HTTP", 5, 5),
           new Rule("ForkJoinPool", 5, 5),
           new Rule("control", 5, 5));
