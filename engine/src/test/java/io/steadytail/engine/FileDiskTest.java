@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -92,6 +94,22 @@ class FileDiskTest {
         assertThat(read).isEqualTo(value(i));
       }
       close(reader);
+    }
+  }
+
+  @Test
+  void aDeletedFileLosesItsNameAtOnceAndItsBlocksSoonAfter() throws Exception {
+    Path file = Files.write(folder.resolve("old"), new byte[5_000_000]);
+    try (var disk = disk(Mode.BUFFERED, folder);
+        var watched = FileChannel.open(file)) {
+      assertThat(loop.<Boolean>await(done -> disk.delete("old", done))).isTrue();
+      assertThat(loop.<Boolean>await(done -> disk.delete("old", done))).isFalse();
+      Files.writeString(file, "another of that name");
+      for (int tries = 0; watched.size() > 0 && tries < 3000; tries++) {
+        Thread.sleep(10);
+      }
+      assertThat(watched.size()).isZero();
+      assertThat(file).hasContent("another of that name");
     }
   }
 

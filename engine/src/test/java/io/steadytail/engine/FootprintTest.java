@@ -8,7 +8,9 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,6 +65,25 @@ class FootprintTest {
       assertThat(rig.read(i % 64, name(i))).isEqualTo(value);
     }
     assertThat(rig.store.stats().valueDiskReads()).isLessThanOrEqualTo(1000);
+  }
+
+  @Test
+  void aSteadyLoadRecyclesItsLogFilesAndDeletesHardlyAny() {
+    int keys = 100_000;
+    rig.settings = EngineSettings.defaults(MIB, 64 * MIB);
+    rig.open();
+    byte[] value = value(1, 1024);
+    Set<String> seen = new HashSet<>();
+    for (int i = 0; i < 8 * keys; i++) {
+      rig.put(0, name(i < keys ? i : random.nextInt(keys)), value);
+      rig.world.runFor(Duration.ofNanos(200_000));
+      if (i > 4 * keys && i % 1000 == 0) {
+        rig.disk.fileNames().stream().filter(file -> file.startsWith("log-")).forEach(seen::add);
+      }
+    }
+    int files = seen.size();
+    rig.disk.fileNames().forEach(seen::remove);
+    assertThat(seen.size()).as("deleted").isLessThan(files / 10);
   }
 
   @Test
