@@ -78,7 +78,11 @@ final class Lanes {
   }
 
   Lane of(byte[] key) {
-    return lanes.get(deal.laneOf(key));
+    return lanes.get(indexOf(key));
+  }
+
+  int indexOf(byte[] key) {
+    return deal.laneOf(key);
   }
 
   boolean inLoop() {

@@ -143,6 +143,13 @@ public final class SteadytailClient implements AutoCloseable {
     return operations.lanes().all();
   }
 
+  /**
+   * The index in {@link #lanes} that serves a key for the fewest packets. Any lane can serve it.
+   */
+  public int laneOf(byte[] key) {
+    return operations.lanes().indexOf(key);
+  }
+
   public CoordinatorStats stats() {
     return lanes().stream()
         .map(lane -> lane.coordinator().stats())

@@ -7,6 +7,8 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.client.Lane;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
+import io.steadytail.redis.route.KeyRouter;
+import io.steadytail.server.cores.Cores;
 import io.steadytail.transport.Listener;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -38,10 +40,15 @@ public final class GatewayCommand implements Subcommand {
     try (var client = Clients.connect(cluster, threads)) {
       List<RedisFront> fronts = new ArrayList<>();
       List<Listener.Front> doors = new ArrayList<>();
+      List<KeyRouter.Lane> lanes =
+          client.lanes().stream()
+              .map(lane -> new KeyRouter.Lane(lane.loop(), lane.coordinator()))
+              .toList();
+      Cores.deal(lanes.stream().map(KeyRouter.Lane::loop).toList()).favourLoops();
       for (Lane lane : client.lanes()) {
+        var router = new KeyRouter(lanes, fronts.size(), client::laneOf);
         var front =
-            new RedisFront(
-                lane.loop(), lane.coordinator(), lane.maps(), authenticator, () -> Member.NONE);
+            new RedisFront(lane.loop(), router, lane.maps(), authenticator, () -> Member.NONE);
         fronts.add(front);
         doors.add(new Listener.Front(lane.loop(), front::install));
       }

@@ -8,10 +8,11 @@ import io.steadytail.protocol.map.MapSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's operations, each coordinated on the loop that has the index of its key's shard.
+ * One loop's operations, each coordinated on the loop that its key's shard is dealt to.
  *
  * <p>A loop then talks to one shard of each node instead of all of them, in batches that are so
  * many times larger, and in a node its own replica needs no socket. Any loop can coordinate any
@@ -27,17 +28,30 @@ public final class KeyRouter implements Operations {
   private static final int MAX_UNCOUNTED_BYTES = 2 << 10;
 
   private final Lane home;
+  private final ToIntFunction<byte[]> laneOf;
   private final List<@Nullable Neighbour> byIndex = new ArrayList<>();
   private final AtomicLong returningBytes = new AtomicLong();
   private int away;
 
-  /** A loop, with the coordinator and the map that belong to it. */
-  public record Lane(Loop loop, Operations coordinator, MapSource maps) {}
+  /** A loop, with the coordinator that belongs to it. */
+  public record Lane(Loop loop, Operations coordinator) {}
 
   private record Neighbour(Operations coordinator, Mailbox there, Mailbox back) {}
 
+  /** A node's router for the shard at {@code index}, which follows {@code maps}. */
+  public static KeyRouter ofShard(List<Lane> shards, int index, MapSource maps) {
+    return new KeyRouter(
+        shards,
+        index,
+        key -> {
+          ClusterMap map = maps.current();
+          return map == null ? index : map.partitionOf(key) % shards.size();
+        });
+  }
+
   /** The operations of the lane at {@code index}. */
-  public KeyRouter(List<Lane> lanes, int index) {
+  public KeyRouter(List<Lane> lanes, int index, ToIntFunction<byte[]> laneOf) {
+    this.laneOf = laneOf;
     home = lanes.get(index);
     for (Lane lane : lanes) {
       byIndex.add(
@@ -104,10 +118,7 @@ public final class KeyRouter implements Operations {
 
   /** Null if the operation stays here. */
   private @Nullable Neighbour ownerOf(byte[] key) {
-    ClusterMap map = home.maps.current();
-    return map == null || away >= MAX_AWAY
-        ? null
-        : byIndex.get(map.partitionOf(key) % byIndex.size());
+    return away >= MAX_AWAY ? null : byIndex.get(laneOf.applyAsInt(key));
   }
 
   /**

@@ -36,10 +36,10 @@ class KeyRouterTest {
   private final Counting home = new Counting();
   private final Counting other = new Counting();
   private final KeyRouter router =
-      new KeyRouter(
-          List.of(
-              new KeyRouter.Lane(homeLoop, home, maps), new KeyRouter.Lane(otherLoop, other, maps)),
-          0);
+      KeyRouter.ofShard(
+          List.of(new KeyRouter.Lane(homeLoop, home), new KeyRouter.Lane(otherLoop, other)),
+          0,
+          maps);
   private final List<Object> heard = new ArrayList<>();
 
   @Test

@@ -5,10 +5,10 @@ import io.steadytail.core.Loop;
 import java.util.List;
 
 /**
- * Gives each shard loop a core, and first call on it. That needs no privilege.
+ * Gives each loop a core, and first call on it. That needs no privilege.
  *
- * <p>It applies only to a node with a loop for each core that it may use. With cores to spare, or
- * under a quota, Linux places the threads better than a fixed choice could.
+ * <p>It applies only to a process with a loop for each core that it may use. With cores to spare,
+ * or under a quota, Linux places the threads better than a fixed choice could.
  */
 public final class Cores {
   private final int[] numbers;

@@ -80,13 +80,12 @@ public final class NodeProcess {
     node = new Node(settings(shards, found), control, lanes, new Progress(shards));
     List<KeyRouter.Lane> coordinators =
         IntStream.range(0, shards)
-            .mapToObj(
-                i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i), node.maps(i)))
+            .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
     var entrances = new ArrayList<Listener.Front>();
     for (int shard = 0; shard < shards; shard++) {
       var loop = (NettyLoop) lanes.get(shard).loop();
-      var router = new KeyRouter(coordinators, shard);
+      var router = KeyRouter.ofShard(coordinators, shard, node.maps(shard));
       var front =
           new RedisFront(loop, router, node.maps(shard), security.authenticator(), node::id);
       fronts.add(front);
