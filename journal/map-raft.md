@@ -88,6 +88,10 @@ each other, are then quorums that never meet.
 Three seats commit on two, so there every node must also testify: its map, and any newer placement in its data folders, must be in the log. If not, the seat
 never votes, and the map is rebuilt. A node also asks back when another follows it with a newer map, which finds nodes whose joining was forgotten.
 
+That was not quite enough. If the forgotten change was a join, and only the newcomer remembers it, nobody can know to ask. The next node to join got the
+same id, the first came back and applied the deltas to its own map, and both became whole under one id (`aNodeThatEveryOtherHasForgotten...`). So a group of three
+seats skips a random number of ids, up to 65,535, before each join. The forgotten node then holds nothing.
+
 The price: after a power cut that one seat doesn't survive, that node is not replaced automatically. Unless it had been sealed out, its partitions
 needed the operator anyway. Seeds now roll back two control folders at a time.
 

@@ -153,7 +153,10 @@ final class Participant {
     }
     Member listed = map.member(self.id());
     if (maps.identity().isRemoved()) {
-      site.node().onMap(map);
+      // If its id has passed to another node, the replicas must not take on that node's part.
+      if (listed == null || listed.name().equals(self.name())) {
+        site.node().onMap(map);
+      }
       end(Doorman.removedMessage(self.name()), true);
     } else if (listed != null && !listed.address().equals(self.address())) {
       end(self.name() + " has since been started at " + listed.address(), false);

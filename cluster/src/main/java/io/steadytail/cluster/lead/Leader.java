@@ -67,7 +67,7 @@ public final class Leader {
     this.settings = settings;
     this.rollCall = rollCall;
     attendance = new Attendance(loop, silentMillis);
-    roster = new Roster(attendance);
+    roster = new Roster(attendance, loop.random());
     plans = new Plans(loop);
     mover = new Mover(loop, attendance, settings.movesPerNode());
     seats = new SeatKeeper(log, attendance, send);

@@ -1,5 +1,6 @@
 package io.steadytail.cluster.lead;
 
+import io.steadytail.cluster.plan.Seating;
 import io.steadytail.cluster.wire.Control.Remove;
 import io.steadytail.cluster.wire.Seat;
 import io.steadytail.protocol.map.ClusterMap;
@@ -13,17 +14,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** Turns requests to join, move and leave into changes of members. Askers repeat them. */
 final class Roster {
   private static final int MAX_WAITING = 1024;
 
+  /**
+   * Two old copies among three seats can forget that a node joined. Were its id given out again,
+   * both nodes could vote under it, so a small group skips a random number of ids.
+   */
+  private static final int MOST_IDS_SKIPPED = 1 << 16;
+
   private final Attendance attendance;
+  private final RandomGenerator random;
   private final SortedMap<String, Member> arriving = new TreeMap<>();
   private final SortedMap<Integer, Boolean> leaving = new TreeMap<>();
 
-  Roster(Attendance attendance) {
+  Roster(Attendance attendance, RandomGenerator random) {
     this.attendance = attendance;
+    this.random = random;
   }
 
   void onHello(Member node) {
@@ -42,7 +52,7 @@ final class Roster {
   List<Member> decide(ClusterMap map, List<Seat> seats) {
     List<Member> changes = new ArrayList<>();
     if (!arriving.isEmpty()) {
-      admit(map, changes);
+      admit(map, seats.size() <= Seating.FEW_SEATS ? random.nextInt(MOST_IDS_SKIPPED) : 0, changes);
     }
     long active = map.present().stream().filter(m -> m.status() == Status.ACTIVE).count();
     for (Member member : map.present()) {
@@ -63,12 +73,12 @@ final class Roster {
     return changes;
   }
 
-  private void admit(ClusterMap map, List<Member> changes) {
+  private void admit(ClusterMap map, int idsSkipped, List<Member> changes) {
     Map<String, Member> byName = new HashMap<>();
     map.members().values().forEach(member -> byName.put(member.name(), member));
     Set<String> addresses = new HashSet<>();
     map.present().forEach(member -> addresses.add(member.address()));
-    int nextId = map.members().lastKey() + 1;
+    int nextId = map.members().lastKey() + 1 + idsSkipped;
     for (Member node : arriving.values()) {
       Member known = byName.get(node.name());
       if (known == null) {

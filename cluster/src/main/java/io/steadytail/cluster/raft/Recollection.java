@@ -2,6 +2,7 @@ package io.steadytail.cluster.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.steadytail.cluster.plan.Seating;
 import io.steadytail.cluster.wire.Control.Recall;
 import io.steadytail.cluster.wire.Control.Recalled;
 import io.steadytail.cluster.wire.RaftImage;
@@ -30,9 +31,6 @@ import java.util.TreeSet;
  */
 final class Recollection {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
-
-  /** Up to this many seats, an entry may have been committed on only two. */
-  private static final int FEW_SEATS = 3;
 
   private final Loop loop;
   private final ImageStore store;
@@ -145,12 +143,12 @@ final class Recollection {
     }
     ClusterMap last = store.image().lastMap();
     return others(seats).stream().allMatch(node -> answered.contains(node) || last.isRemoved(node))
-        && (seats.size() > FEW_SEATS
+        && (seats.size() > Seating.FEW_SEATS
             || last.present().stream().allMatch(member -> bearsOut(member, last)));
   }
 
   private boolean needsTestimonies(List<Seat> seats) {
-    return seats.size() <= FEW_SEATS
+    return seats.size() <= Seating.FEW_SEATS
         && isMajorityOfOthers(answered, seats)
         && !isMajorityOfOthers(vouching, seats);
   }

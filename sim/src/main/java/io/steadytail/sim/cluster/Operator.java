@@ -39,7 +39,9 @@ public final class Operator {
 
   /** A rebuilt map lacks a node whose joining only the Raft log held, and so can't remove it. */
   private CompletableFuture<?> removeOrSwitchOff(SimNode node) {
-    if (cluster.memberNamed(node.name()) == null && Generation.of(cluster.map().version()) > 0) {
+    if (cluster.memberNamed(node.name()) == null
+        && Generation.of(cluster.map().version()) > 0
+        && !cluster.everPlaced(node)) {
       node.destroy();
       return CompletableFuture.completedFuture(true);
     }

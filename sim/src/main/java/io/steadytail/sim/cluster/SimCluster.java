@@ -172,6 +172,18 @@ public final class SimCluster {
     return maps.isEmpty() ? null : map().named(name);
   }
 
+  /** Whether any map has given the node a part in a partition. */
+  boolean everPlaced(SimNode node) {
+    return maps.values().stream()
+        .anyMatch(
+            map -> {
+              Member member = map.named(node.name());
+              return member != null
+                  && map.placements().stream()
+                      .anyMatch(held -> held.holders().contains(member.id()));
+            });
+  }
+
   /** Hears every map that any node follows. */
   void observe(ClusterMap map) {
     ClusterMap known = maps.putIfAbsent(map.version(), map);

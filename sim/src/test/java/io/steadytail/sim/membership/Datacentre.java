@@ -42,6 +42,9 @@ final class Datacentre {
   private final Map<List<Integer>, Placement> placementsByEpoch = new HashMap<>();
   private int operators;
 
+  /** Set it once every node in reach has forgotten a map. */
+  boolean mayFork;
+
   Datacentre(long seed, ClusterSettings settings) {
     this.settings = settings;
     world = new SimWorld(seed);
@@ -191,7 +194,8 @@ final class Datacentre {
   }
 
   void observe(ClusterMap map) {
-    if (Generation.isProvisional(map.version())
+    if (mayFork
+        || Generation.isProvisional(map.version())
         || (!maps.isEmpty() && !map.clusterId().equals(map().clusterId()))) {
       return;
     }

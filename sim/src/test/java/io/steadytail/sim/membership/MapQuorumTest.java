@@ -105,7 +105,7 @@ class MapQuorumTest {
 
     List.of(leader, first).forEach(Machine::start);
     centre.await(status -> status.balanced() && status.nodes().size() == 5);
-    assertThat(List.of(first.node.id(), second.node.id())).containsExactly(4, 5);
+    assertThat(first.node.id()).isLessThan(second.node.id());
   }
 
   /** Catching up from a majority of the others is not enough without numbering the starts. */

@@ -3,7 +3,9 @@ package io.steadytail.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.PreVoteRequest;
 import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Control.Envelope;
 import io.steadytail.cluster.wire.Control.Invite;
 import io.steadytail.cluster.wire.Control.Recalled;
@@ -19,6 +21,31 @@ import org.junit.jupiter.api.Test;
 
 /** Faults that strike while the map's Raft group is between two lists of seats. */
 class SeatChangeTest {
+  /** MicroRaft would count its own vote, and so elect it on too few of the members'. */
+  @Test
+  void aSeatThatWasReplacedWhileItWasDownAsksForNoVotes() {
+    Datacentre centre = Datacentre.of(7);
+    Machine replaced = centre.leader();
+    replaced.kill();
+    centre.runFor(40);
+    List<Object> requests = new ArrayList<>();
+    centre.network.addFilter(
+        (from, _, message, _) -> {
+          if (from.host().equals(replaced.host)
+              && message instanceof Control.Envelope envelope
+              && envelope.message() instanceof PreVoteRequest request) {
+            requests.add(request);
+          }
+          return true;
+        });
+
+    replaced.start();
+    centre.runFor(15);
+
+    assertThat(centre.seated()).hasSize(5).doesNotContain(replaced);
+    assertThat(requests).isEmpty();
+  }
+
   private final SimNetwork.Filter noInvites = (_, _, message, _) -> !(message instanceof Invite);
 
   /** The new list alone would commit on the leader and the newcomer, whom the old list omits. */
@@ -62,7 +89,7 @@ class SeatChangeTest {
 
     List.of(reseated, spare, first).forEach(Machine::start);
     centre.await(status -> status.balanced() && status.nodes().size() == 6);
-    assertThat(List.of(second.node.id(), first.node.id())).containsExactly(5, 6);
+    assertThat(second.node.id()).isLessThan(first.node.id());
   }
 
   @Test

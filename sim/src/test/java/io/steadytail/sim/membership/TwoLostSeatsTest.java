@@ -8,6 +8,8 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.testkit.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most of the map's seats lose their control folders at once, and some come back as old copies. */
 class TwoLostSeatsTest {
@@ -33,20 +35,21 @@ class TwoLostSeatsTest {
 
     first.start();
     centre.await(status -> status.balanced() && status.nodes().size() == 5);
-    assertThat(List.of(first.node.id(), second.node.id())).containsExactly(4, 5);
+    assertThat(first.node.id()).isLessThan(second.node.id());
   }
 
   /** No seat can tell. A log that went on from there would give epochs a second meaning. */
-  @Test
-  void aGroupOfOldCopiesIsStoppedByAnyNodeThatHoldsANewerMap() {
-    Datacentre centre = Datacentre.of(1, 4, ClusterSettings.defaults().withPartitions(8));
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void aGroupOfOldCopiesIsStoppedByAnyNodeThatHoldsANewerMap(int nodes) {
+    Datacentre centre = Datacentre.of(1, nodes, ClusterSettings.defaults().withPartitions(8));
     CheckedLoad load = new CheckedLoad(centre);
     List<Machine> seated = centre.seated();
     List<SimDisk.Snapshot> old =
         seated.stream().map(machine -> machine.controlDisk.snapshot()).toList();
     centre.grow(2);
     List<Placement> moved = centre.map().placements();
-    List<Machine> newer = List.copyOf(centre.machines.subList(4, 6));
+    List<Machine> newer = List.copyOf(centre.machines.subList(nodes, nodes + 2));
 
     seated.forEach(Machine::kill);
     centre.machines.stream()
@@ -62,7 +65,7 @@ class TwoLostSeatsTest {
       seated.get(i).start();
     }
     centre.build(1).forEach(Machine::start);
-    centre.await(status -> status.balanced() && status.nodes().size() == 7);
+    centre.await(status -> status.balanced() && status.nodes().size() == nodes + 3);
 
     assertThat(Generation.of(centre.map().version())).isEqualTo(1);
     assertThat(newer).allMatch(machine -> machine.started);
@@ -143,6 +146,34 @@ class TwoLostSeatsTest {
     assertThat(forgotten.started).isTrue();
   }
 
+  /** Nobody in reach can know that it joined. Under one id, the two would both vote. */
+  @Test
+  void aNodeThatEveryOtherHasForgottenNeverStandsInForALaterOne() {
+    Datacentre centre = Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(8));
+    CheckedLoad load = new CheckedLoad(centre);
+    Machine absent = centre.allBut(centre.leader()).getLast();
+    List<Machine> old = centre.allBut(absent);
+    absent.kill();
+    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
+    Machine forgotten = centre.build(1).getFirst();
+    forgotten.start();
+    centre.world.await(() -> forgotten.started);
+    forgotten.kill();
+    rollBack(old, copies);
+    centre.mayFork = true;
+    absent.start();
+    Machine later = centre.build(1).getFirst();
+    later.start();
+    centre.world.await(() -> later.started);
+
+    forgotten.start();
+    centre.runFor(30);
+
+    assertThat(later.node.replicas(0).status().whole()).isPositive();
+    assertThat(forgotten.node.replicas(0).status().whole()).isZero();
+    load.finish();
+  }
+
   /** A second node must not be admitted in the place of one whose joining was forgotten. */
   private static void forgetAJoin(
       Datacentre centre, List<Machine> old, List<Machine> absent, Machine remembers) {
@@ -162,7 +193,7 @@ class TwoLostSeatsTest {
 
     List.of(remembers, first).forEach(Machine::start);
     centre.await(status -> status.balanced() && status.nodes().size() == centre.machines.size());
-    assertThat(second.node.id()).isEqualTo(first.node.id() + 1);
+    assertThat(first.node.id()).isLessThan(second.node.id());
   }
 
   private static void rollBack(List<Machine> machines, List<SimDisk.Snapshot> copies) {
