@@ -158,7 +158,7 @@ final class Votes {
       link.send(new Reply.Declined(read.id(), Reason.BUSY));
       return;
     }
-    counters.add(Event.VALUE_READS, 1);
+    counters.add(cached != null || fromDisk ? Event.VALUE_READS : Event.VERSION_READS, 1);
     // The vote is cast now. The disk only delays it, as the network might.
     Stamp stamp = partition.stamp();
     long seal = sealMark(partition);
