@@ -38,7 +38,7 @@ final class RunCommand extends LocalRun implements Callable<Integer> {
       names = "--faults",
       split = ",",
       description =
-          "Some of ${COMPLETION-CANDIDATES} (default: all). CUT needs root, iproute2 and nftables.")
+          "Some of ${COMPLETION-CANDIDATES} (default: all). CUT needs root, iproute2 and nftables, SLOW and DEBT root and a block device, and FAILING strace.")
   Set<Fault> faults = EnumSet.allOf(Fault.class);
 
   @Spec @Nullable CommandSpec spec;

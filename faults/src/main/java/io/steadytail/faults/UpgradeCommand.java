@@ -2,10 +2,13 @@ package io.steadytail.faults;
 
 import io.steadytail.faults.history.Recorder;
 import io.steadytail.faults.load.Load;
+import io.steadytail.faults.local.Fault;
 import io.steadytail.faults.local.LocalCluster;
 import io.steadytail.faults.local.Upgrade;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +24,13 @@ final class UpgradeCommand extends LocalRun implements Callable<Integer> {
       description = "The older build: a checkout or an unpacked release.")
   Path older = Path.of("");
 
+  @Option(
+      names = "--faults",
+      split = ",",
+      description =
+          "The faults after each node's upgrade, of any kind but CUT (default: ${DEFAULT-VALUE}).")
+  Set<Fault> faults = EnumSet.of(Fault.KILL_ALL, Fault.OVERLAP, Fault.AWAY);
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     return run(older, false);
@@ -29,6 +39,6 @@ final class UpgradeCommand extends LocalRun implements Callable<Integer> {
   @Override
   void disturb(LocalCluster cluster, Recorder recorder, Load load)
       throws IOException, InterruptedException {
-    new Upgrade(cluster, recorder, load, older, clients.seed).run();
+    new Upgrade(cluster, recorder, load, older, EnumSet.copyOf(faults), clients.seed).run();
   }
 }

@@ -51,7 +51,17 @@ public final class Routes implements AutoCloseable {
     if (number % 3 == 0) {
       return java(number);
     }
-    return number % 3 == 1 || gateways.isEmpty()
+    return redis(number % 3 - 1);
+  }
+
+  /** Asynchronous calls on one loop, which gathers them when they are many. */
+  Route gathering() {
+    return new JavaRoute(client(), true);
+  }
+
+  /** By turns a node's port and a gateway. */
+  Route redis(int number) {
+    return number % 2 == 0 || gateways.isEmpty()
         ? new RedisRoute("node", nodes, signIn)
         : new RedisRoute("gateway", () -> gateways, SignIn.NONE);
   }

@@ -16,9 +16,16 @@ final class Values {
 
   static byte[] of(String key, long number) {
     var random = new SplittableRandom(number * 1_000_003 + key.hashCode());
-    byte[] value = new byte[Workload.isLarge(key) ? largeSize(random) : smallSize(random)];
+    byte[] value = new byte[size(key, random)];
     random.nextBytes(value);
     return ByteBuffer.wrap(value).putLong(number).array();
+  }
+
+  private static int size(String key, SplittableRandom random) {
+    if (Workload.isChurned(key)) {
+      return random.nextInt(14_000, 16_000);
+    }
+    return Workload.isLarge(key) ? largeSize(random) : smallSize(random);
   }
 
   private static int smallSize(SplittableRandom random) {

@@ -3,6 +3,7 @@ package io.steadytail.faults.load;
 import io.steadytail.faults.history.Op.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
  *       when the tombstone has been purged.
  *   <li>{@code own}: one client's pipelines, whose order is then known.
  *   <li>{@code flood}: one key for each of the clients that overload the cluster.
+ *   <li>{@code rush}: any of many keys, for deep pipelines and high rates.
+ *   <li>{@code churned}: values of 15 KB, overwritten at random.
+ *   <li>{@code swept}: all written or all read at once, around a fault.
  *   <li>{@code large...}: values of up to 4 MiB: raced, written once, or written during a lag.
  * </ul>
  */
@@ -27,6 +31,11 @@ final class Workload {
   static final int FLOODERS = 20_000;
   private static final int RACED_KEYS = 1_000;
   static final int LARGE_KEYS = 24;
+  static final int SWEPT_KEYS = 3_000;
+  static final int CHURNED_KEYS = 20_000;
+  static final int PIPELINERS = 8;
+  private static final int RUSHED_KEYS = 5_000;
+  private static final int DEEPEST_PIPELINE = 600;
   private static final long FOCUS_NANOS = 200_000_000;
 
   private final String prefix;
@@ -35,6 +44,7 @@ final class Workload {
   private final AtomicInteger once = new AtomicInteger(1);
   private final AtomicInteger largeOnce = new AtomicInteger(1);
   private final AtomicInteger gone = new AtomicInteger(1);
+  private final AtomicInteger pairs = new AtomicInteger();
 
   Workload(String prefix, int clients) {
     this.prefix = prefix;
@@ -103,6 +113,61 @@ final class Workload {
   Request swept(int number, boolean writes) {
     List<String> keys = List.of(key("large-swept", number));
     return writes ? put(keys, 0) : Request.get(keys);
+  }
+
+  Request sweptSmall(int number, boolean writes) {
+    List<String> keys = List.of(key("swept", number));
+    if (!writes) {
+      return Request.get(keys);
+    }
+    return ThreadLocalRandom.current().nextInt(10) == 0 ? delete(keys) : put(keys, 0);
+  }
+
+  Request churn(RandomGenerator random) {
+    List<String> keys = List.of(key("churned", random.nextInt(CHURNED_KEYS)));
+    return random.nextInt(10) == 0 ? Request.get(keys) : put(keys, 0);
+  }
+
+  List<Request> afterChurn(int number) {
+    List<String> keys = List.of(key("churned", number));
+    return number % 20 == 0 ? List.of() : List.of(Request.get(keys), delete(keys));
+  }
+
+  static boolean isChurned(String key) {
+    return key.contains("/churned/");
+  }
+
+  Request rush(boolean multiKey, RandomGenerator random) {
+    boolean reads = random.nextInt(4) > 0;
+    int count = multiKey && random.nextInt(20) == 0 ? random.nextInt(2, 31) : 1;
+    int first = random.nextInt(RUSHED_KEYS);
+    List<String> keys =
+        IntStream.range(0, count).mapToObj(i -> key("rush", (first + i) % RUSHED_KEYS)).toList();
+    if (reads) {
+      return Request.get(keys);
+    }
+    return count == 1 && first % 2 == 1 && random.nextInt(4) == 0 ? delete(keys) : put(keys, 0);
+  }
+
+  /** Up to more commands than a connection runs at once: on any keys, or all on an own key. */
+  List<Request> deepPipeline(int pipeliner, RandomGenerator random) {
+    int depth = random.nextInt(1, DEEPEST_PIPELINE);
+    if (random.nextInt(4) > 0) {
+      return Stream.generate(() -> rush(true, random)).limit(depth).toList();
+    }
+    return Stream.generate(() -> pipeline(key("own", clients + pipeliner), random))
+        .limit(1 + depth / 30)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Puts of two new keys with one tag. The first is large, so the second could overtake it. */
+  List<Request> taggedPair() {
+    return pairKeys(pairs.getAndIncrement()).map(key -> put(List.of(key), 0)).toList();
+  }
+
+  private Stream<String> pairKeys(int number) {
+    return Stream.of("large-tagged", "tagged").map(family -> prefix + family + "/{" + number + "}");
   }
 
   Request crowd(boolean writes) {
@@ -189,7 +254,11 @@ final class Workload {
     family("race", RACED_KEYS).forEach(keys::add);
     family("gone", gone.get()).forEach(keys::add);
     family("flood", FLOODERS).forEach(keys::add);
-    family("own", clients).forEach(keys::add);
+    family("own", clients + PIPELINERS).forEach(keys::add);
+    family("rush", RUSHED_KEYS).forEach(keys::add);
+    family("swept", SWEPT_KEYS).forEach(keys::add);
+    family("churned", CHURNED_KEYS).forEach(keys::add);
+    IntStream.range(0, pairs.get()).boxed().flatMap(this::pairKeys).forEach(keys::add);
     family("large", LARGE_KEYS).forEach(keys::add);
     family("large-swept", LARGE_KEYS).forEach(keys::add);
     family("large-once", largeOnce.get()).forEach(keys::add);

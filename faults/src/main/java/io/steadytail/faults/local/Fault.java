@@ -21,7 +21,7 @@ public enum Fault {
   /** A node's folder is replaced by an earlier copy. */
   ROLLBACK,
   DAMAGE,
-  /** After a change of membership two seats lose their control folders, one to an old copy. */
+  /** After a change of membership two seats lose their control folders, often to old copies. */
   SEATS,
   /** Nodes join or one leaves, with other faults during the moves. */
   RESIZE,
@@ -40,5 +40,13 @@ public enum Fault {
   /** Large values without a pause, while nodes freeze briefly and so fall behind. */
   BULK,
   /** Large puts end while one node is frozen. They are then read while each other node is. */
-  LAG
+  LAG,
+  /** Deep pipelines and many asynchronous calls, with another fault meanwhile. */
+  RUSH,
+  /** One or two nodes' disks are slow, while keys are read that their caches may hold. */
+  SLOW,
+  /** Writes or syncs fail on any number of nodes, with an I/O error or for lack of space. */
+  FAILING,
+  /** Uniform overwrites on capped disks, which make garbage faster than it is cleaned. */
+  DEBT
 }

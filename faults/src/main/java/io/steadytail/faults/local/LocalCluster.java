@@ -65,7 +65,7 @@ public final class LocalCluster implements AutoCloseable {
               "--password-file",
               path("password")));
     }
-    add(nodes);
+    add(nodes, build);
     publish();
     admin("init", "--wait", "120");
     start(gateway);
@@ -73,6 +73,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts new nodes, each in the zone that has fewest. */
   List<Server> add(int count) throws IOException {
+    return add(count, Shell.home());
+  }
+
+  private List<Server> add(int count, Path theirBuild) throws IOException {
     List<Server> added = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       int zone =
@@ -80,7 +84,7 @@ public final class LocalCluster implements AutoCloseable {
               .boxed()
               .min(Comparator.comparingInt(z -> zone(z).size()))
               .orElseThrow();
-      added.add(new Server("node-" + nodesMade, zone, firstPort + nodesMade, dir, build));
+      added.add(new Server("node-" + nodesMade, zone, firstPort + nodesMade, dir, theirBuild));
       members.add(added.getLast());
       nodesMade++;
     }

@@ -34,25 +34,23 @@ final class LongOutage {
   private final Recorder recorder;
   private final Outages outages;
   private final Random random;
-  private final List<Blow> blows = new ArrayList<>();
+  private final Deck<Blow> blows;
 
   LongOutage(Outages outages) {
     this.outages = outages;
     cluster = outages.cluster();
     operator = outages.operator();
+    blows = new Deck<>(List.of(Blow.values()), outages.random());
     recorder = outages.recorder();
     random = outages.random();
   }
 
   void run(Load load, boolean cuts) throws IOException, InterruptedException {
-    if (blows.isEmpty()) {
-      blows.addAll(List.of(Blow.values()));
-      Collections.shuffle(blows, random);
-    }
     var going = new AtomicBoolean(true);
-    Thread crowd = Thread.startVirtualThread(() -> load.crowd(going::get, Duration.ofMillis(20)));
+    Thread crowd =
+        Thread.startVirtualThread(() -> load.bursts().crowd(going::get, Duration.ofMillis(20)));
     try {
-      run(outages.shuffled(), blows.removeLast(), cuts);
+      run(outages.shuffled(), blows.draw(), cuts);
     } finally {
       going.set(false);
       crowd.join();

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Nemesis {
   private final Outages outages;
   private final LongOutage longOutage;
   private final Overloads overloads;
+  private final BadDisks badDisks;
   private @Nullable Thread backup;
 
   public Nemesis(LocalCluster cluster, Recorder recorder, Load load, Set<Fault> kinds, long seed) {
@@ -42,6 +44,7 @@ public final class Nemesis {
     outages = new Outages(cluster, operator, recorder, random);
     longOutage = new LongOutage(outages);
     overloads = new Overloads(cluster, outages, recorder, load);
+    badDisks = new BadDisks(outages, load.bursts());
   }
 
   /** Runs for about this long, but always completes the first round. */
@@ -81,6 +84,10 @@ public final class Nemesis {
       case CROWD -> crowd();
       case BULK -> bulk();
       case LAG -> outages.lag(load);
+      case RUSH -> rush();
+      case SLOW -> badDisks.slow();
+      case FAILING -> badDisks.fail();
+      case DEBT -> badDisks.outrunCleaning();
     }
   }
 
@@ -139,18 +146,16 @@ public final class Nemesis {
     Collections.shuffle(seats, random);
     List<Server> stopped = random.nextInt(3) == 0 ? cluster.members() : seats.subList(0, 2);
     operator.stop(stopped, true);
+    var losses = new StringJoiner(" and ");
     for (Server node : seats.subList(0, 2)) {
       Folders.delete(node.folder().resolve("control"));
+      boolean old = Files.exists(node.file("control")) && random.nextInt(3) > 0;
+      if (old) {
+        Files.move(node.file("control"), node.folder().resolve("control"));
+      }
+      losses.add(node + (old ? " to an old copy" : " to nothing"));
     }
-    Server first = seats.getFirst();
-    boolean old = Files.exists(first.file("control")) && random.nextInt(4) > 0;
-    if (old) {
-      Files.move(first.file("control"), first.folder().resolve("control"));
-    }
-    recorder.note(
-        Note.Kind.FAULT,
-        "SEATS %s to %s and %s to nothing, with %s stopped"
-            .formatted(first, old ? "an old copy" : "nothing", seats.get(1), stopped));
+    recorder.note(Note.Kind.FAULT, "SEATS " + losses + ", with " + stopped + " stopped");
     operator.start(stopped);
     perhapsAnOutage();
     operator.awaitHealed();
@@ -201,10 +206,18 @@ public final class Nemesis {
 
   private void bulk() throws IOException, InterruptedException {
     recorder.note(Note.Kind.FAULT, "BULK");
-    Thread bulk = Thread.startVirtualThread(() -> load.bulk(Duration.ofSeconds(10)));
+    Thread bulk = Thread.startVirtualThread(() -> load.bursts().bulk(Duration.ofSeconds(10)));
     outages.stutter(cluster.members());
     perhapsAnOutage();
     bulk.join();
+  }
+
+  private void rush() throws IOException, InterruptedException {
+    recorder.note(Note.Kind.FAULT, "RUSH");
+    Thread rush = Thread.startVirtualThread(() -> load.bursts().rush(Duration.ofSeconds(10)));
+    Thread.sleep(3_000);
+    perhapsAnOutage();
+    rush.join();
   }
 
   private void crowd() throws IOException, InterruptedException {
@@ -212,7 +225,7 @@ public final class Nemesis {
     long end = recorder.now() + Duration.ofSeconds(10).toNanos();
     Thread crowd =
         Thread.startVirtualThread(
-            () -> load.crowd(() -> recorder.now() < end, Duration.ofMillis(1)));
+            () -> load.bursts().crowd(() -> recorder.now() < end, Duration.ofMillis(1)));
     Thread.sleep(3_000);
     perhapsAnOutage();
     crowd.join();

@@ -73,7 +73,7 @@ record Outages(LocalCluster cluster, Operator operator, Recorder recorder, Rando
     recorder.note(Note.Kind.FAULT, "LAG " + nodes.getFirst());
     for (Server node : nodes) {
       node.signal("STOP");
-      load.sweepLargeKeys(node == nodes.getFirst());
+      load.bursts().sweepLargeKeys(node == nodes.getFirst());
       node.signal("CONT");
       Thread.sleep(500);
     }

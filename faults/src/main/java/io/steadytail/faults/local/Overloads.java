@@ -10,7 +10,7 @@ import java.time.Duration;
 record Overloads(LocalCluster cluster, Outages outages, Recorder recorder, Load load) {
   void flood() throws IOException, InterruptedException {
     recorder.note(Note.Kind.FAULT, "OVERLOAD");
-    Thread flood = Thread.startVirtualThread(() -> load.flood(Duration.ofSeconds(7)));
+    Thread flood = Thread.startVirtualThread(() -> load.bursts().flood(Duration.ofSeconds(7)));
     new SheddingWatch(recorder).watch(cluster.members(), Duration.ofSeconds(6));
     outages.killAll();
     flood.join();
@@ -23,7 +23,7 @@ record Overloads(LocalCluster cluster, Outages outages, Recorder recorder, Load 
     for (Server node : cluster.members()) {
       node.confine(cores.split("[-,]", 2)[0]);
     }
-    Thread flood = Thread.ofPlatform().start(() -> load.besiege(Duration.ofSeconds(10)));
+    Thread flood = Thread.ofPlatform().start(() -> load.bursts().besiege(Duration.ofSeconds(10)));
     new SheddingWatch(recorder).watch(cluster.members(), Duration.ofSeconds(14));
     for (Server node : cluster.members()) {
       node.confine(cores);

@@ -6,23 +6,27 @@ import io.steadytail.faults.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Takes a cluster from an older build to this one, node by node, with faults at each mixed stage.
  * The gateway goes last, so an old client meets new nodes, as the new Java client meets old ones.
  */
-public record Upgrade(LocalCluster cluster, Recorder recorder, Load load, Path older, long seed) {
+public record Upgrade(
+    LocalCluster cluster, Recorder recorder, Load load, Path older, Set<Fault> faults, long seed) {
   public void run() throws IOException, InterruptedException {
     var operator = new Operator(cluster, recorder);
-    var faults = EnumSet.of(Fault.KILL_ALL, Fault.OVERLAP, Fault.AWAY);
+
     var nemesis = new Nemesis(cluster, recorder, load, faults, seed);
     // Long enough for the old build to have written runs, and to have cleaned and purged.
     Thread.sleep(60_000);
     for (Server node : cluster.members()) {
-      upgrade(operator, node);
-      nemesis.run(Duration.ZERO);
+      // A fault may have removed it. Nodes that join have the new build.
+      if (cluster.members().contains(node)) {
+        upgrade(operator, node);
+        nemesis.run(Duration.ZERO);
+      }
     }
 
     // The changelog's way back.

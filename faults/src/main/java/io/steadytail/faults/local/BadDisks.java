@@ -1,0 +1,121 @@
+package io.steadytail.faults.local;
+
+import io.steadytail.faults.history.Note;
+import io.steadytail.faults.load.Bursts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Disks that are slow or give errors for a while, but keep what they have. */
+final class BadDisks {
+  private static final int CAPPED_BYTES_PER_SECOND = 60 << 20;
+  private static final List<String> FAILURES =
+      List.of(
+          "fdatasync,fsync:error=EIO",
+          "fdatasync,fsync:error=EIO:when=1+7",
+          "pwrite64:error=EIO",
+          "pwrite64:error=EIO:when=1+7",
+          "pwrite64,fallocate:error=ENOSPC");
+
+  private final Outages outages;
+  private final Bursts bursts;
+  private final Deck<String> failures;
+
+  BadDisks(Outages outages, Bursts bursts) {
+    this.outages = outages;
+    this.bursts = bursts;
+    failures = new Deck<>(FAILURES, outages.random());
+  }
+
+  void slow() throws IOException, InterruptedException {
+    Random random = outages.random();
+    List<Server> nodes = outages.shuffled().subList(0, random.nextInt(1, 3));
+    int operationsPerSecond = 50 << random.nextInt(4);
+    bursts.sweepSmallKeys(true);
+    bursts.sweepSmallKeys(false);
+    outages
+        .recorder()
+        .note(
+            Note.Kind.FAULT,
+            "SLOW " + nodes + " at " + operationsPerSecond + " operations a second");
+    try (var caps = new DiskCaps()) {
+      caps.add(nodes, operationsPerSecond, CAPPED_BYTES_PER_SECOND);
+      rewriteAndRead(Duration.ofSeconds(8));
+    }
+  }
+
+  void outrunCleaning() throws IOException, InterruptedException {
+    outages.recorder().note(Note.Kind.FAULT, "DEBT");
+    List<Server> nodes = outages.cluster().members();
+    Duration length = Duration.ofSeconds(50);
+    Thread churn = Thread.startVirtualThread(() -> bursts.churn(length));
+    try (var caps = new DiskCaps()) {
+      caps.add(nodes, 10_000, CAPPED_BYTES_PER_SECOND);
+      new SheddingWatch(outages.recorder()).watch(nodes, length);
+    }
+    churn.join();
+  }
+
+  /** A slow node falls behind on the writes, so its cache holds values that are out of date. */
+  private void rewriteAndRead(Duration length) {
+    long end = outages.recorder().now() + length.toNanos();
+    Thread writer = Thread.startVirtualThread(() -> bursts.sweepSmallKeys(true));
+    while (outages.recorder().now() < end || writer.isAlive()) {
+      bursts.sweepSmallKeys(false);
+    }
+  }
+
+  /**
+   * The nodes must recover from a first spell by themselves. The second ends in a kill, since a
+   * cache can hide, and cleaning mend, an acknowledged write that reached no disk.
+   */
+  void fail() throws IOException, InterruptedException {
+    String failure = failures.draw();
+    List<Server> all = outages.shuffled();
+    fail(all.subList(0, 1 + outages.random().nextInt(all.size())), failure);
+    outages.operator().awaitHealed();
+    fail(all, failure);
+    outages.killAll();
+  }
+
+  private void fail(List<Server> nodes, String failure) throws IOException, InterruptedException {
+    outages.recorder().note(Note.Kind.FAULT, "FAILING " + nodes + " " + failure);
+    List<Process> tracers = new ArrayList<>();
+    for (Server node : nodes) {
+      tracers.add(inject(node, failure));
+    }
+    Thread.sleep(3_000);
+    outages.pause(3_000);
+    for (Process tracer : tracers) {
+      tracer.destroy();
+      tracer.waitFor();
+    }
+    long injected = 0;
+    for (Server node : nodes) {
+      try (Stream<String> calls = Files.lines(node.file("failed"))) {
+        injected += calls.filter(call -> call.contains("INJECTED")).count();
+      }
+    }
+    if (injected == 0) {
+      throw new IOException("strace failed no call of " + nodes);
+    }
+    outages.recorder().note(Note.Kind.INFO, injected + " system calls failed");
+  }
+
+  private static Process inject(Server node, String failure) throws IOException {
+    return new ProcessBuilder(
+            "strace",
+            "-qf",
+            "-s0",
+            "--trace=" + failure.split(":", 2)[0],
+            "--inject=" + failure,
+            "--output=" + node.file("failed"),
+            "--attach=" + node.pid())
+        .inheritIO()
+        .start();
+  }
+}
