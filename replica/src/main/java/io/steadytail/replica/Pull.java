@@ -10,6 +10,7 @@ import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
+import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayDeque;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pull {
   private static final int FETCH_BYTES = 64 << 10;
+
+  /** Only values so small that the calls would cost more than they do come many at a time. */
+  private static final int MANY_KEYS_BYTES = 16 << 10;
+
   private static final long BUSY_RETRY_NANOS = 2_000_000;
 
   private final Partition partition;
@@ -118,7 +123,11 @@ final class Pull {
     List<Item> tombstones = new ArrayList<>();
     List<Entry> values = new ArrayList<>();
     long bytes = 0;
-    while (!page.left().isEmpty() && values.size() < Body.Fetch.MAX_KEYS && bytes < FETCH_BYTES) {
+    Peer peer = partition.peer(source);
+    int mostKeys = peer == null ? Body.Fetch.FEW_KEYS : peer.keysPerFetch();
+    while (!page.left().isEmpty()
+        && values.size() < mostKeys
+        && bytes < (values.size() < Body.Fetch.FEW_KEYS ? FETCH_BYTES : MANY_KEYS_BYTES)) {
       Entry entry = page.left().remove();
       if (!lacks(entry)) {
         continue;
@@ -158,6 +167,10 @@ final class Pull {
         new Body.Fetch(values.stream().map(Entry::key).toList(), work),
         answer -> {
           if (answer == null || !(answer.body() instanceof Body.Items fetched)) {
+            Peer peer = answer == null ? null : partition.peer(source);
+            if (peer != null) {
+              peer.noteRefusedManyKeys();
+            }
             done.accept(null);
             return;
           }

@@ -39,7 +39,14 @@ final class Controller {
   Controller(SchedulerSettings settings) {
     this.settings = settings;
     planner = new Planner(settings, budget, device);
-    orders = new Orders(Shedding.NOTHING, false, false, planner.pieceBytes(), pressure.slowNanos());
+    orders =
+        new Orders(
+            Shedding.NOTHING,
+            false,
+            false,
+            planner.pieceBytes(),
+            planner.backgroundReads(),
+            pressure.slowNanos());
   }
 
   Orders orders() {
@@ -129,6 +136,7 @@ final class Controller {
             device.isSaturated(Direction.READ),
             device.isSaturated(Direction.WRITE),
             planner.pieceBytes(),
+            planner.backgroundReads(),
             pressure.slowNanos());
   }
 

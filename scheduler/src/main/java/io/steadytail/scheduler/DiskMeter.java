@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 
 /** Times one shard's disk operations, and keeps background reads from crowding the disk's queue. */
 final class DiskMeter {
-  private static final int BACKGROUND_READS = 4;
 
   private record HeldRead(long bytes, Runnable start) {}
 
@@ -104,7 +103,8 @@ final class DiskMeter {
     while (!held.isEmpty()) {
       HeldRead next = held.element();
       boolean fits =
-          backgroundReads < BACKGROUND_READS && backgroundReadBytes + next.bytes <= 2L * pieceBytes;
+          backgroundReads < controller.orders().backgroundReads()
+              && backgroundReadBytes + next.bytes <= 2L * pieceBytes;
       if (!fits && backgroundReads > 0 && pieceBytes != Integer.MAX_VALUE) {
         return;
       }

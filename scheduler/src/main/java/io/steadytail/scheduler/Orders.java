@@ -4,12 +4,14 @@ package io.steadytail.scheduler;
  * What the controller last decided, for the shards to read without a lock.
  *
  * @param pieceBytes the most that background work may put in the disk's queue at once
+ * @param backgroundReads the most reads that it may have there
  */
 record Orders(
     Shedding shedding,
     boolean readsSaturated,
     boolean writesSaturated,
     int pieceBytes,
+    int backgroundReads,
     long[] slowNanos) {
   private static final int STALL_MULTIPLE = 3;
 

@@ -16,6 +16,8 @@ final class Planner {
 
   private static final double CUT = 0.07;
   private static final int MOST_CUTS = 160;
+  private static final int LEAST_READS = 4;
+  private static final int MOST_READS = 32;
   private static final int LEAST_PIECE_BYTES = 64 << 10;
   private static final int MOST_PIECE_BYTES = 1 << 20;
 
@@ -60,6 +62,12 @@ final class Planner {
     double rate = Math.max(spent.get(Resource.READ_BYTES), spent.get(Resource.WRITE_BYTES));
     long bytes = (long) (rate * PIECE_SECONDS);
     return Integer.highestOneBit(Math.clamp(bytes, LEAST_PIECE_BYTES, MOST_PIECE_BYTES));
+  }
+
+  /** Small reads need a deep queue to go fast, and get one only as they prove harmless. */
+  int backgroundReads() {
+    return Math.clamp(
+        (long) (spent.get(Resource.READ_OPS) * PIECE_SECONDS / 4), LEAST_READS, MOST_READS);
   }
 
   /** A limit of the disk that holds background work back now, as opposed to latency. */

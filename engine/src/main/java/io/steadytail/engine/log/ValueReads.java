@@ -29,7 +29,7 @@ public final class ValueReads {
   private final int sliceBytes;
   private final Queue small = new Queue(64);
   private final Queue large = new Queue(2);
-  private final Queue background = new Queue(8);
+  private final Queue background = new Queue(32);
 
   public ValueReads(
       Device device,

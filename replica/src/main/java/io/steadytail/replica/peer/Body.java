@@ -26,7 +26,10 @@ public sealed interface Body {
 
   /** Asks for the current items of some keys. */
   record Fetch(List<byte[]> keys, Work work) implements Body {
-    public static final int MAX_KEYS = 32;
+    public static final int MAX_KEYS = 128;
+
+    /** The most that a node of an earlier release serves. It answers more with {@link Noted}. */
+    public static final int FEW_KEYS = 32;
   }
 
   /** Answers a hello, and any call that the receiver won't serve now. */
