@@ -97,9 +97,22 @@ public final class LsmStore implements Store, AutoCloseable {
     byte[] value = ref == Index.NONE ? null : cached(ref, work);
     if (value != null || ref == Index.NONE || entries.valueBytes(ref) == Entry.TOMBSTONE) {
       done.accept(value);
-    } else {
+    } else if (work == Work.FOREGROUND) {
       parts.reads.read(StoredValue.of(partition, entries, ref), work, deadlineNanos, done);
+    } else {
+      parts.readAhead.read(StoredValue.of(partition, entries, ref), work, deadlineNanos, done);
     }
+  }
+
+  @Override
+  public void expectCopies(List<Integer> partitions) {
+    parts.readAhead.expect(partitions);
+  }
+
+  @Override
+  public boolean isReadAhead(int partition, byte[] key) {
+    int ref = index.find(partition, key);
+    return ref != Index.NONE && parts.readAhead.serves(StoredValue.of(partition, entries, ref));
   }
 
   @Override

@@ -35,6 +35,17 @@ public interface Store {
   void readValue(
       int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done);
 
+  /**
+   * Says that all values of these partitions will soon be read in the background, in place of any
+   * that were named before. Small ones may then be read ahead, and kept on the heap meanwhile.
+   */
+  default void expectCopies(List<Integer> partitions) {}
+
+  /** Whether a background read of this key's value is paced by the store, or needs no disk. */
+  default boolean isReadAhead(int partition, byte[] key) {
+    return false;
+  }
+
   /** Stores an item unless one as new is accepted. An equal version replaces a damaged value. */
   Put put(int partition, Item item, Work work);
 

@@ -73,6 +73,7 @@ final class Upkeep {
     diskErrors = errors;
     parts.log.tick();
     parts.ahead.tick();
+    parts.readAhead.tick();
     parts.cleaner.tick();
     ticksSinceFlush++;
     if (((parts.space.isFull() || ticksSinceFlush >= SOON_TICKS) && tailHoldsFinishedSegment())

@@ -47,6 +47,10 @@ final class Holdings {
     return byPartition[map.partitionOf(key)];
   }
 
+  int shardCount() {
+    return shardCount;
+  }
+
   List<Replica> all() {
     return all;
   }

@@ -59,7 +59,7 @@ final class Round {
   /** Some source must remain. */
   void pullNext(Order order, BooleanSupplier wanted, Listener listener) {
     List<Integer> left = remaining(order.sources());
-    int source = sourceFailed ? left.get(turn % left.size()) : load.leastBusy(left, turn);
+    int source = choose(left);
     load.began(source);
     new Pull(
             partition,
@@ -82,5 +82,15 @@ final class Round {
               listener.ended(source, counts);
             })
         .start();
+  }
+
+  private int choose(List<Integer> left) {
+    if (sourceFailed) {
+      return left.get(turn % left.size());
+    }
+    boolean rebuilding = partition.state.bad && !partition.isNewcomer();
+    return rebuilding
+        ? load.unlessFarBusier(RebuildForecast.firstSource(partition.id, left), left)
+        : load.leastBusy(left, turn);
   }
 }

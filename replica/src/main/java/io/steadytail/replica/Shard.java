@@ -37,6 +37,7 @@ public final class Shard implements ShardReplicas, Receiver {
   private final Acknowledgements acknowledgements;
   private final Scans scans;
   private final Source source;
+  private final RebuildForecast forecast;
   private final Healer healer;
   private final HotKeys hotKeys;
   private final Inbox inbox;
@@ -69,6 +70,7 @@ public final class Shard implements ShardReplicas, Receiver {
     this.acknowledgements = new Acknowledgements(shard, holdups);
     this.scans = new Scans(store, holdups);
     this.source = new Source(shard);
+    this.forecast = new RebuildForecast(shard);
     this.healer = new Healer(shard);
     this.hotKeys = new HotKeys(loop.random());
     this.inbox = new Inbox(loop, store, this::replicaOf, this::serve);
@@ -210,6 +212,7 @@ public final class Shard implements ShardReplicas, Receiver {
     } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
       Replica replica = held.learn(call);
       if (replica != null) {
+        forecast.note(call, held.shardCount());
         source.serve(link, replica, call);
       } else if (!(call.body() instanceof Body.News)) {
         link.send(

@@ -84,12 +84,19 @@ final class Source {
   }
 
   private Cost costOf(Partition partition, Body.Fetch fetch) {
+    int reads = 0;
+    long readBytes = 0;
     long bytes = 0;
     for (byte[] key : fetch.keys()) {
       Entry entry = store.get(partition.id, key);
-      bytes += entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
+      int valueBytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
+      bytes += valueBytes;
+      if (!store.isReadAhead(partition.id, key)) {
+        reads++;
+        readBytes += valueBytes;
+      }
     }
-    return new Cost(fetch.keys().size(), bytes, 0, bytes);
+    return new Cost(reads, readBytes, 0, bytes);
   }
 
   private void fetch(Link link, Partition partition, Exchange call, Body.Fetch fetch) {

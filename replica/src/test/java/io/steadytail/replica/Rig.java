@@ -13,6 +13,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** One partition on three real shards, a spare fourth, and a probe that speaks to each directly. */
@@ -56,13 +58,31 @@ final class Rig {
   final List<String> moveReports = new ArrayList<>();
 
   private final Network probe = network.attach(world.newLoop(), "probe");
+  private final ReplicaSettings settings;
   private ClusterMap map;
+
+  /** What a shard makes of each call that it gets. */
+  UnaryOperator<Message> received = message -> message;
 
   Rig() {
     this(1);
   }
 
   Rig(int partitions) {
+    this(partitions, FAST.pageEntries());
+  }
+
+  Rig(int partitions, int pageEntries) {
+    settings =
+        new ReplicaSettings(
+            FAST.pingInterval(),
+            FAST.retryInterval(),
+            FAST.repairInterval(),
+            FAST.sealAfter(),
+            FAST.eraInterval(),
+            FAST.rescanInterval(),
+            pageEntries,
+            FAST.missingKeysBudget());
     network.useCodecs(List.of(new QuorumCodec(), new PeerCodec()));
     TreeMap<Integer, Member> members = new TreeMap<>();
     hosts().forEach(host -> members.put(host.id, host.member(Member.Status.ACTIVE)));
@@ -74,6 +94,10 @@ final class Rig {
             Collections.nCopies(partitions, Placement.stable(1, List.of(1, 2, 3))));
     hosts().forEach(host -> host.start(true));
     awaitWhole(a, b, c);
+  }
+
+  int partitionOf(Item item) {
+    return map.partitionOf(item.key());
   }
 
   Placement placement() {
@@ -215,16 +239,9 @@ final class Rig {
       UnlimitedPacer pacer = new UnlimitedPacer(loop);
       LsmStore.open(loop, disk.mount(loop), pacer, EngineSettings.tiny(), map.clusterId(), this);
       await(() -> store != null);
-      shard =
-          new Shard(
-              id,
-              0,
-              loop,
-              network.attach(loop, new Endpoint(name, 1, 0)),
-              store,
-              pacer,
-              FAST,
-              this);
+      Network attached = network.attach(loop, new Endpoint(name, 1, 0));
+      shard = new Shard(id, 0, loop, attached, store, pacer, settings, this);
+      attached.listen((link, message) -> shard.onMessage(link, received.apply(message)));
       if (founding) {
         shard.found(map, () -> {});
       }

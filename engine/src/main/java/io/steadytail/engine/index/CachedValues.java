@@ -23,9 +23,13 @@ public final class CachedValues {
     return cacheRef == ValueCache.NONE ? null : cache.get(cacheRef, countsAsHit);
   }
 
+  public boolean holds(int ref) {
+    return entries.cacheRef(ref) != ValueCache.NONE;
+  }
+
   /** Takes a value that a client had to read from the disk. */
   public void offer(int partition, int ref, int tag, byte[] value) {
-    if (entries.cacheRef(ref) == ValueCache.NONE) {
+    if (!holds(ref)) {
       boolean missedBefore = entries.wasMissed(ref);
       entries.setMissed(ref, !missedBefore);
       entries.setCacheRef(
@@ -53,7 +57,7 @@ public final class CachedValues {
 
   /** Call it before an entry is removed. */
   void forget(int ref) {
-    if (entries.cacheRef(ref) != ValueCache.NONE) {
+    if (holds(ref)) {
       cache.free(entries.cacheRef(ref));
     }
   }

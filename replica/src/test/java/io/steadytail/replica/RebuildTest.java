@@ -1,0 +1,72 @@
+package io.steadytail.replica;
+
+import static io.steadytail.replica.Rig.item;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Store;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An empty disk is filled with many small values. */
+class RebuildTest {
+  private static final int KEYS = 20_000;
+
+  private final Rig rig = new Rig(64, 256);
+
+  @BeforeEach
+  void fillTwoAndWipeTheThird() {
+    rig.c.crash();
+    for (int key = 0; key < KEYS; key++) {
+      Item item = item("key" + key, 1, "v" + key);
+      for (Rig.Host host : List.of(rig.a, rig.b)) {
+        assertThat(host.store.put(rig.partitionOf(item), item, Work.REPAIR))
+            .isEqualTo(Store.Put.ACCEPTED);
+      }
+      if (key % 200 == 199) {
+        long stored = key + 1L;
+        rig.await(() -> rig.a.status().values() == stored && rig.b.status().values() == stored);
+      }
+    }
+    rig.idle();
+    rig.c.disk.wipe();
+  }
+
+  @Test
+  void sourcesReadManyValuesAtOnce() {
+    rebuild();
+    assertThat(rig.a.store.stats().valueDiskReads() + rig.b.store.stats().valueDiskReads())
+        .isLessThan(KEYS / 3);
+  }
+
+  @Test
+  void aSourceOfAnEarlierReleaseIsAskedForFewKeysAtATime() {
+    List<Exchange> refused = new ArrayList<>();
+    // Such a source treats a larger fetch just as it treats a hello.
+    rig.received =
+        message ->
+            message instanceof Exchange call
+                    && call.body() instanceof Body.Fetch fetch
+                    && fetch.keys().size() > Body.Fetch.FEW_KEYS
+                    && refused.add(call)
+                ? new Exchange(
+                    call.from(), call.partition(), call.call(), call.standing(), new Body.Hello())
+                : message;
+    rebuild();
+    assertThat(refused).hasSizeBetween(1, 24);
+  }
+
+  private void rebuild() {
+    rig.c.start();
+    rig.awaitWhole(rig.c);
+    assertThat(rig.c.status().values()).isEqualTo(KEYS);
+    for (int key = 0; key < KEYS; key += 97) {
+      assertThat(rig.c.value("key" + key)).isEqualTo("v" + key);
+    }
+  }
+}
