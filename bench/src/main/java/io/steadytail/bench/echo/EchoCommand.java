@@ -11,9 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Stands in for one node. */
-@Command(
-    name = "echo",
-    description = "Answers load --via echo for a while, to show a network's floor.")
+@Command(name = "echo", description = "Answers load --via echo, to show a network's floor.")
 public final class EchoCommand implements Callable<Integer> {
   @Option(names = "--host", description = "Where to listen (default: 127.0.0.1).")
   String host = "127.0.0.1";
@@ -21,8 +19,8 @@ public final class EchoCommand implements Callable<Integer> {
   @Option(names = "--port", required = true)
   int port;
 
-  @Option(names = "--seconds", description = "When to stop (default: 600).")
-  int seconds = 600;
+  @Option(names = "--seconds", description = "When to stop (default: when it is killed).")
+  int seconds = Integer.MAX_VALUE;
 
   @Override
   public Integer call() throws InterruptedException {

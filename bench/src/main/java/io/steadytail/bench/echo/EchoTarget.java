@@ -22,6 +22,7 @@ public final class EchoTarget implements Target {
   private static final int REQUEST_BYTES = 40;
   private static final int REPLY_BYTES = 64;
   private static final int VALUE_BYTES = 1024;
+  private static final int CONNECT_MILLIS = 3000;
 
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<List<Caller>> callers = new ArrayList<>();
@@ -98,13 +99,14 @@ public final class EchoTarget implements Target {
     int first = hash / loops.size();
     loops
         .get(lane)
-        .execute(
+        .submit(
             () ->
                 action.accept(
                     List.of(
                         all.get(first % all.size()),
                         all.get((first + 1) % all.size()),
-                        all.get((first + 2) % all.size()))));
+                        all.get((first + 2) % all.size()))),
+            false);
   }
 
   /** A task that acts the second time that it runs, as a quorum does. */
@@ -117,12 +119,18 @@ public final class EchoTarget implements Target {
     };
   }
 
-  private static Caller connect(NettyLoop loop, InetSocketAddress server) {
+  private Caller connect(NettyLoop loop, InetSocketAddress server) {
     Channel channel = new EpollSocketChannel();
     Caller caller = new Caller(loop, channel);
     channel.pipeline().addLast(caller);
     loop.eventLoop().register(channel).syncUninterruptibly();
-    channel.connect(server).syncUninterruptibly();
+    channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    Throwable failure = channel.connect(server).awaitUninterruptibly().cause();
+    if (failure != null) {
+      close();
+      throw new IllegalStateException(
+          "no echo server answers at " + server.getHostString() + ":" + server.getPort(), failure);
+    }
     return caller;
   }
 
