@@ -2,7 +2,6 @@ package io.steadytail.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.steadytail.protocol.net.Bulky;
@@ -15,33 +14,28 @@ import org.jspecify.annotations.Nullable;
  * The frames of one socket. An idle one holds no buffer, and all that a busy one holds beyond the
  * current turn counts against its loop's {@link BufferBudget}.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
 abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final int MAX_UNSENT_BYTES = 16 << 20;
 
   /** More than this in one system call saves nothing, and keeps the peer waiting. */
   private static final int FLUSH_EARLY_BYTES = 60 << 10;
 
-  private static final int MIN_BUFFER_BYTES = 2048;
-
   final NettyLoop loop;
   final Channel channel;
   private final Codecs codecs;
   private final ClusterId cluster;
   private final BufferBudget.Account account;
-  private final Runnable flushAtEndOfTurn = this::endTurn;
 
   private final PieceSender largeOut;
   private final PieceReceiver largeIn = new PieceReceiver();
   private final FrameInput input;
   private final Consumer<ByteBuf> frameReader = this::readFrame;
-  private @Nullable ByteBuf output;
-  private int nextOutputBytes = MIN_BUFFER_BYTES;
-  private long unsentBytes;
+  private final FrameOutput output;
   private boolean lastWasLarge;
   private boolean sendsPieces;
   private boolean pieceDue;
-  private boolean flushDue;
+
   private boolean paused;
   private boolean closed;
 
@@ -56,6 +50,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     largeOut = new PieceSender(codecs);
     input = new FrameInput(channel.alloc());
+    output = new FrameOutput(loop, channel, this::settleAccount, this::sent);
     account = loop.buffers().open(this::close);
   }
 
@@ -87,8 +82,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   final boolean write(Message message) {
     if (closed
-        || unsentBytes >= MAX_UNSENT_BYTES
-        || (lastWasLarge && holdsBackLarge(unsentBytes))) {
+        || output.unsentBytes() >= MAX_UNSENT_BYTES
+        || (lastWasLarge && holdsBackLarge(output.unsentBytes()))) {
       return false;
     }
     if (!toldCluster && cluster.get() != null) {
@@ -103,9 +98,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     // Only encoding shows a size. Large messages have links of their own, so the last one is a
     // guide.
     lastWasLarge = out.writerIndex() - start >= Frames.LARGE_BYTES;
-    if (lastWasLarge && holdsBackLarge(unsentBytes)) {
-      output = channel.alloc().directBuffer(start).writeBytes(out, 0, start);
-      out.release();
+    if (lastWasLarge && holdsBackLarge(output.unsentBytes())) {
+      output.keepOnly(start);
       return false;
     }
     if (out.readableBytes() >= FLUSH_EARLY_BYTES) {
@@ -115,7 +109,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean writeInPieces(Bulky message) {
-    long waitingBytes = unsentBytes + largeOut.heldBytes();
+    long waitingBytes = output.unsentBytes() + largeOut.heldBytes();
     if (waitingBytes >= MAX_UNSENT_BYTES || holdsBackLarge(waitingBytes)) {
       return false;
     }
@@ -127,7 +121,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** A piece waits until the socket has taken everything before it. */
   private void schedulePiece() {
-    if (!pieceDue && unsentBytes == 0 && largeOut.heldBytes() > 0) {
+    if (!pieceDue && output.unsentBytes() == 0 && largeOut.heldBytes() > 0) {
       pieceDue = true;
       loop.schedule(PieceSender.GAP_NANOS, this::sendPiece);
     }
@@ -138,20 +132,13 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     if (!closed) {
       largeOut.writeNext(output());
       flush();
-      sent(0);
+      sent();
     }
   }
 
   /** The buffer that leaves at the end of this turn. */
   final ByteBuf output() {
-    if (output == null) {
-      output = channel.alloc().directBuffer(nextOutputBytes);
-      if (!flushDue) {
-        flushDue = true;
-        loop.atEndOfTurn(flushAtEndOfTurn);
-      }
-    }
-    return output;
+    return output.batch();
   }
 
   /** The cluster's id, for a caller that is about to send it. */
@@ -185,38 +172,15 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  private void endTurn() {
-    flushDue = false;
-    flush();
-  }
-
   final void flush() {
-    ByteBuf out = output;
-    if (out == null) {
-      return;
-    }
-    output = null;
-    int bytes = out.capacity();
-    // Growing a buffer copies it, so the size follows the largest of the recent batches.
-    nextOutputBytes =
-        Math.clamp(
-            Math.max(2L * out.readableBytes(), nextOutputBytes - nextOutputBytes / 16),
-            MIN_BUFFER_BYTES,
-            64 << 10);
-    ChannelFuture written = channel.writeAndFlush(out);
-    if (!written.isDone()) {
-      unsentBytes += bytes;
-      written.addListener(_ -> sent(bytes));
-      settleAccount();
-    }
+    output.flush();
   }
 
-  private void sent(int bytes) {
-    unsentBytes -= bytes;
+  private void sent() {
     account.progressed();
     settleAccount();
     schedulePiece();
-    if (paused && !shouldPause(unsentBytes, largeOut.heldBytes())) {
+    if (paused && !shouldPause(output.unsentBytes(), largeOut.heldBytes())) {
       paused = false;
       loop.execute(this::resume);
     }
@@ -229,7 +193,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private void settleAccount() {
     account.hold(
-        closed ? 0 : unsentBytes + input.heldBytes() + largeOut.heldBytes() + largeIn.heldBytes());
+        closed
+            ? 0
+            : output.unsentBytes()
+                + input.heldBytes()
+                + largeOut.heldBytes()
+                + largeIn.heldBytes());
   }
 
   @Override
@@ -241,7 +210,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private void readFrames() {
     while (!closed && input.hasLength()) {
-      if (shouldPause(unsentBytes, largeOut.heldBytes())) {
+      if (shouldPause(output.unsentBytes(), largeOut.heldBytes())) {
         paused = true;
         channel.config().setAutoRead(false);
         break;

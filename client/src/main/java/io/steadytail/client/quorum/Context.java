@@ -26,6 +26,7 @@ public final class Context {
   final ReplicaChoice choice;
   final Hedges hedges;
   final Budget retries;
+  final LostCalls lostCalls;
   final Alarms alarms;
 
   private final BusySpell spell = new BusySpell();
@@ -41,6 +42,7 @@ public final class Context {
     choice = new ReplicaChoice(settings);
     hedges = new Hedges(settings.hedging(), patience, counters, loop.nowNanos());
     retries = Budget.forRetries(loop.nowNanos());
+    lostCalls = new LostCalls(patience, retries);
     alarms = new Alarms(loop);
   }
 

@@ -68,6 +68,20 @@ final class Hedges {
     }
   }
 
+  /** Asks the third voter instead of one that has taken this long, outside the budget. */
+  static void askThirdAfter(Operation<?> operation, Seats seats, long nanos, Count why, long now) {
+    for (Seat late : seats.all) {
+      if (!operation.background
+          && late.call != null
+          && !late.hedged
+          && now - late.call.sentNanos() >= nanos) {
+        Seat third = seats.pick(seats.responsive(now) & ~seats.voted(), Kind.VERSION, now);
+        late.hedged =
+            third != null && third.declined == null && operation.askToVote(third, why, now);
+      }
+    }
+  }
+
   private boolean isWorthIt(Seat target, long waitedNanos, boolean frozen, long now) {
     return hedging == Hedging.UNBUDGETED
         || (frozen ? 1 : LEAST_GAIN) * target.peer.valueNanos(now) < (double) waitedNanos;

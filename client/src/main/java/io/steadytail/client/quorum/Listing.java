@@ -68,7 +68,7 @@ final class Listing extends Operation<Listing.Page> {
   /** A scan sends nothing that proves a replica dead, so it goes by its own wait. */
   @Override
   void hedge(Seats seats, long now) {
-    askThirdAfter(seats, context.patience.deadNanos(), Count.REPLACEMENTS, now);
+    Hedges.askThirdAfter(this, seats, context.patience.deadNanos(), Count.REPLACEMENTS, now);
   }
 
   @Override

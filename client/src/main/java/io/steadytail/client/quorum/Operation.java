@@ -5,7 +5,6 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
-import io.steadytail.client.tail.Patience;
 import io.steadytail.client.tail.Route;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
@@ -23,9 +22,6 @@ abstract class Operation<T extends @Nullable Object> {
 
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
-
-  /** A large value gets the time that it takes at 2 MB/s before it is sent again. */
-  private static final long NANOS_PER_BYTE = 500;
 
   final Context context;
   final int slot;
@@ -115,7 +111,9 @@ abstract class Operation<T extends @Nullable Object> {
   final void wake(long now) {
     Seats seats = current;
     if (!done && seats != null && now - deadlineNanos < 0) {
-      giveUpOnCalls(seats, now);
+      for (Seat seat : seats.all) {
+        context.lostCalls.consider(this, seat, now);
+      }
       hedge(seats, now);
     }
     advance(now);
@@ -176,19 +174,6 @@ abstract class Operation<T extends @Nullable Object> {
     for (Seat seat : seats.all) {
       if (seat.isFree(now) && (again || seat.stamp == null)) {
         askToVote(seat, Count.STAMP_RETRIES, now);
-      }
-    }
-  }
-
-  /** Asks the third voter instead of one that has taken this long. */
-  final void askThirdAfter(Seats seats, long nanos, Count why, long now) {
-    for (Seat late : seats.all) {
-      if (!background
-          && late.call != null
-          && !late.hedged
-          && now - late.call.sentNanos() >= nanos) {
-        Seat third = seats.pick(seats.responsive(now) & ~seats.voted(), Kind.VERSION, now);
-        late.hedged = third != null && third.declined == null && askToVote(third, why, now);
       }
     }
   }
@@ -297,34 +282,6 @@ abstract class Operation<T extends @Nullable Object> {
       fail(Failure.FORBIDDEN, "this user may not do that");
     } else if (seat.isHopeless() && Integer.bitCount(seats.where(each -> !each.isHopeless())) < 2) {
       fail(Failure.REFUSED, Diagnosis.of(seats, now));
-    }
-  }
-
-  /** Frees the seats whose replies won't come. Only a loss, which is a guess, is budgeted. */
-  private void giveUpOnCalls(Seats seats, long now) {
-    Patience patience = context.patience;
-    for (Seat seat : seats.all) {
-      Call call = seat.call;
-      if (call == null || (call.isOpen() && !patience.isLate(call, now))) {
-        continue;
-      }
-      long waited = now - call.sentNanos();
-      long lostNanos =
-          (patience.lostNanos() + NANOS_PER_BYTE * bytes())
-              << (Math.min(seat.unanswered - 1, 3) + (background ? 2 : 0));
-      if (call.isOpen() && isTransferring(call, now) && !seat.peer.isDead(now)) {
-        continue;
-      }
-      seat.peer.noteLate(call, now);
-      if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.isDead(now))) {
-        cause = Count.REPLACEMENTS;
-        seat.call = null;
-        seat.restUntilNanos = call.isOpen() ? call.sentNanos() + lostNanos : now;
-      } else if (waited >= lostNanos
-          && (call.kind() == Kind.VERSION || context.retries.trySpend(now))) {
-        cause = Count.RESENDS;
-        seat.call = null;
-      }
     }
   }
 

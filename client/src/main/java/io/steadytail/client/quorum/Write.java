@@ -176,7 +176,7 @@ public final class Write extends Operation<Boolean> {
   @Override
   void hedge(Seats seats, long now) {
     if (item == null && context.settings.hedging() != Hedging.OFF) {
-      askThirdAfter(seats, context.patience.frozenNanos(), Count.WRITE_HEDGES, now);
+      Hedges.askThirdAfter(this, seats, context.patience.frozenNanos(), Count.WRITE_HEDGES, now);
     }
   }
 }
