@@ -18,6 +18,7 @@ public final class Coordinator implements Operations {
   private final boolean background;
   private final boolean copies;
   private final SharedReads valueReads;
+  private final SharedPuts puts;
 
   public Coordinator(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this(new Context(loop, network, maps, settings), false, false);
@@ -28,7 +29,10 @@ public final class Coordinator implements Operations {
     this.context = context;
     this.background = background;
     this.copies = copies;
-    valueReads = new SharedReads(context.loop(), this::readValue, context::onSharedRead);
+    valueReads =
+        new SharedReads(
+            context.loop(), this::readValue, () -> context.onShared(Count.SHARED_READS));
+    puts = new SharedPuts(context.loop(), this::write, () -> context.onShared(Count.SHARED_PUTS));
   }
 
   /**
@@ -58,14 +62,7 @@ public final class Coordinator implements Operations {
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Sizes.checkKey(key);
     Sizes.checkValue(value);
-    Write.start(
-        context,
-        copies ? Sizes.detach(key, value) : key,
-        copies ? Sizes.detach(value, value) : value,
-        expiry,
-        background,
-        deadlineNanos,
-        outcome);
+    puts.put(key, copies ? Sizes.detach(value, value) : value, expiry, deadlineNanos, outcome);
   }
 
   @Override
@@ -87,6 +84,11 @@ public final class Coordinator implements Operations {
   private void readValue(
       byte[] key, int callers, long deadlineNanos, Outcome<@Nullable Found> outcome) {
     Read.start(context, key, true, callers, background, deadlineNanos, outcome);
+  }
+
+  private void write(
+      byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
+    Write.start(context, key, value, expiry, background, deadlineNanos, outcome);
   }
 
   public CoordinatorStats stats() {

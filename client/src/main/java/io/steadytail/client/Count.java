@@ -5,6 +5,7 @@ public enum Count {
   READS("Quorum reads begun"),
   SHARED_READS("Reads of a hot key that shared another's quorum read"),
   WRITES("Puts and deletes begun"),
+  SHARED_PUTS("Puts of a hot key that were overwritten in the client"),
   SCANS("Scan pages begun"),
   REFUSED("Operations that failed without being applied"),
   UNCERTAIN("Writes whose outcome is unknown"),

@@ -3,6 +3,7 @@ package io.steadytail.client;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Sharers.Caller;
 import io.steadytail.core.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,8 +34,6 @@ final class SharedReads {
     void read(byte[] key, int callers, long deadlineNanos, Outcome<@Nullable Found> outcome);
   }
 
-  private record Caller(long deadlineNanos, Outcome<@Nullable Found> outcome) {}
-
   SharedReads(Loop loop, Reader reader, Runnable onShared) {
     this.loop = loop;
     this.reader = reader;
@@ -55,14 +54,14 @@ final class SharedReads {
         loop.execute(flight::startNext);
       }
       waiting++;
-      flight.next.add(new Caller(deadlineNanos, outcome));
+      flight.next.add(new Caller<>(deadlineNanos, outcome));
     }
   }
 
   /** The reads of one key that are under way. */
   private final class Flight {
     private final ByteBuffer key;
-    private List<Caller> next = new ArrayList<>();
+    private List<Caller<@Nullable Found>> next = new ArrayList<>();
     private int reads;
     private long lastDeadlineNanos;
 
@@ -104,73 +103,14 @@ final class SharedReads {
 
     void startNext() {
       if (!next.isEmpty()) {
-        List<Caller> callers = next;
+        List<Caller<@Nullable Found>> callers = next;
         next = new ArrayList<>();
         waiting -= callers.size();
-        var sharers = new Sharers(callers);
-        start(callers.size(), callers.getLast().deadlineNanos(), sharers);
-      }
-    }
-  }
-
-  /**
-   * Those who get one read's outcome. It runs to the last of their deadlines, and each leaves at
-   * its own. Run to the first, it would be doomed under overload, and so would each next one.
-   */
-  private final class Sharers implements Outcome<@Nullable Found> {
-    private final List<Caller> callers;
-    private int first;
-    private Loop.@Nullable Timer timer;
-
-    Sharers(List<Caller> callers) {
-      this.callers = callers;
-      callers.sort((a, b) -> Long.signum(a.deadlineNanos() - b.deadlineNanos()));
-      for (int i = 1; i < callers.size(); i++) {
-        onShared.run();
-      }
-      failOverdue();
-    }
-
-    @Override
-    public void succeeded(@Nullable Found found) {
-      // Each gets its own array, in its own task, so that no caller's mistake reaches another.
-      for (Caller caller : allButLast()) {
-        Found copy = copy(found);
-        loop.execute(() -> caller.outcome().succeeded(copy));
-      }
-      callers.getLast().outcome().succeeded(found);
-    }
-
-    @Override
-    public void failed(Failure failure, String reason) {
-      for (Caller caller : allButLast()) {
-        loop.execute(() -> caller.outcome().failed(failure, reason));
-      }
-      callers.getLast().outcome().failed(failure, reason);
-    }
-
-    private List<Caller> allButLast() {
-      if (timer != null) {
-        timer.cancel();
-      }
-      return callers.subList(first, callers.size() - 1);
-    }
-
-    /** The read itself keeps the last caller's deadline. */
-    private void failOverdue() {
-      long now = loop.nowNanos();
-      for (; first < callers.size() - 1; first++) {
-        Caller caller = callers.get(first);
-        if (caller.deadlineNanos() - now > 0) {
-          timer = loop.schedule(caller.deadlineNanos() - now, this::failOverdue);
-          return;
+        for (int i = 1; i < callers.size(); i++) {
+          onShared.run();
         }
-        loop.execute(
-            () ->
-                caller
-                    .outcome()
-                    .failed(
-                        Failure.REFUSED, "the deadline passed while a hot key's read was shared"));
+        var sharers = new Sharers<@Nullable Found>(loop, callers, SharedReads::copy);
+        start(callers.size(), sharers.deadlineNanos(), sharers);
       }
     }
   }

@@ -42,16 +42,7 @@ class LinearizabilityTest {
   void noOperationGoesBackOnAnEarlierOne(long seed) {
     Rig rig = new Rig(CoordinatorSettings.defaults(), seed);
     RandomGenerator random = rig.world.newRandom();
-    Map<String, Version> versions = new HashMap<>();
-    rig.network.addFilter(
-        (_, _, message, _) -> {
-          if (message instanceof Request.Write write) {
-            Version earlier =
-                versions.put(new String(write.item().value(), UTF_8), write.item().version());
-            assertThat(earlier).isIn(null, write.item().version());
-          }
-          return true;
-        });
+    Map<String, Version> versions = versionsOnTheWire(rig);
     List<Coordinator> coordinators = coordinators(rig);
     misbehave(rig, random);
 
@@ -73,7 +64,7 @@ class LinearizabilityTest {
     }
     rig.world.runFor(Duration.ofSeconds(2));
 
-    List<Effect> effects = new ArrayList<>();
+    List<Effect> effects = effectsOf(reads, versions);
     for (int i = 0; i < writes.size(); i++) {
       var write = writes.get(i);
       assertThat(write.ended).isTrue();
@@ -82,6 +73,94 @@ class LinearizabilityTest {
         effects.add(new Effect(write, versions.get("w" + i), true));
       }
     }
+    assertThat(
+            reads.stream()
+                .filter(read -> read.failure != null && !read.reason.contains("overloaded")))
+        .extracting(read -> read.reason)
+        .isEmpty();
+    assertThat(effects).hasSizeGreaterThan(300);
+    for (Effect earlier : effects) {
+      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
+    }
+  }
+
+  /**
+   * A put that was overwritten in its client has no version, so it stands for the newest before it.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPutThatWasNeverSentStillHidesAllThatEndedBeforeIt(long seed) {
+    Rig rig = new Rig(CoordinatorSettings.defaults(), seed);
+    RandomGenerator random = rig.world.newRandom();
+    Map<String, Version> versions = versionsOnTheWire(rig);
+    List<Coordinator> coordinators = coordinators(rig);
+    misbehave(rig, random);
+
+    List<Rig.Heard<Found>> reads = new ArrayList<>();
+    List<Rig.Heard<Boolean>> writes = new ArrayList<>();
+    for (int burst = 0; burst < 40; burst++) {
+      Coordinator coordinator = coordinators.get(random.nextInt(coordinators.size()));
+      for (int i = random.nextInt(3 * SharedPuts.MOST_AT_ONCE); i > 0; i--) {
+        long deadline = rig.world.nowNanos() + 20 * MILLI + random.nextLong(MILLI / 10);
+        writes.add(rig.new Heard<>());
+        coordinator.put(
+            KEY, Rig.bytes("w" + (writes.size() - 1)), Expiry.NEVER, deadline, writes.getLast());
+        rig.world.runFor(Duration.ofNanos(random.nextLong(MILLI / 10)));
+      }
+      for (Coordinator reader : coordinators) {
+        rig.world.runFor(Duration.ofNanos(random.nextLong(5 * MILLI)));
+        reads.add(rig.new Heard<>());
+        reader.read(KEY, true, rig.deadline(), reads.getLast());
+      }
+    }
+    rig.world.runFor(Duration.ofSeconds(2));
+
+    List<Effect> effects = effectsOf(reads, versions);
+    List<Rig.Heard<Boolean>> overwritten = new ArrayList<>();
+    for (int i = 0; i < writes.size(); i++) {
+      var write = writes.get(i);
+      Version version = versions.get("w" + i);
+      assertThat(write.ended).isTrue();
+      assertThat(write.failure).isNotEqualTo(version == null ? Failure.UNCERTAIN : Failure.REFUSED);
+      if (write.failure == null && version == null) {
+        overwritten.add(write);
+      } else if (write.failure == null) {
+        effects.add(new Effect(write, version, true));
+      }
+    }
+    assertThat(overwritten).isNotEmpty();
+    for (var write : overwritten) {
+      Version hidden =
+          effects.stream()
+              .filter(earlier -> follows(write, earlier.operation))
+              .map(Effect::version)
+              .max(Version::compareTo)
+              .orElse(Version.ABSENT);
+      assertThat(effects)
+          .noneMatch(later -> follows(later.operation, write) && hidden.isAtLeast(later.version));
+    }
+    for (Effect earlier : effects) {
+      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
+    }
+  }
+
+  private static Map<String, Version> versionsOnTheWire(Rig rig) {
+    Map<String, Version> versions = new HashMap<>();
+    rig.network.addFilter(
+        (_, _, message, _) -> {
+          if (message instanceof Request.Write write) {
+            Version earlier =
+                versions.put(new String(write.item().value(), UTF_8), write.item().version());
+            assertThat(earlier).isIn(null, write.item().version());
+          }
+          return true;
+        });
+    return versions;
+  }
+
+  private static List<Effect> effectsOf(
+      List<Rig.Heard<Found>> reads, Map<String, Version> versions) {
+    List<Effect> effects = new ArrayList<>();
     for (var read : reads) {
       assertThat(read.ended).isTrue();
       if (read.failure == null) {
@@ -94,15 +173,11 @@ class LinearizabilityTest {
                 false));
       }
     }
-    assertThat(
-            reads.stream()
-                .filter(read -> read.failure != null && !read.reason.contains("overloaded")))
-        .extracting(read -> read.reason)
-        .isEmpty();
-    assertThat(effects).hasSizeGreaterThan(300);
-    for (Effect earlier : effects) {
-      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
-    }
+    return effects;
+  }
+
+  private static boolean follows(Rig.Heard<?> later, Rig.Heard<?> earlier) {
+    return later.startNanos > earlier.startNanos + earlier.tookNanos;
   }
 
   private static List<Coordinator> coordinators(Rig rig) {
@@ -142,7 +217,7 @@ class LinearizabilityTest {
 
   private record Effect(Rig.Heard<?> operation, Version version, boolean wrote) {
     boolean contradicts(Effect earlier) {
-      return operation.startNanos > earlier.operation.startNanos + earlier.operation.tookNanos
+      return follows(operation, earlier.operation)
           && version.compareTo(earlier.version) < (wrote ? 1 : 0);
     }
   }

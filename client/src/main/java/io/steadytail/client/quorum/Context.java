@@ -46,9 +46,9 @@ public final class Context {
     alarms = new Alarms(loop);
   }
 
-  /** A read that shares another's requests still earns its share of retries. */
-  public void onSharedRead() {
-    counters.add(Count.SHARED_READS);
+  /** A call that shares another's requests still earns its share of retries. */
+  public void onShared(Count kind) {
+    counters.add(kind);
     retries.earn(loop.nowNanos());
   }
 

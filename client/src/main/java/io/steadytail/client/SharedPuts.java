@@ -1,0 +1,121 @@
+package io.steadytail.client;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Sharers.Caller;
+import io.steadytail.core.Loop;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what writing a hot key costs its replicas. With several puts of a key under way, further
+ * ones wait for one to end. Then only the last is sent, and it overwrites the others.
+ *
+ * <p>Invariant: a put is overwritten only by one that asks for its version after that put's call,
+ * and succeeds only with it. So it takes effect just before that one, within its own call.
+ */
+final class SharedPuts {
+  static final int MOST_AT_ONCE = 8;
+
+  private static final int MAX_WAITING = 16_384;
+
+  private final Loop loop;
+  private final Writer writer;
+  private final Runnable onShared;
+  private final Map<ByteBuffer, Flight> flights = new HashMap<>();
+  private int waiting;
+
+  /** Starts one quorum write of a value. */
+  interface Writer {
+    void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome);
+  }
+
+  private record Put(byte[] value, Expiry expiry, long deadlineNanos) {}
+
+  SharedPuts(Loop loop, Writer writer, Runnable onShared) {
+    this.loop = loop;
+    this.writer = writer;
+    this.onShared = onShared;
+  }
+
+  void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
+    // A flight outlives its first caller, who may then reuse the array.
+    Flight flight = flights.computeIfAbsent(ByteBuffer.wrap(key.clone()), Flight::new);
+    var put = new Put(value, expiry, deadlineNanos);
+    // A caller waits for another put only if that must end by the caller's own deadline.
+    if (flight.puts < MOST_AT_ONCE
+        || deadlineNanos - flight.lastDeadlineNanos < 0
+        || waiting >= MAX_WAITING) {
+      flight.start(put, outcome);
+    } else {
+      flight.await(put, outcome);
+    }
+  }
+
+  /** The puts of one key that are under way. */
+  private final class Flight {
+    private final ByteBuffer key;
+    private List<Caller<Boolean>> next = new ArrayList<>();
+    private @Nullable Put last;
+    private int puts;
+    private long lastDeadlineNanos;
+
+    Flight(ByteBuffer key) {
+      this.key = key;
+    }
+
+    /** Keeps only the value of the caller who will own the shared put. */
+    void await(Put put, Outcome<Boolean> outcome) {
+      if (last != null) {
+        onShared.run();
+      }
+      if (last == null || put.deadlineNanos() - last.deadlineNanos() >= 0) {
+        last = put;
+      }
+      waiting++;
+      next.add(new Caller<>(put.deadlineNanos(), outcome));
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // It wraps exactly the key.
+    void start(Put put, Outcome<Boolean> outcome) {
+      puts++;
+      lastDeadlineNanos = put.deadlineNanos();
+      writer.put(
+          key.array(),
+          put.value(),
+          put.expiry(),
+          put.deadlineNanos(),
+          new Outcome<>() {
+            @Override
+            public void succeeded(Boolean existed) {
+              onPutEnded();
+              outcome.succeeded(existed);
+            }
+
+            @Override
+            public void failed(Failure failure, String reason) {
+              onPutEnded();
+              outcome.failed(failure, reason);
+            }
+          });
+    }
+
+    private void onPutEnded() {
+      puts--;
+      Put put = last;
+      if (put != null) {
+        List<Caller<Boolean>> callers = next;
+        next = new ArrayList<>();
+        last = null;
+        waiting -= callers.size();
+        start(put, new Sharers<>(loop, callers, existed -> existed));
+      } else if (puts == 0) {
+        flights.remove(key);
+      }
+    }
+  }
+}
