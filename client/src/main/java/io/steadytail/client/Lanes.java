@@ -41,7 +41,8 @@ final class Lanes {
       var loop =
           new NettyLoop("steadytail-client-" + i, cause -> LOG.error("a callback failed", cause));
       networks.add(
-          new NettyNetwork(loop, codecs, cluster, settings.security()).gatheringRequests());
+          new NettyNetwork(loop, codecs, cluster, settings.security())
+              .gatheringRequests(settings.loops()));
     }
     firstNetwork = networks.getFirst();
     follower = new MapFollower(firstNetwork.loop(), firstNetwork, settings.seeds());

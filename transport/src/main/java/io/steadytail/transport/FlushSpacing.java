@@ -6,7 +6,8 @@ import java.util.Arrays;
  * Lets a client loop's requests gather between flushes, when that saves many packets.
  *
  * <p>A packet costs each end as much as ten requests do. So the gap grows with the rate of calls,
- * and where round trips are slow it is at least an eighth of one. A quiet loop never waits.
+ * and where round trips are slow it is at least an eighth of one. With many links it keeps to the
+ * {@link PacketPace}. A quiet loop never waits.
  */
 final class FlushSpacing {
   private static final int GAPS_PER_ROUND_TRIP = 8;
@@ -22,6 +23,12 @@ final class FlushSpacing {
 
   private static final long WINDOW_NANOS = 10_000_000;
 
+  /** Less than this is not worth a timer at the other end. */
+  private static final long LONG_GAP_NANOS = 2_000_000;
+
+  private final PacketPace pace = new PacketPace();
+  private int lastPackets;
+  private boolean lastHurried;
   private long gapForNetworkNanos;
   private long gapForLoadNanos;
   private long lastFlushNanos;
@@ -30,10 +37,11 @@ final class FlushSpacing {
   private boolean hurried;
 
   /** Takes the round trips of the loop's links. The median ignores a few slow or nearby peers. */
-  void onRoundTrips(long[] nanos) {
+  void onRoundTrips(long[] nanos, int loops) {
     Arrays.sort(nanos);
-    long gap = nanos.length == 0 ? 0 : nanos[(nanos.length - 1) / 2] / GAPS_PER_ROUND_TRIP;
-    gapForNetworkNanos = worthwhile(gap, MAX_GAP_FOR_NETWORK_NANOS);
+    long median = nanos.length == 0 ? 0 : nanos[(nanos.length - 1) / 2];
+    gapForNetworkNanos = worthwhile(median / GAPS_PER_ROUND_TRIP, MAX_GAP_FOR_NETWORK_NANOS);
+    pace.onRoundTrip(median, nanos.length, loops);
   }
 
   /**
@@ -47,11 +55,11 @@ final class FlushSpacing {
 
   /** Whether {@link #waitNanos} is worth a look at the clock. */
   boolean isOn() {
-    return gapForNetworkNanos > 0 || gapForLoadNanos > 0 || calls > 0;
+    return gapForNetworkNanos > 0 || gapForLoadNanos > 0 || calls > 0 || pace.isOn();
   }
 
-  /** How long a flush must wait. Zero means that it is taken to happen now. */
-  long waitNanos(long nowNanos) {
+  /** How long a flush of so many packets must wait. Zero means that it is taken to happen now. */
+  long waitNanos(int packets, long nowNanos) {
     long window = nowNanos - windowStartNanos;
     if (window >= WINDOW_NANOS || window < 0) {
       long perSecond = calls * 1_000_000_000 / window;
@@ -60,18 +68,30 @@ final class FlushSpacing {
       calls = 0;
     }
     long since = nowNanos - lastFlushNanos;
-    long gap = hurried ? gapForNetworkNanos : gapNanos();
+    long gap = hurried ? Math.max(gapForNetworkNanos, gapForPacketsNanos(true)) : gapNanos();
     if (since >= 0 && since < gap) {
       return gap - since;
     }
     lastFlushNanos = nowNanos;
+    lastPackets = packets;
+    lastHurried = hurried;
     hurried = false;
     return 0;
   }
 
   /** The least time from one flush to the next. */
   long gapNanos() {
-    return Math.max(gapForNetworkNanos, gapForLoadNanos);
+    return Math.max(gapForPacketsNanos(false), Math.max(gapForNetworkNanos, gapForLoadNanos));
+  }
+
+  /** The gap, if it is long for lack of packets and no thread is blocked. Otherwise zero. */
+  long longGapNanos() {
+    long gap = lastHurried ? 0 : gapForPacketsNanos(false);
+    return gap < LONG_GAP_NANOS ? 0 : gap;
+  }
+
+  private long gapForPacketsNanos(boolean blocked) {
+    return worthwhile(pace.gapNanos(lastPackets, blocked), PacketPace.MAX_GAP_NANOS);
   }
 
   private static long worthwhile(long gapNanos, long mostNanos) {

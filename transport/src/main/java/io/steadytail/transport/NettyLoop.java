@@ -107,9 +107,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** Spaces flushes to suit the round trips of the loop's sockets. Call it on the loop. */
-  public void onRoundTrips(long[] nanos) {
-    spacing.onRoundTrips(nanos);
+  /**
+   * Spaces flushes to suit the round trips of the loop's sockets, in a client with so many {@code
+   * loops}. Call it on the loop, a few times a second.
+   */
+  public void onRoundTrips(long[] nanos, int loops) {
+    spacing.onRoundTrips(nanos, loops);
+  }
+
+  /** See {@link FlushSpacing#longGapNanos}. */
+  long longGapNanos() {
+    return spacing.longGapNanos();
   }
 
   void guarded(Runnable task) {
@@ -175,7 +183,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return;
       }
       boolean spaced = spacing.isOn() && !isShuttingDown();
-      long wait = spaced ? spacing.waitNanos(System.nanoTime()) : 0;
+      long wait = spaced ? spacing.waitNanos(flushes.size(), System.nanoTime()) : 0;
       if (wait == 0) {
         for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {
           guarded(flush);

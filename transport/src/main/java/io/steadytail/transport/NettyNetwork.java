@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final long LOG_GAP_NANOS = 10_000_000_000L;
-  private static final int TICKS_PER_SAMPLE = 10;
+  private static final int TICKS_PER_SAMPLE = 2;
 
   private final NettyLoop loop;
   private final List<Codec> codecList;
@@ -29,7 +29,7 @@ public final class NettyNetwork implements Network {
 
   private @Nullable Receiver listener;
   private boolean ticking;
-  private volatile boolean gathers;
+  private volatile int gatheringLoops;
   private long ticks;
   private long loggedNanos;
   private @Nullable Endpoint refusedBy;
@@ -62,6 +62,11 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public boolean isShortOfPackets() {
+    return loop.longGapNanos() > 0;
+  }
+
+  @Override
   public Network anonymous() {
     return new NettyNetwork(loop, codecList, ClusterId.unknown(), access);
   }
@@ -75,11 +80,11 @@ public final class NettyNetwork implements Network {
   }
 
   /**
-   * Turns on {@link FlushSpacing}, for a loop that only sends requests. A node's replies need none:
-   * they leave in the batches that the requests came in.
+   * Turns on {@link FlushSpacing}, for one of so many {@code loops} that only send requests. A
+   * node's replies need none: they leave in the batches that the requests came in.
    */
-  public NettyNetwork gatheringRequests() {
-    gathers = true;
+  public NettyNetwork gatheringRequests(int loops) {
+    gatheringLoops = loops;
     return this;
   }
 
@@ -131,12 +136,13 @@ public final class NettyNetwork implements Network {
 
   private void tick() {
     dialled.forEach(DialledLink::tick);
-    if (gathers && ++ticks % TICKS_PER_SAMPLE == 0) {
+    if (gatheringLoops > 0 && ++ticks % TICKS_PER_SAMPLE == 0) {
       loop.onRoundTrips(
           dialled.stream()
               .mapToLong(DialledLink::recentRoundTripNanos)
               .filter(nanos -> nanos > 0)
-              .toArray());
+              .toArray(),
+          gatheringLoops);
     }
     loop.schedule(DialledLink.TICK_NANOS, this::tick);
   }

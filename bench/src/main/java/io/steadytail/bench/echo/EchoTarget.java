@@ -38,10 +38,10 @@ public final class EchoTarget implements Target {
               .scheduleAtFixedRate(
                   () ->
                       loop.onRoundTrips(
-                          ofLoop.stream().mapToLong(Caller::roundTripNanos).toArray()),
-                  1,
-                  1,
-                  TimeUnit.SECONDS);
+                          ofLoop.stream().mapToLong(Caller::roundTripNanos).toArray(), threads),
+                  200,
+                  200,
+                  TimeUnit.MILLISECONDS);
     }
   }
 

@@ -8,6 +8,11 @@ public interface Network {
   /** Names who hears from the links that others open to this loop's lane. */
   void listen(Receiver receiver);
 
+  /** Whether requests wait milliseconds for a packet, so that a round costs more than bytes do. */
+  default boolean isShortOfPackets() {
+    return false;
+  }
+
   /** A way out whose links name no cluster, so that the nodes of any cluster answer them. */
   default Network anonymous() {
     return this;
