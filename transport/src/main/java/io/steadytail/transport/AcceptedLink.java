@@ -78,10 +78,11 @@ final class AcceptedLink extends Connection implements Link {
 
   @Override
   void onSignal(int signal, ByteBuf fields) {
-    if (signal != Frames.PING) {
-      throw new IllegalArgumentException("unexpected signal " + signal);
+    switch (signal) {
+      case Frames.PING -> Frames.writeSignal(output(), Frames.PONG);
+      case Frames.NEXT_BATCH -> output.expectFlushIn(Frames.readNextBatchNanos(fields) * 3 / 2);
+      default -> throw new IllegalArgumentException("unexpected signal " + signal);
     }
-    Frames.writeSignal(output(), Frames.PONG);
   }
 
   /** On a slow network a ping can queue behind large frames, so progress is answered too. */

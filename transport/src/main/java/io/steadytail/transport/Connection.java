@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Unhurried;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   final NettyLoop loop;
   final Channel channel;
+  final FrameOutput output;
   private final Codecs codecs;
   private final ClusterId cluster;
   private final BufferBudget.Account account;
@@ -31,9 +33,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private final PieceReceiver largeIn = new PieceReceiver();
   private final FrameInput input;
   private final Consumer<ByteBuf> frameReader = this::readFrame;
-  private final FrameOutput output;
+
   private boolean lastWasLarge;
-  private boolean sendsPieces;
+  private int features;
   private boolean pieceDue;
 
   private boolean paused;
@@ -77,7 +79,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   final void useFeatures(int agreed) {
-    sendsPieces = (agreed & Frames.TAKES_PIECES) != 0;
+    features = agreed;
+  }
+
+  final boolean agreedOn(int feature) {
+    return (features & feature) != 0;
   }
 
   final boolean write(Message message) {
@@ -89,10 +95,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     if (!toldCluster && cluster.get() != null) {
       Frames.writeSignal(output(), Frames.CLUSTER, tellCluster());
     }
-    if (sendsPieces && PieceSender.isLarge(message)) {
+    if (agreedOn(Frames.TAKES_PIECES) && PieceSender.isLarge(message)) {
       return writeInPieces((Bulky) message);
     }
-    ByteBuf out = output();
+    ByteBuf out = message instanceof Unhurried ? output.unhurriedBatch() : output();
     int start = out.writerIndex();
     codecs.writeFrame(message, out);
     // Only encoding shows a size. Large messages have links of their own, so the last one is a
@@ -260,7 +266,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private void readSignal(int signal, ByteBuf fields) {
     if (signal == Frames.CLUSTER) {
       acceptCluster(Frames.readCluster(fields));
-    } else if (signal == Frames.PIECE && sendsPieces) {
+    } else if (signal == Frames.PIECE && agreedOn(Frames.TAKES_PIECES)) {
       largeIn.take(fields);
       account.progressed();
     } else {

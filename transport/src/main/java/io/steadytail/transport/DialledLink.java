@@ -62,6 +62,7 @@ final class DialledLink implements Link {
       return false;
     }
     current.unanswered = true;
+    current.announceGap();
     return current.write(message);
   }
 
@@ -160,8 +161,21 @@ final class DialledLink implements Link {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      new Hello(tellCluster(), to.lane(), network.access().credentials(), Frames.TAKES_PIECES)
+      new Hello(tellCluster(), to.lane(), network.access().credentials(), Frames.ALL_FEATURES)
           .write(output());
+    }
+
+    /** Starts a batch by saying when the next one is due, so that replies can wait for it. */
+    void announceGap() {
+      if (output.isEmpty()
+          && isOpen()
+          && agreedOn(Frames.TAKES_NEXT_BATCH)
+          && output.unsentBytes() == 0) {
+        long gap = loop.longGapNanos();
+        if (gap > 0) {
+          Frames.writeNextBatch(output(), gap);
+        }
+      }
     }
 
     void tick() {

@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.steadytail.core.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one socket's frames into a batch, and counts the batches that it has not taken yet. */
@@ -21,6 +22,9 @@ final class FrameOutput {
   private int nextBatchBytes = MIN_BUFFER_BYTES;
   private long unsentBytes;
   private boolean flushDue;
+  private boolean expectsFlush;
+  private long expectedByNanos;
+  private Loop.@Nullable Timer held;
 
   /** {@code onBackedUp} hears that a batch has to wait, and {@code onSent} that it has left. */
   FrameOutput(NettyLoop loop, Channel channel, Runnable onBackedUp, Runnable onSent) {
@@ -36,14 +40,32 @@ final class FrameOutput {
 
   /** The buffer that leaves at the end of this turn. */
   ByteBuf batch() {
-    if (batch == null) {
-      batch = channel.alloc().directBuffer(nextBatchBytes);
-      if (!flushDue) {
-        flushDue = true;
-        loop.atEndOfTurn(flushAtEndOfTurn);
+    if (!flushDue) {
+      flushDue = true;
+      loop.atEndOfTurn(flushAtEndOfTurn);
+    }
+    return buffer();
+  }
+
+  /** The same, but while a flush is expected soon it waits for that one, to save a packet. */
+  ByteBuf unhurriedBatch() {
+    if (batch == null && expectsFlush) {
+      long waitNanos = expectedByNanos - loop.nowNanos();
+      expectsFlush = waitNanos > 0;
+      if (expectsFlush) {
+        held = loop.schedule(waitNanos, this::flush);
       }
     }
-    return batch;
+    return held == null ? batch() : buffer();
+  }
+
+  void expectFlushIn(long nanos) {
+    expectsFlush = true;
+    expectedByNanos = loop.nowNanos() + nanos;
+  }
+
+  boolean isEmpty() {
+    return batch == null;
   }
 
   /** Drops the end of the batch, and frees the room that it took. */
@@ -59,6 +81,10 @@ final class FrameOutput {
       return;
     }
     batch = null;
+    if (held != null) {
+      held.cancel();
+      held = null;
+    }
     int bytes = out.capacity();
     // Growing a buffer copies it, so the size follows the largest of the recent batches.
     nextBatchBytes =
@@ -76,6 +102,13 @@ final class FrameOutput {
           });
       onBackedUp.run();
     }
+  }
+
+  private ByteBuf buffer() {
+    if (batch == null) {
+      batch = channel.alloc().directBuffer(nextBatchBytes);
+    }
+    return batch;
   }
 
   private void endTurn() {

@@ -30,10 +30,16 @@ final class Frames {
   /** The 32-bit length of a large value, then its next bytes. */
   static final int PIECE = 6;
 
+  /** The next batch of requests is about so many microseconds behind this one, in 16 bits. */
+  static final int NEXT_BATCH = 7;
+
   /**
    * In the byte of features that ends a hello and a welcome, and which release 0.1.0 leaves out.
    */
   static final int TAKES_PIECES = 1;
+
+  static final int TAKES_NEXT_BATCH = 2;
+  static final int ALL_FEATURES = TAKES_PIECES | TAKES_NEXT_BATCH;
 
   private static final UUID NO_CLUSTER = new UUID(0, 0);
 
@@ -53,12 +59,20 @@ final class Frames {
   }
 
   static int readFeatures(ByteBuf in) {
-    return in.isReadable() ? in.readByte() & TAKES_PIECES : 0;
+    return in.isReadable() ? in.readByte() & ALL_FEATURES : 0;
   }
 
   static void writePiece(ByteBuf out, byte[] value, int from, int length) {
     out.writeInt(2 + Integer.BYTES + length).writeByte(SIGNAL).writeByte(PIECE);
     out.writeInt(value.length).writeBytes(value, from, length);
+  }
+
+  static void writeNextBatch(ByteBuf out, long nanos) {
+    out.writeInt(4).writeByte(SIGNAL).writeByte(NEXT_BATCH).writeShort((int) (nanos / 1000));
+  }
+
+  static long readNextBatchNanos(ByteBuf in) {
+    return 1000L * in.readUnsignedShort();
   }
 
   static ByteBuf writeRefusal(ByteBuf out, String reason) {

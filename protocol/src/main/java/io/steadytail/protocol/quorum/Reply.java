@@ -3,6 +3,7 @@ package io.steadytail.protocol.quorum;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Unhurried;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public sealed interface Reply extends Message {
   }
 
   /** The replica durably holds the written version, or a newer one. */
-  record Stored(long id, Stamp stamp) implements Reply {}
+  record Stored(long id, Stamp stamp) implements Reply, Unhurried {}
 
   /** Every key, tombstones included, from the place asked for up to {@code nextPlace}. */
   record Keys(long id, Stamp stamp, List<Listed> keys, long nextPlace) implements Reply {
