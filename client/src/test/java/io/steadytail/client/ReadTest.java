@@ -11,6 +11,10 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
@@ -73,6 +77,42 @@ class ReadTest {
     for (var read : reads) {
       assertThat(read.success().value()).isEqualTo(Rig.bytes("v2"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,3", "false,1"})
+  void aKeyThatSometimesDisagreesIsReadInOneRoundOnlyWherePacketsAreShort(
+      boolean scarce, int values) {
+    Network links = rig.network.attach(rig.clientLoop, "far-client");
+    Network far =
+        new Network() {
+          @Override
+          public Link connect(Endpoint to, Receiver receiver) {
+            return links.connect(to, receiver);
+          }
+
+          @Override
+          public void listen(Receiver receiver) {}
+
+          @Override
+          public boolean isShortOfPackets() {
+            return scarce;
+          }
+        };
+    var coordinator = new Coordinator(rig.clientLoop, far, rig.maps, Rig.IN_ORDER);
+    for (int version = 1; version <= 40; version++) {
+      rig.hold(version, version % 10 == 0 ? version + 1 : version, version);
+      coordinator.read(KEY, true, rig.deadline(), rig.new Heard<Found>());
+      rig.world.runFor(Duration.ofMillis(10));
+    }
+    long before = coordinator.stats().get(Count.VALUE_REQUESTS);
+
+    Rig.Heard<Found> read = rig.new Heard<>();
+    coordinator.read(KEY, true, rig.deadline(), read);
+
+    assertThat(coordinator.stats().get(Count.VALUE_REQUESTS) - before).isEqualTo(values);
+    rig.world.runFor(Duration.ofMillis(10));
+    assertThat(read.success().value()).isEqualTo(Rig.bytes("v40"));
   }
 
   @ParameterizedTest

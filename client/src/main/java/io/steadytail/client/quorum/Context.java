@@ -21,7 +21,9 @@ public final class Context {
   final CoordinatorSettings settings;
   final Counters counters = new Counters();
   final Patience patience = new Patience();
-  final Flux flux = new Flux();
+  final Flux flux = new Flux(4);
+  final Flux slightFlux = new Flux(31);
+  final Network network;
   final Routes routes;
   final ReplicaChoice choice;
   final Hedges hedges;
@@ -38,6 +40,7 @@ public final class Context {
   public Context(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this.loop = loop;
     this.settings = settings;
+    this.network = network;
     routes = new Routes(loop, network, maps, patience, counters);
     choice = new ReplicaChoice(settings);
     hedges = new Hedges(settings.hedging(), patience, counters, loop.nowNanos());

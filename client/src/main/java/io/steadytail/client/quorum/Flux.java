@@ -4,17 +4,19 @@ import io.steadytail.protocol.map.Slots;
 
 /** Remembers the slots whose reads often find replicas disagreeing. A mistake costs a request. */
 final class Flux {
-  private static final int IN_FLUX = 6;
-  private static final int MOST = 12;
-
+  private final int step;
   private final byte[] scores = new byte[Slots.COUNT];
 
-  /** Holds while more than about a quarter of the slot's reads disagree. */
+  /** A slot is in flux while more than about one read in {@code oneIn} disagrees, at most 32. */
+  Flux(int oneIn) {
+    step = oneIn - 1;
+  }
+
   boolean isInFlux(int slot) {
-    return scores[slot] >= IN_FLUX;
+    return scores[slot] >= 2 * step;
   }
 
   void record(int slot, boolean disagreed) {
-    scores[slot] = (byte) Math.clamp(scores[slot] + (disagreed ? 3 : -1), 0, MOST);
+    scores[slot] = (byte) Math.clamp(scores[slot] + (disagreed ? step : -1), 0, 4 * step);
   }
 }

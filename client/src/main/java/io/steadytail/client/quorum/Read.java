@@ -81,6 +81,7 @@ public final class Read extends Operation<@Nullable Found> {
       compared = true;
       boolean disagreed = !Votes.agree(seats, quorum);
       context.flux.record(slot, disagreed);
+      context.slightFlux.record(slot, disagreed);
       if (disagreed) {
         context.counters.add(Count.DISAGREEMENTS);
       }
@@ -160,7 +161,7 @@ public final class Read extends Operation<@Nullable Found> {
         return;
       }
       askForValue(seats, free, valueCause(), now);
-      if (first && inFlux && !background && callers >= seats.all.length) {
+      if (first && !background && wantsAllValues(seats, inFlux, now)) {
         askOthersForValue(seats, now);
       }
     }
@@ -177,9 +178,17 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   /**
-   * One of three values is always the median's, so a key in flux is read in a single round. Only
-   * with three callers, so that it never takes more than one value for each.
+   * One of three values is always the median's, so a key in flux can be read in a single round.
+   * That is done for three callers, so that it takes no more than one value for each. Where packets
+   * are short, extra values ride in those that leave anyway, and a second round is what costs.
    */
+  private boolean wantsAllValues(Seats seats, boolean inFlux, long now) {
+    return (inFlux && callers >= seats.all.length)
+        || (context.slightFlux.isInFlux(slot)
+            && context.network.isShortOfPackets()
+            && !context.patience.disksAreShort(now));
+  }
+
   private void askOthersForValue(Seats seats, long now) {
     int others = seats.responsive(now);
     for (Seat seat : seats.all) {
@@ -220,7 +229,7 @@ public final class Read extends Operation<@Nullable Found> {
         askForValue(seats, sources & seats.responsive(now), Count.VALUE_REFETCHES, now);
       }
       if ((seats.awaitedValues() & seats.timely(now)) == 0) {
-        writeBack(seats, quorum, candidate.version(), holder, now);
+        new WriteBack(this, key, candidate.version(), holder).ask(seats, quorum, now);
       }
       return;
     }
@@ -229,31 +238,7 @@ public final class Read extends Operation<@Nullable Found> {
       askForValue(seats, free & ((sources & free) != 0 ? sources : ~quorum), valueCause(), now);
     }
     if (Integer.bitCount(sources) == 1) {
-      writeBack(seats, quorum, oldestAllowed, seats.first(sources), now);
-    }
-  }
-
-  /** Asks the quorum's other seats to catch up with the holder, and the third if they can't. */
-  private void writeBack(Seats seats, int quorum, Version version, Seat holder, long now) {
-    int behind = quorum & seats.where(seat -> !seat.highest.isAtLeast(version));
-    settle(seats, behind, version, holder, now);
-    if ((behind & seats.timely(now)) != 0) {
-      return;
-    }
-    if ((seats.voted() & ~quorum) != 0) {
-      // The third's stamp doesn't combine with the quorum's, which may be the one that is old.
-      retryStamps(seats, now);
-    } else {
-      settle(seats, ~quorum, version, holder, now);
-    }
-  }
-
-  private void settle(Seats seats, int set, Version version, Seat holder, long now) {
-    for (Seat seat : seats.all) {
-      if ((set & seat.bit()) != 0 && seat.isFree(now)) {
-        var settle = new Request.Settle(seat.peer.nextId(), key, version, holder.peer.nodeId());
-        send(seat, settle, Kind.UNTIMED, Count.WRITE_BACKS, now);
-      }
+      new WriteBack(this, key, oldestAllowed, seats.first(sources)).ask(seats, quorum, now);
     }
   }
 
