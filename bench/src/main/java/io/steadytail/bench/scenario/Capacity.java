@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 final class Capacity implements Scenario {
 
   private static final double SHARE_FOR_EVENTS = 0.6;
+  private static final int FEWEST_WINDOWS = 2;
 
   @Option(names = "--no-search", description = "Begin the long trials at --rate.")
   boolean noSearch;
@@ -26,7 +27,8 @@ final class Capacity implements Scenario {
 
   @Option(
       names = "--within",
-      description = "Seconds after which no long trial begins (default: no limit).")
+      description =
+          "Seconds for the whole search. Trials are shortened to fit (default: no limit).")
   int withinSeconds = Integer.MAX_VALUE;
 
   @Option(
@@ -44,12 +46,17 @@ final class Capacity implements Scenario {
   public void play(Stage stage) throws IOException, InterruptedException {
     Search search = new Search(stage);
     int windows = Math.ceilDiv(stage.time(300, 60, 10), Window.SECONDS);
-    double rate = noSearch || stage.options.form == Form.CI ? stage.rate : 0.95 * search.highest();
+    boolean searches = !noSearch && stage.options.form != Form.CI;
+    double rate = searches ? 0.95 * search.highest(withinSeconds / 2) : stage.rate;
     boolean found = false;
-    for (int i = 0;
-        i < longTrials && rate > 0 && !found && (i == 0 || stage.now() < withinSeconds);
-        i++) {
-      found = search.holds(rate, windows) && debtIsLevel(stage, search);
+    for (int i = 0; i < longTrials && rate > 0 && !found; i++) {
+      int windowsLeft = (withinSeconds - stage.now()) / Window.SECONDS;
+      if (i > 0 && windowsLeft < FEWEST_WINDOWS) {
+        break;
+      }
+      found =
+          search.holds(rate, Math.min(windows, Math.max(FEWEST_WINDOWS, windowsLeft)))
+              && debtIsLevel(stage, search);
       rate *= found ? 1 : stepDown;
     }
     stage.waive(0, search.start());
@@ -59,7 +66,10 @@ final class Capacity implements Scenario {
     stage.verdict.atScale(
         "steady capacity",
         found,
-        found ? "%.0f ops/s, %.0f a server core".formatted(rate, rate / cores) : "not found");
+        found
+            ? "%.0f ops/s, %.0f a server core, for %d s"
+                .formatted(rate, rate / cores, search.end() - search.start())
+            : "not found");
     stage.endAt(found && !events.isEmpty() ? playEvents(stage, rate, search.end()) : search.end());
   }
 

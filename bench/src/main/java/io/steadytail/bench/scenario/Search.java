@@ -22,12 +22,18 @@ final class Search {
     this.stage = stage;
   }
 
-  /** The highest rate at which one window met the objectives, or zero. */
-  double highest() throws IOException, InterruptedException {
+  /**
+   * The highest rate at which one window met the objectives, or zero. Once it has one, it looks no
+   * further than {@code lastSecond}.
+   */
+  double highest(int lastSecond) throws IOException, InterruptedException {
     double good = 0;
     double bad = Double.POSITIVE_INFINITY;
     double rate = stage.rate;
     for (int i = 0; i < MOST_TRIALS && bad > good * PRECISION; i++) {
+      if (good > 0 && stage.now() >= lastSecond) {
+        break;
+      }
       if (holds(rate, 1)) {
         good = rate;
       } else {
