@@ -34,6 +34,7 @@ the seal, a rollback of either replica, removal of the sealed one, a swap, a pur
 |---|---|---|
 | Two old control folders could fork the map | Three tests of `TwoLostSeatsTest` | See [the map's journal](map-raft.md) |
 | A whole replica whose index or disk filled up fell behind for good, while `status` was healthy. It also fetched the same values again at every try | Found by reading. `SmallIndexTest` came with the cure | A pull that finds no room says so, and asks for room before it fetches |
+| That cure made such a replica wait five times as long between tries. Its idle links then closed, and each next try met a link that was not up yet, for ever. Never released | Membership seeds 221951 and 231783 at 4d48d6e, and `SlowRetryScenariosTest` | A replica that is not whole keeps its links |
 | A full index refused to delete an absent key, which writes nothing | `deletingAnAbsentKeyNeedsNoRoom` | A delete is never a new key at its first step |
 | A client's errors named nodes by id, so "node 2" was `node-1` | Seen in a session with a full index | They use names |
 

@@ -99,6 +99,10 @@ final class CatchUp {
   }
 
   void tick() {
+    if (!partition.whole) {
+      // A link that closed during a long wait would be too new for the next try, and so for ever.
+      partition.sources().forEach(partition::peer);
+    }
     advance();
     int epoch = state.placement.epoch();
     if (copied) {
