@@ -14,6 +14,7 @@ import java.util.List;
  */
 final class Workload {
   private static final int SESSIONS_PER_CLIENT = 2;
+  private static final int PUTS_IN_A_BURST = 11;
 
   private final SimCluster cluster;
   private final Dice dice;
@@ -87,6 +88,8 @@ final class Workload {
     Runnable then = () -> think(client);
     if (dice.oneIn(60)) {
       client.scan(dice.between(2, 30), timeout, _ -> then.run());
+    } else if (dice.oneIn(100)) {
+      burst(client, key, timeout, then);
     } else if (dice.between(1, 100) <= readPercent) {
       client.get(key, !dice.oneIn(5), timeout, then);
     } else if (dice.oneIn(deleteOneIn)) {
@@ -94,6 +97,15 @@ final class Workload {
     } else {
       client.put(key, (int) dice.spread(1, largestValueBytes) - 1, expiry(), timeout, then);
     }
+  }
+
+  /** More puts of one key at once than a coordinator sends, so that some are shared. */
+  private void burst(SimClient client, String key, Duration timeout, Runnable then) {
+    cluster.coverage().count("client: bursts of puts");
+    for (int i = 1; i < PUTS_IN_A_BURST; i++) {
+      client.put(key, 20, Expiry.NEVER, timeout, () -> {});
+    }
+    client.put(key, 20, expiry(), timeout, then);
   }
 
   private Expiry expiry() {
