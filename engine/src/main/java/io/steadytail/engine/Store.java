@@ -36,8 +36,9 @@ public interface Store {
       int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done);
 
   /**
-   * Says that all values of these partitions will soon be read in the background, in place of any
-   * that were named before. Small ones may then be read ahead, and kept on the heap meanwhile.
+   * Says that all values of these partitions will soon be read in the background, after those that
+   * were named last. Small ones may then be read ahead, and kept on the heap until two more calls
+   * have come, or one with no partitions.
    */
   default void expectCopies(List<Integer> partitions) {}
 

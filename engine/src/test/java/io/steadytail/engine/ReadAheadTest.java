@@ -27,8 +27,6 @@ class ReadAheadTest {
       rig.put(key % PARTITIONS, "key" + key, valueOf(key));
     }
     rig.sync();
-    rig.store.expectCopies(EXPECTED);
-    rig.rest(1);
   }
 
   @AfterEach
@@ -38,6 +36,7 @@ class ReadAheadTest {
 
   @Test
   void theValuesOfExpectedPartitionsShareTheirReads() {
+    expect(EXPECTED);
     for (int key = 0; key < KEYS; key++) {
       if (EXPECTED.contains(key % PARTITIONS)) {
         assertThat(copy(key)).isEqualTo(valueOf(key));
@@ -50,6 +49,7 @@ class ReadAheadTest {
 
   @Test
   void aValueThatWasReplacedAfterItWasReadAheadIsNotReturned() {
+    expect(EXPECTED);
     assertThat(copy(0)).isEqualTo(valueOf(0));
     assertThat(rig.store.isReadAhead(1, bytes("key1"))).isTrue();
     byte[] newer = value(-1, valueOf(1).length);
@@ -66,6 +66,7 @@ class ReadAheadTest {
             .min(Comparator.comparingInt(name -> Integer.parseInt(name.substring(4))))
             .orElseThrow();
     rig.disk.flipBit(log, 8L * 20_000);
+    expect(EXPECTED);
     int lost = 0;
     for (int key = 0; key < KEYS; key++) {
       byte[] copied = copy(key);
@@ -81,9 +82,25 @@ class ReadAheadTest {
 
   @Test
   void whatNobodyFetchesIsLetGo() {
+    expect(EXPECTED);
     assertThat(rig.store.isReadAhead(0, bytes("key0"))).isTrue();
     rig.rest(40);
     assertThat(rig.store.isReadAhead(0, bytes("key0"))).isFalse();
+  }
+
+  @Test
+  void theNextGroupIsReadWhileTheLastIsKeptAndNoEarlierOne() {
+    List.of(EXPECTED, List.of(4, 5, 6, 7), List.of(8, 9, 10, 11)).forEach(this::expect);
+    long diskReads = rig.store.stats().valueDiskReads();
+    assertThat(copy(4)).isEqualTo(valueOf(4));
+    assertThat(copy(8)).isEqualTo(valueOf(8));
+    assertThat(rig.store.stats().valueDiskReads()).isEqualTo(diskReads);
+    assertThat(rig.store.isReadAhead(0, bytes("key0"))).isFalse();
+  }
+
+  private void expect(List<Integer> partitions) {
+    rig.store.expectCopies(partitions);
+    rig.rest(1);
   }
 
   private byte[] copy(int key) {

@@ -15,8 +15,8 @@ import java.util.Set;
  * them in the order in which it fenced them. A wrong forecast costs only time.
  */
 final class RebuildForecast {
-  /** The heap that a node's shards may fill with values that were read ahead. */
-  private static final long NODE_BYTES = 96L << 20;
+  /** The heap that a node's shards may fill with one group each. They hold two at a time. */
+  private static final long NODE_BYTES = 64L << 20;
 
   /** Larger values are worth a read each. */
   private static final int SMALL_ITEM_BYTES = 256;
@@ -24,7 +24,7 @@ final class RebuildForecast {
   /** With its key, which is not kept, that covers what the store notes about a value. */
   private static final int BYTES_PER_PLACE = 4;
 
-  /** A group is replaced when no more of it is left than a peer pulls at once. */
+  /** How many partitions a peer pulls at once, and so how far groups overlap. */
   private static final int STRAGGLERS = 12;
 
   private final ShardContext shard;
@@ -35,9 +35,10 @@ final class RebuildForecast {
   /** Those of them that have been in a group. A straggler must not start another. */
   private final Set<Integer> planned = new HashSet<>();
 
-  /** Those of them that are in the present group. */
+  /** Those of them that are in the newest group. */
   private final Set<Integer> group = new HashSet<>();
 
+  private int finishedOfGroup;
   private long usedNanos;
   private long fencedNanos;
 
@@ -53,8 +54,8 @@ final class RebuildForecast {
   void note(Exchange call, int shardCount) {
     int partition = call.partition();
     if (call.standing().whole()) {
-      if (lacking.remove(partition, call.from()) && group.remove(partition) && group.isEmpty()) {
-        shard.store().expectCopies(List.of());
+      if (lacking.remove(partition, call.from())) {
+        onWhole(partition, NODE_BYTES / shardCount);
       }
     } else if (call.body() instanceof Body.Hello && call.standing().bad() && comesHere(call)) {
       lacking.remove(partition);
@@ -73,6 +74,20 @@ final class RebuildForecast {
     return firstSource(call.partition(), sources) == shard.self();
   }
 
+  private void onWhole(int partition, long groupBytes) {
+    if (lacking.isEmpty()) {
+      shard.store().expectCopies(List.of());
+    }
+    if (group.remove(partition) && ++finishedOfGroup == STRAGGLERS) {
+      // The group before this one is done, so there is room for the one after.
+      lacking.keySet().stream()
+          .dropWhile(each -> !group.contains(each))
+          .filter(each -> !planned.contains(each))
+          .findFirst()
+          .ifPresent(next -> beginGroup(next, groupBytes));
+    }
+  }
+
   private void onFetch(int partition, long groupBytes) {
     long retryNanos = shard.settings().retryInterval().toNanos();
     boolean stale = shard.now() - usedNanos > 10 * retryNanos;
@@ -80,7 +95,7 @@ final class RebuildForecast {
     if (orderKnown && !planned.contains(partition) && (group.size() <= STRAGGLERS || stale)) {
       beginGroup(partition, groupBytes);
     }
-    if (group.contains(partition)) {
+    if (planned.contains(partition)) {
       usedNanos = shard.now();
     }
   }
@@ -89,6 +104,7 @@ final class RebuildForecast {
     List<Integer> small = new ArrayList<>();
     long bytes = 0;
     group.clear();
+    finishedOfGroup = 0;
     for (int partition : lacking.keySet().stream().dropWhile(each -> each != first).toList()) {
       Store.PartitionSize size = shard.store().size(partition);
       boolean isSmall = size.liveBytes() <= SMALL_ITEM_BYTES * size.values();
@@ -102,6 +118,8 @@ final class RebuildForecast {
       }
     }
     planned.addAll(group);
-    shard.store().expectCopies(small);
+    if (!small.isEmpty()) {
+      shard.store().expectCopies(small);
+    }
   }
 }

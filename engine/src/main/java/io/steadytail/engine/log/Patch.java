@@ -17,6 +17,7 @@ final class Patch {
 
   private static final int FEWEST_VALUES = 4;
 
+  final int segment;
   private final int base;
 
   // From the first value to the end of the last.
@@ -30,7 +31,8 @@ final class Patch {
   private int storedBytes;
   private @Nullable ByteBuffer packed;
 
-  Patch(int base) {
+  Patch(int segment, int base) {
+    this.segment = segment;
     this.base = base;
   }
 
@@ -48,8 +50,12 @@ final class Patch {
     end = Math.max(end, value.offset() + value.storedBytes());
   }
 
+  boolean isWanted() {
+    return isWorthReading(count, end - start);
+  }
+
   boolean serves(StoredValue value) {
-    return isWorthReading(count, end - start) && packedAt(value) >= 0;
+    return isWanted() && packedAt(value) >= 0;
   }
 
   boolean isLoaded() {
@@ -66,12 +72,12 @@ final class Patch {
     packed = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** After a read that was not intact, it serves nothing. */
+  /** From now on it serves nothing. */
   void giveUp() {
     count = 0;
   }
 
-  /** A value that this patch serves. Null before it is loaded, or if the mark is another's. */
+  /** Null unless it is loaded, and has this value under the right mark. */
   byte @Nullable [] get(StoredValue value) {
     int at = packedAt(value);
     return packed == null || !value.hasMark(packed.getInt(at))
