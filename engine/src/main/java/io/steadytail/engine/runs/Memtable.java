@@ -31,7 +31,10 @@ public final class Memtable {
   private final Catalog catalog;
   private final NavigableMap<Integer, byte[]> states = new TreeMap<>();
   private final NavigableMap<Integer, State> changedStates = new TreeMap<>();
-  private NavigableMap<Integer, List<Change>> edits = new TreeMap<>();
+
+  /** By partition. Cleaning adds to it for each value that it moves. */
+  private final List<List<Change>> edits = new ArrayList<>();
+
   private final Lookups lookups = new Lookups();
   private int editCount;
   private long sequence;
@@ -111,14 +114,21 @@ public final class Memtable {
   public NavigableMap<Integer, List<Change>> takeEdits() {
     changedStates.values().forEach(this::record);
     changedStates.clear();
-    NavigableMap<Integer, List<Change>> taken = edits;
-    edits = new TreeMap<>();
+    var taken = new TreeMap<Integer, List<Change>>();
+    for (int partition = 0; partition < edits.size(); partition++) {
+      if (!edits.get(partition).isEmpty()) {
+        taken.put(partition, edits.set(partition, new ArrayList<>()));
+      }
+    }
     editCount = 0;
     return taken;
   }
 
   private void record(Change change) {
-    edits.computeIfAbsent(change.partition(), _ -> new ArrayList<>()).add(change);
+    while (edits.size() <= change.partition()) {
+      edits.add(new ArrayList<>());
+    }
+    edits.get(change.partition()).add(change);
     editCount++;
   }
 }
