@@ -72,3 +72,40 @@ showed almost no change.
 - Three nodes are the worst case for a kill, since each survivor takes half as many reads again and has nobody to hedge to.
 - With TLS, three of six windows missed. The cause was not found. A guess to test: a new handshake makes the JVM discard the
   compiled record paths of the JDK's TLS engine, which a native engine would avoid.
+
+## The heap in a flood
+
+`bench big` held 1,451 MiB against a budget of 1,280 after its filling, and `bench overload` 1,676 against 1,536. The suspects were Netty's pools, direct
+buffers and the C library. Native memory tracking cleared them all: anonymous memory stayed within 40 MiB, and the whole excess was the heap, at up to 740 MiB for a size of 480.
+
+The cause was ours. The collector [ran at nice 10](replica-away.md), which leaves it a tenth of a saturated core. A young collection of 0.07 s then took up to 1.9 s,
+the loop went on allocating, and ZGC grows the heap rather than stall.
+
+Short forms on 8-core VMs, one run each. The most heap or resident memory of any node, in MiB:
+
+| Collector | `overload`, resident | On a slower VM | `big` with 3.8 million keys, heap |
+|---|---|---|---|
+| Nice 10 | 1,538 | 1,312 | 728 |
+| Nice 10, and `-Xmx512m` | | 1,295, with 18 allocation stalls of up to 18 ms | |
+| Nice 5 | 1,289 | 1,286 | 560 |
+| Nice 0 | 1,272 | | 487 |
+
+A hard limit was rejected, though it is the only true bound. A node with many shards or large values needs more, and would die of it.
+
+Comparing those runs' calm stretches suggested that nice 5 made loops late three times as often. That was the hosts' noise. Three nodes
+that swapped priorities every 9 s under one load gave these shares of 37,700 ticks, over 1 ms and over 3.1 ms late:
+
+| Ops/s, on two cores a node | Nice 10 | Nice 5 | Nice 0 |
+|---|---|---|---|
+| 60,000 | 0.43%, 0.11% | 0.38%, 0.09% | 0.40%, 0.10% |
+| 130,000 | 0.79%, 0.19% | 0.77%, 0.14% | 1.07%, 0.18% |
+
+So it is nice 5 (f6d798b), and what the heap still gains is given back after 5 s rather than 15.
+
+## A larger heap for more shards
+
+At 500,000 ops/s on four shards a node collected twice a second, and the collector had 7.4% of its CPU. With 960 MiB that was 3.9% (one profile each, at nice 0 and 5). In an
+earlier run at nice 10 the heap grew by 200 MiB within a second, and reads stalled with it.
+
+So the heap is now 240 MiB a shard, from 480 to 1,920. Going by cores alone would have doubled what each node of `up` touches at its start, and misjudged a container's quota. Raising the soft
+maximum from inside the node, which knows its shards, would bring back the stalls of a heap that grows. So the launcher reads that one line of the configuration.
