@@ -77,3 +77,28 @@ doesn't look, until their deadlines. A replica now bounds them at 256, once all 
 A rule refused writes once compaction's urgency reached 0.95. The engine never reports more than 0.9, so only the scheduler's model
 had met it. It was removed rather than made reachable: debt doesn't slow reads, mass deletes would have tripped it, and a full disk
 refuses values by itself.
+
+That left a user with a folder of four times the data. With 64,000 uniform overwrites a second offered to three capped one-core nodes, writes and the prewriting of new
+log took the whole disk, cleaning moved under 1 MB a second, and the log grew until whole segments died unaided. A folder sized by the docs, at 2.5 times, would have filled.
+
+| Option | Verdict |
+|---|---|
+| Refuse above some size of debt | Not built, for the reason above: a mass delete would stop all writes until it was cleaned |
+| Make no new log files above some size | Not built. Writes that were already admitted would wait and end uncertain, and cleaning needs the log too |
+| Refuse a share that follows how far the log has grown *since* the debt became large | Built (d5e3295). It settles where writes match cleaning, and a debt that is shrinking refuses nothing |
+
+On a saturated loop, the walk that plans a round of cleaning takes seconds and the round freed only 8% of the log. A round now takes up to half of the debt.
+
+`bench steady --nodes 3 --cores-per-node 1 --generator-cores 5 --threads 2 --keys 1000000 --rate 80000 --distribution uniform --write-share 0.8`, two to three minutes, one run each on one 8-core VM:
+
+| | fa83151 | d5e3295 |
+|---|---|---|
+| Folder over live data | Up to 4.0 | 2.0 to 2.17, level |
+| Operations served a second | 46,700 | 38,000 |
+| Read p99 by window, ms | 15 to 29 | 5 to 18 |
+| Failed reads | 164 | 0 |
+| Admitted writes that a node dropped, a second | Up to 4,400 | 0 |
+
+So a flood gets a fifth less through, since cleaning at 2.1 times moves a third of a byte for each one written, and at 4 times almost nothing.
+
+A node refuses only at a write's first step. If its two peers keep up and admit the write, it still gets its copy, and only its log's queue bounds that.
