@@ -19,7 +19,7 @@ public final class Bursts {
   private static final int FLOOD_TURNS = 20;
   private static final int PATIENT_CLIENTS = 8;
   private static final int CROWD = 48;
-  private static final int SWEEPERS = 50;
+  private static final int SWEEPERS = 200;
   private static final int CHURNERS = 200;
   private static final int RUSHING_CALLERS = 300;
   private static final long SECOND = 1_000_000_000;
@@ -176,6 +176,11 @@ public final class Bursts {
                 () -> recorder.now() < end,
                 Duration.ofMillis(1)));
     sweep(Workload.CHURNED_KEYS, workload::afterChurn);
+  }
+
+  /** Writes, or reads, every {@code stride}th of many tiny values. */
+  public void sweepTinyKeys(boolean writes, int stride) {
+    sweep(Workload.TINY_KEYS / stride, key -> List.of(workload.tiny(key * stride, writes)));
   }
 
   private static void inParallel(int clients, IntConsumer client) {

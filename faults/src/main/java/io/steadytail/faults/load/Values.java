@@ -22,10 +22,13 @@ final class Values {
   }
 
   private static int size(String key, SplittableRandom random) {
-    if (Workload.isChurned(key)) {
+    if (key.contains("/churned/")) {
       return random.nextInt(14_000, 16_000);
     }
-    return Workload.isLarge(key) ? largeSize(random) : smallSize(random);
+    if (key.contains("/tiny/")) {
+      return random.nextInt(Long.BYTES, 256);
+    }
+    return key.contains("/large") ? largeSize(random) : smallSize(random);
   }
 
   private static int smallSize(SplittableRandom random) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  *   <li>{@code flood}: one key for each of the clients that overload the cluster.
  *   <li>{@code rush}: any of many keys, for deep pipelines and high rates.
  *   <li>{@code churned}: values of 15 KB, overwritten at random.
- *   <li>{@code swept}: all written or all read at once, around a fault.
+ *   <li>{@code swept}, {@code tiny}: all written or all read at once, around a fault.
  *   <li>{@code large...}: values of up to 4 MiB: raced, written once, or written during a lag.
  * </ul>
  */
@@ -33,6 +33,7 @@ final class Workload {
   static final int LARGE_KEYS = 24;
   static final int SWEPT_KEYS = 3_000;
   static final int CHURNED_KEYS = 20_000;
+  static final int TINY_KEYS = 100_000;
   static final int PIPELINERS = 8;
   private static final int RUSHED_KEYS = 5_000;
   private static final int DEEPEST_PIPELINE = 600;
@@ -44,6 +45,7 @@ final class Workload {
   private final AtomicInteger once = new AtomicInteger(1);
   private final AtomicInteger largeOnce = new AtomicInteger(1);
   private final AtomicInteger gone = new AtomicInteger(1);
+  private final AtomicInteger tiny = new AtomicInteger();
   private final AtomicInteger pairs = new AtomicInteger();
 
   Workload(String prefix, int clients) {
@@ -97,10 +99,6 @@ final class Workload {
     return dice < 45 ? put(keys, 0) : Request.get(keys);
   }
 
-  static boolean isLarge(String key) {
-    return key.contains("/large");
-  }
-
   static boolean isOwn(Request request) {
     return request.keys().getFirst().contains("/own/");
   }
@@ -123,6 +121,12 @@ final class Workload {
     return ThreadLocalRandom.current().nextInt(10) == 0 ? delete(keys) : put(keys, 0);
   }
 
+  Request tiny(int number, boolean writes) {
+    List<String> keys = List.of(key("tiny", number));
+    tiny.accumulateAndGet(number + 1, Math::max);
+    return writes ? put(keys, 0) : Request.get(keys);
+  }
+
   Request churn(RandomGenerator random) {
     List<String> keys = List.of(key("churned", random.nextInt(CHURNED_KEYS)));
     return random.nextInt(10) == 0 ? Request.get(keys) : put(keys, 0);
@@ -131,10 +135,6 @@ final class Workload {
   List<Request> afterChurn(int number) {
     List<String> keys = List.of(key("churned", number));
     return number % 20 == 0 ? List.of() : List.of(Request.get(keys), delete(keys));
-  }
-
-  static boolean isChurned(String key) {
-    return key.contains("/churned/");
   }
 
   Request rush(boolean multiKey, RandomGenerator random) {
@@ -257,6 +257,7 @@ final class Workload {
     family("own", clients + PIPELINERS).forEach(keys::add);
     family("rush", RUSHED_KEYS).forEach(keys::add);
     family("swept", SWEPT_KEYS).forEach(keys::add);
+    family("tiny", tiny.get()).forEach(keys::add);
     family("churned", CHURNED_KEYS).forEach(keys::add);
     IntStream.range(0, pairs.get()).boxed().flatMap(this::pairKeys).forEach(keys::add);
     family("large", LARGE_KEYS).forEach(keys::add);

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Disks that are slow or give errors for a while, but keep what they have. */
+/** Disks that are slow, give errors or are replaced, each under traffic that suits the fault. */
 final class BadDisks {
   private static final int CAPPED_BYTES_PER_SECOND = 60 << 20;
   private static final List<String> FAILURES =
@@ -58,6 +58,23 @@ final class BadDisks {
       new SheddingWatch(outages.recorder()).watch(nodes, length);
     }
     churn.join();
+  }
+
+  /** Only a read that takes its value from the rebuilt node can show a wrong copy there. */
+  void rebuildTinyValues() throws IOException, InterruptedException {
+    List<Server> nodes = outages.shuffled();
+    outages.recorder().note(Note.Kind.FAULT, "REBUILD " + nodes.getFirst());
+    bursts.sweepTinyKeys(true, 1);
+    outages.operator().awaitHealthy();
+    outages.operator().stop(nodes, true);
+    Folders.delete(nodes.getFirst().folder());
+    outages.operator().start(nodes);
+    outages.pause(10_000);
+    bursts.sweepTinyKeys(true, 10);
+    outages.operator().awaitHealed();
+    nodes.getLast().signal("STOP");
+    bursts.sweepTinyKeys(false, 1);
+    nodes.getLast().signal("CONT");
   }
 
   /** A slow node falls behind on the writes, so its cache holds values that are out of date. */

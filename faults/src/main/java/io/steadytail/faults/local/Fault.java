@@ -48,5 +48,7 @@ public enum Fault {
   /** Writes or syncs fail on any number of nodes, with an I/O error or for lack of space. */
   FAILING,
   /** Uniform overwrites on capped disks, which make garbage faster than it is cleaned. */
-  DEBT
+  DEBT,
+  /** A node is wiped while the others hold many tiny values that they have not cached. */
+  REBUILD
 }

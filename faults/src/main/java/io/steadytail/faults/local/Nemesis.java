@@ -86,6 +86,7 @@ public final class Nemesis {
       case LAG -> outages.lag(load);
       case RUSH -> rush();
       case SLOW -> badDisks.slow();
+      case REBUILD -> badDisks.rebuildTinyValues();
       case FAILING -> badDisks.fail();
       case DEBT -> badDisks.outrunCleaning();
     }
