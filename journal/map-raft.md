@@ -31,6 +31,7 @@ satisfies R6 for free, but every whole-cluster restart would need all nodes befo
 | A list of two seats grows to three, and commits on the newcomer and one old seat. That one is rolled back, recollects from the old list, whose other seat never heard of the change, and the two go on | One of 100,032 membership seeds (2025866): two maps with one version | A change of seats also waits for most of the old list | `aChangeOfSeatsThatTheOldListMissed...` |
 | A starting seat took an early answer whose list still named a dead seat, and never asked again | Six of those seeds never healed | It keeps asking everyone | `aStartingSeatAsksAgain...` |
 | A drained node is removed while the group has two seats. It stops, one seat loses its disk, and the rebuild waits for the stopped node. My first guess, that the wiped node had no live seeds, was wrong | Seed 2035019 | A drain ends only while there are three seats | `aDrainedNodeStays...` |
+| A drained node hears of its removal and ends. The leader loses power before it has saved that map, the group is lost, and the rebuild waits for the ended node | Membership seed 242586 at 3e3a57b | A rebuild leaves out a silent node that is leaving and holds nothing | `aRebuildDoesNotWaitFor...` |
 | A node that missed the founding message, and asked a seed instead, would count as a wiped disk, and two such would block a new cluster. A late founding message would make a wiped disk good | By reasoning | The founding message names a random token of each process, and seeds pass it on | `foundersThatHearFromASeedFirst...`, `aLateCharter...` |
 | With all three members of a partition removed, accepting the loss left the newcomer waiting for a whole source | `partitionsThatLostTwoOrThreeNodes...` | The replica's rule allows none, if all three losses are accepted | The same |
 

@@ -48,7 +48,11 @@ final class MapRebuild {
   }
 
   static CompletableFuture<ClusterMap> run(
-      Inquiry inquiry, Census census, NavigableSet<Integer> gone) {
+      Inquiry inquiry, Census census, NavigableSet<Integer> givenUp) {
+    NavigableSet<Integer> gone = new TreeSet<>(givenUp);
+    census.silent().stream()
+        .filter(node -> hasLeft(census.map, node))
+        .forEach(node -> gone.add(node.id()));
     List<Integer> missing =
         census.map.present().stream()
             .map(Member::id)
@@ -61,6 +65,13 @@ final class MapRebuild {
               + ", or name all that are gone for good in one 'steadytail node remove'");
     }
     return new MapRebuild(inquiry, census.map, gone).freezeAll(List.of());
+  }
+
+  /** Such a node ends once it hears of its removal, which the others may since have forgotten. */
+  private static boolean hasLeft(ClusterMap map, Member node) {
+    return node.status() == Member.Status.LEAVING
+        && map.placements().stream()
+            .noneMatch(placement -> placement.holders().contains(node.id()));
   }
 
   private CompletableFuture<ClusterMap> freezeAll(List<Member> frozenBefore) {

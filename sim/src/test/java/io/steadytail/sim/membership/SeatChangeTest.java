@@ -21,6 +21,32 @@ import org.junit.jupiter.api.Test;
 
 /** Faults that strike while the map's Raft group is between two lists of seats. */
 class SeatChangeTest {
+  /**
+   * It ends as soon as it hears of its removal, which may be before any other node has saved that.
+   */
+  @Test
+  void aRebuildDoesNotWaitForANodeThatHasHandedEverythingOver() {
+    Datacentre centre = Datacentre.of(1, 4, ClusterSettings.defaults().withPartitions(2));
+    List<Machine> seated = centre.seated();
+    Machine drained = centre.machines.stream().filter(m -> !seated.contains(m)).findAny().get();
+    int id = drained.node.id();
+    centre.begin(admin -> admin.remove(List.of(drained.name)));
+    centre.world.await(
+        () -> centre.map().placements().stream().noneMatch(held -> held.holders().contains(id)));
+    SimNetwork.Filter noRaft = (_, _, message, _) -> !(message instanceof Control.Envelope);
+    centre.network.addFilter(noRaft);
+    centre.runFor(2);
+    assertThat(centre.map().isRemoved(id)).isFalse();
+
+    centre.machines.forEach(Machine::kill);
+    centre.network.removeFilter(noRaft);
+    seated.getFirst().controlDisk.wipe();
+    seated.forEach(Machine::start);
+
+    centre.awaitBalanced();
+    assertThat(centre.map().isRemoved(id)).isTrue();
+  }
+
   /** MicroRaft would count its own vote, and so elect it on too few of the members'. */
   @Test
   void aSeatThatWasReplacedWhileItWasDownAsksForNoVotes() {
