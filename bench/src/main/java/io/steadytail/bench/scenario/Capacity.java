@@ -22,6 +22,9 @@ final class Capacity implements Scenario {
   @Option(names = "--trials", description = "The most long trials (default: 10).")
   int longTrials = 10;
 
+  @Option(names = "--hold", description = "Seconds that a rate must hold (default: the form's).")
+  int holdSeconds;
+
   @Option(names = "--step", description = "The factor on the rate after a miss (default: 0.92).")
   double stepDown = 0.92;
 
@@ -34,7 +37,7 @@ final class Capacity implements Scenario {
   @Option(
       names = "--events",
       split = ",",
-      description = "Events of side-by-side, to play afterwards at 60%% of the capacity found.")
+      description = "Events of side-by-side, to play afterwards at 60%% of the rate reached.")
   List<Event> events = List.of();
 
   @Override
@@ -45,7 +48,8 @@ final class Capacity implements Scenario {
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
     Search search = new Search(stage);
-    int windows = Math.ceilDiv(stage.time(300, 60, 10), Window.SECONDS);
+    int windows =
+        Math.ceilDiv(holdSeconds > 0 ? holdSeconds : stage.time(300, 60, 10), Window.SECONDS);
     boolean searches = !noSearch && stage.options.form != Form.CI;
     double rate = searches ? 0.95 * search.highest(withinSeconds / 2) : stage.rate;
     boolean found = false;
@@ -70,7 +74,8 @@ final class Capacity implements Scenario {
             ? "%.0f ops/s, %.0f a server core, for %d s"
                 .formatted(rate, rate / cores, search.end() - search.start())
             : "not found");
-    stage.endAt(found && !events.isEmpty() ? playEvents(stage, rate, search.end()) : search.end());
+    stage.endAt(
+        rate > 0 && !events.isEmpty() ? playEvents(stage, rate, search.end()) : search.end());
   }
 
   /** Each event is judged by itself, so that the run's summary remains that of the trial. */
