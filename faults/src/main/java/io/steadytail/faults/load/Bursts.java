@@ -19,6 +19,7 @@ public final class Bursts {
   private static final int FLOOD_TURNS = 20;
   private static final int PATIENT_CLIENTS = 8;
   private static final int CROWD = 48;
+  private static final int STAMPEDE = 60;
   private static final int SWEEPERS = 200;
   private static final int CHURNERS = 200;
   private static final int RUSHING_CALLERS = 300;
@@ -87,6 +88,23 @@ public final class Bursts {
                     routes.java(1),
                     () -> List.of(workload.crowd(true)),
                     goOn,
+                    Duration.ofMillis(1)));
+      }
+    }
+  }
+
+  /** For a while, writers of one key crowd one Java client, one node's port and the gateway. */
+  public void stampede(Duration length) {
+    long end = recorder.now() + length.toNanos();
+    try (var writers = Executors.newCachedThreadPool()) {
+      for (int i = 0; i < STAMPEDE; i++) {
+        Route route = routes.shared(i);
+        writers.execute(
+            () ->
+                repeat(
+                    route,
+                    () -> List.of(workload.stampede(ThreadLocalRandom.current())),
+                    () -> recorder.now() < end,
                     Duration.ofMillis(1)));
       }
     }

@@ -170,6 +170,17 @@ final class Workload {
     return Stream.of("large-tagged", "tagged").map(family -> prefix + family + "/{" + number + "}");
   }
 
+  /** The key moves on, so that each has a last value to lose. Only every other one is deleted. */
+  Request stampede(RandomGenerator random) {
+    int number = Math.floorMod(System.nanoTime() / FOCUS_NANOS, RACED_KEYS);
+    List<String> keys = List.of(key("stampede", number));
+    int dice = random.nextInt(100);
+    if (dice < 15) {
+      return Request.get(keys);
+    }
+    return dice == 15 && number % 2 == 1 ? delete(keys) : put(keys, 0);
+  }
+
   Request crowd(boolean writes) {
     List<String> keys = List.of(key("kept", 0));
     return writes ? put(keys, 0) : Request.get(keys);
@@ -257,6 +268,7 @@ final class Workload {
     family("own", clients + PIPELINERS).forEach(keys::add);
     family("rush", RUSHED_KEYS).forEach(keys::add);
     family("swept", SWEPT_KEYS).forEach(keys::add);
+    family("stampede", RACED_KEYS).forEach(keys::add);
     family("tiny", tiny.get()).forEach(keys::add);
     family("churned", CHURNED_KEYS).forEach(keys::add);
     IntStream.range(0, pairs.get()).boxed().flatMap(this::pairKeys).forEach(keys::add);

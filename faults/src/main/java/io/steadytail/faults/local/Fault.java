@@ -50,5 +50,7 @@ public enum Fault {
   /** Uniform overwrites on capped disks, which make garbage faster than it is cleaned. */
   DEBT,
   /** A node is wiped while the others hold many tiny values that they have not cached. */
-  REBUILD
+  REBUILD,
+  /** So many writers of one key that its puts are shared, with another fault meanwhile. */
+  STAMPEDE
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,10 +82,11 @@ public final class Nemesis {
       case BACKUP -> backUp();
       case OVERLOAD -> overloads.flood();
       case SIEGE -> overloads.besiege();
-      case CROWD -> crowd();
+      case CROWD -> burst(fault, this::crowd);
       case BULK -> bulk();
       case LAG -> outages.lag(load);
-      case RUSH -> rush();
+      case RUSH -> burst(fault, load.bursts()::rush);
+      case STAMPEDE -> burst(fault, load.bursts()::stampede);
       case SLOW -> badDisks.slow();
       case REBUILD -> badDisks.rebuildTinyValues();
       case FAILING -> badDisks.fail();
@@ -213,23 +215,18 @@ public final class Nemesis {
     bulk.join();
   }
 
-  private void rush() throws IOException, InterruptedException {
-    recorder.note(Note.Kind.FAULT, "RUSH");
-    Thread rush = Thread.startVirtualThread(() -> load.bursts().rush(Duration.ofSeconds(10)));
+  private void burst(Fault fault, Consumer<Duration> traffic)
+      throws IOException, InterruptedException {
+    recorder.note(Note.Kind.FAULT, fault.name());
+    Thread burst = Thread.startVirtualThread(() -> traffic.accept(Duration.ofSeconds(10)));
     Thread.sleep(3_000);
     perhapsAnOutage();
-    rush.join();
+    burst.join();
   }
 
-  private void crowd() throws IOException, InterruptedException {
-    recorder.note(Note.Kind.FAULT, "CROWD");
-    long end = recorder.now() + Duration.ofSeconds(10).toNanos();
-    Thread crowd =
-        Thread.startVirtualThread(
-            () -> load.bursts().crowd(() -> recorder.now() < end, Duration.ofMillis(1)));
-    Thread.sleep(3_000);
-    perhapsAnOutage();
-    crowd.join();
+  private void crowd(Duration length) {
+    long end = recorder.now() + length.toNanos();
+    load.bursts().crowd(() -> recorder.now() < end, Duration.ofMillis(1));
   }
 
   /** A backup is background work, so it lasts through several other faults. One a run is made. */
