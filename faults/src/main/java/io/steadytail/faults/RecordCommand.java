@@ -7,6 +7,7 @@ import io.steadytail.faults.load.Routes;
 import io.steadytail.faults.load.SignIn;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -19,6 +20,8 @@ import picocli.CommandLine.Parameters;
     name = "record",
     description = "Records load on a running test cluster, whose faults are up to you.")
 final class RecordCommand implements Callable<Integer> {
+  private static final Duration TURN = Duration.ofSeconds(5);
+
   @Parameters(paramLabel = "RECORD", description = "The file to write.")
   Path file = Path.of("");
 
@@ -42,6 +45,11 @@ final class RecordCommand implements Callable<Integer> {
       description = "How long to run before the last reading (default: ${DEFAULT-VALUE}).")
   int seconds = 60;
 
+  @Option(
+      names = "--bursts",
+      description = "Add the traffic of RUSH and STAMPEDE, each a quarter of the time.")
+  boolean bursts;
+
   @Mixin LoadOptions clients = new LoadOptions();
 
   @Override
@@ -53,8 +61,15 @@ final class RecordCommand implements Callable<Integer> {
                 new Routes(() -> seeds, gateways, SignIn.NONE),
                 clients.rate,
                 clients.seed)) {
-      for (int left = seconds; left > 0; left -= 5) {
-        Thread.sleep(1_000L * Math.min(5, left));
+      long end = recorder.now() + Duration.ofSeconds(seconds).toNanos();
+      for (int turn = 0; recorder.now() < end; turn++) {
+        if (bursts && turn % 4 == 1) {
+          load.bursts().rush(TURN);
+        } else if (bursts && turn % 4 == 3) {
+          load.bursts().stampede(TURN);
+        } else {
+          Thread.sleep(Duration.ofNanos(Math.min(TURN.toNanos(), end - recorder.now())));
+        }
         recorder.note(Note.Kind.INFO, "running");
       }
       load.finish();
