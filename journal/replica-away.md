@@ -100,7 +100,11 @@ over all of its log, so it would read nine times the bytes.
 With all four cures `rolling` still missed. Ten seconds after a node is whole it is the only partner of some reads, and its compilers kept
 their full priority for the first 20 s, for fear of starving the warm-up. Its loops ran over 3 ms late on 2 to 30% of ticks until they were lowered. Now
 C2 starts at nice 10 and C1 at 5, and both drop further after 40 s. The short form's worst window went from 11.1 / 38.4 to 4.4 / 9.5, one run each.
-The full form then missed one window of 29, at 5.1 / 12.4. What is left is probably the cold node's slower code and empty cache.
+The full form then missed one window of 29, at 5.1 / 12.4, while the machine's other cores were building on the same disk. With those builds moved into memory, and no
+change aimed at it, the worst window was 4.3 / 7.9 (86686ba, with the client's probe compiled in).
+
+That probe also showed what a calm window's 2 ms is made of. Of the 0.7% of reads that took over 1.8 ms in the coordinator, about three fifths waited longest for a value, and so probably
+for the virtual disk, and an eighth found both replicas slow, which points to the client's own loop. While a node restarts, write-backs before the seal are the largest part.
 
 ## Wrong guesses
 

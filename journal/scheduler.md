@@ -85,6 +85,22 @@ that are never killed. The hosts were too noisy for the worst window to rank the
 - **Compaction debt does not slow reads.** Held for the full 5 minutes (01d2cac), debt reached 11 GB in all and 406 runs a node. A value still cost one disk read, and
   the p99 did not rise. It drained in 179 s.
 
+### The model against feedback, nearer the cap
+
+Perhaps those scenarios were too easy. So both ran again with uniform keys, where clients alone use two thirds of the read cap or more, in turn on
+two VMs (half a Slice, short forms, 86686ba). Each figure is one run.
+
+| Run | Feedback | Feedback and model |
+|---|---|---|
+| `debt --distribution uniform`: stalled, % | 0.005, 0.024, 0.047, 0.033, 0.063 | 0.027, 0.183, 0.004, 0.051, 0.036 |
+| Drained in, s | 48, 49, 41, 47, 44 | 47, 40, 46, 64, 46 |
+| `storm --distribution uniform --rate 33000`: stalled, % | 0.19, 0.47, 0.24, 0.20 | 0.35, 0.34, 0.39, 0.02 |
+| Whole in, s | 56, 41, 52, 60 | 54, 53, 55, 63 |
+
+No read failed, and the two can't be told apart. The model did find the cap: most nodes of the `storm` runs had learned 9,800 to 10,100 reads a second. Our reading, not traced, is
+that background work runs at its floors in these runs, and a ceiling then has little to decide. The model stays for the case that the modelled disks show, a long copy above
+the floor. On real nodes its worth is unproven.
+
 ### What missed at first
 
 [The cures that worked](replica-away.md) came later, and undid several of the verdicts in this table.
