@@ -89,3 +89,17 @@ or below 29,000, and all beat the 18,400 of our first search.
 We allowed each pair 535 s, which was too little: four were stopped during Steadytail's part, before their verdicts, and three of those capacities are read from progress rows.
 The searches of 3218eb9 ran long because the noise probe kept flagging windows, and write p99 passed 20 ms in many of them. That followed the commit through all
 three rounds while the host stayed quiet, so the store's own disk work is the suspect. It has not been traced.
+
+## A tuning for failures
+
+The tuning that serves the most is not the one that best survives a dead node, so three were compared before measuring events. Two 8-core VMs ran them in opposite orders,
+once each: three nodes on two cores each, 200,000 keys, 4,000 ops/s, a node killed for 20 s and then a full repair. Cells are the worst window's read p99 in ms, and failed reads.
+
+| Tuning | Kill, first VM | Kill, second VM | Repair |
+|---|---|---|---|
+| The default | 42; 10 | timeouts; 2,122 | 26, 40 |
+| `phi=5`, and the coordinator retries at `MIN(99p,3ms)` | 53; 16 | timeouts; 13,061 | 26, 28 |
+| Those, the dynamic snitch, 128 write and 160 request threads | 18; 9 | 41; 10 | 20, 52 |
+
+A quicker failure detector and earlier retries do nothing by themselves. The third row was the only one without timeouts, probably because requests that wait for the dead node no longer
+take every thread. So events are measured with it, and capacity with the default, which gives Cassandra its better side in each.
