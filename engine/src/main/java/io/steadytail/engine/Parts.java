@@ -65,7 +65,7 @@ final class Parts {
     readAhead = new ReadAhead(device, segments, index, reads, settings.sliceBytes());
     runs = new Runs(device, settings, catalog, index, memtable, log, space);
     cleaner = new Cleaner(device, settings, index, segments, supply, log, space, onDamage);
-    debt = new CleaningDebt(device, settings, index.tally, segments, cleaner);
+    debt = new CleaningDebt(device, settings, index.tally, segments, cleaner, log);
     scrub = new Scrub(device, settings, catalog, index, segments, runs, onDamage);
   }
 

@@ -49,6 +49,13 @@ class CleaningDebtTest {
   }
 
   @Test
+  void aLoadThatCleaningCanBearIsServedAsSoonAsAFloodEnds() {
+    assertThat(refusedOf(10_000, Duration.ofMillis(2))).isGreaterThan(5_000);
+    rig.rest(1);
+    assertThat(refusedOf(100, Duration.ofMillis(200))).isZero();
+  }
+
+  @Test
   void theDebtOfAMassDeleteRefusesNothing() {
     for (int key = KEYS / 4; key < KEYS; key++) {
       rig.put(0, "key" + (key * 7 % KEYS), null);

@@ -3,6 +3,7 @@ package io.steadytail.engine.clean;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.index.Tally;
 import io.steadytail.engine.io.Device;
+import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.Segments;
 
 /**
@@ -21,19 +22,38 @@ public final class CleaningDebt {
   /** Lets a small store take a burst. */
   private static final int LEAST_SLACK_SEGMENTS = 8;
 
+  /**
+   * Writes within this share of what cleaning frees always pass, so refusals end with a flood. Any
+   * two of three replicas admit a write, so all may get half as much again.
+   */
+  private static final double AFFORDABLE = 0.6;
+
+  private static final int SMOOTHING_TICKS = 8;
+
   private final Device device;
   private final EngineSettings settings;
   private final Tally live;
   private final Segments segments;
   private final Cleaner cleaner;
+  private final LogWriter log;
   private long lastLogBytes;
   private long lastLiveBytes;
+  private long lastLoggedBytes;
+  private long lastIngestedBytes;
+
+  private double freedPerTick;
 
   /** In units of the slack. What is beyond {@link #FREE_LEAD} is the share that is refused. */
   private double lead;
 
   public CleaningDebt(
-      Device device, EngineSettings settings, Tally live, Segments segments, Cleaner cleaner) {
+      Device device,
+      EngineSettings settings,
+      Tally live,
+      Segments segments,
+      Cleaner cleaner,
+      LogWriter log) {
+    this.log = log;
     this.device = device;
     this.settings = settings;
     this.live = live;
@@ -42,10 +62,16 @@ public final class CleaningDebt {
   }
 
   public boolean refusesValue() {
-    return lead > FREE_LEAD && device.loop.random().nextDouble() < lead - FREE_LEAD;
+    return lead > FREE_LEAD
+        && writtenInTick() >= AFFORDABLE * freedPerTick
+        && device.loop.random().nextDouble() < lead - FREE_LEAD;
   }
 
   public void tick() {
+    long freed = writtenInTick() - (segments.sizeBytes() - lastLogBytes);
+    freedPerTick += (freed - freedPerTick) / SMOOTHING_TICKS;
+    lastLoggedBytes = log.loggedBytes();
+    lastIngestedBytes = device.counters.ingestedBytes;
     double slack =
         Math.max(
             SLACK_OVER_LIVE * live.liveBytes(),
@@ -59,5 +85,11 @@ public final class CleaningDebt {
     } else if (lead > 0 || cleaner.excessBytes() > slack) {
       lead = Math.clamp(lead + grown / slack, 0, FREE_LEAD + 1);
     }
+  }
+
+  /** Small values cost the log more than their bytes, and large ones go past it. */
+  private long writtenInTick() {
+    return Math.max(
+        log.loggedBytes() - lastLoggedBytes, device.counters.ingestedBytes - lastIngestedBytes);
   }
 }
