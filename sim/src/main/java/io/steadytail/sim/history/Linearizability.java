@@ -4,6 +4,7 @@ import io.steadytail.sim.history.Operation.Kind;
 import io.steadytail.sim.history.Operation.Result;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * never, so they are interchangeable: the search only counts how many it has spent.
  */
 final class Linearizability {
-  private record Step(Operation operation, long endNanos) {}
+  /** A {@code blind} one is a put that nobody read and that can't expire. */
+  private record Step(Operation operation, long endNanos, boolean blind) {}
 
   private record State(BitSet done, @Nullable Operation current) {}
 
@@ -41,9 +43,13 @@ final class Linearizability {
     for (Operation operation : operations) {
       Long readByNanos = operation.kind == Kind.PUT ? firstReadEnd.get(operation.value) : null;
       if (operation.result == Result.OK) {
-        steps.add(new Step(operation, operation.endNanos));
+        boolean blind =
+            operation.kind == Kind.PUT
+                && readByNanos == null
+                && operation.mayExpireAtNanos == Operation.NEVER;
+        steps.add(new Step(operation, operation.endNanos, blind));
       } else if (readByNanos != null) {
-        steps.add(new Step(operation, readByNanos));
+        steps.add(new Step(operation, readByNanos, false));
       } else if (operation.mayHaveWritten()) {
         long fromNanos = operation.kind == Kind.DELETE ? 0 : operation.mayExpireAtNanos;
         possibleDeletesFrom.add(Math.max(operation.startNanos, fromNanos));
@@ -109,6 +115,11 @@ final class Linearizability {
         return extend(with(done, i), current, deletesSpent);
       }
     }
+    // Blind puts differ only in their ends, so the most urgent can stand for all that may go now.
+    candidates.stream()
+        .filter(i -> steps.get(i).blind)
+        .min(Comparator.comparingLong(i -> steps.get(i).endNanos))
+        .ifPresent(kept -> candidates.removeIf(i -> steps.get(i).blind && !i.equals(kept)));
     for (int i : candidates) {
       if (place(done, i, current, deletesSpent, urgent.endNanos)) {
         return true;
