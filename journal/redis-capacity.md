@@ -46,8 +46,7 @@ number of shards, and with two it is within the noise. The cost is that a comman
 Values on their way back between loops belong to no connection's budget yet. Past 8 MiB they are dropped, and read again by
 the connection's own loop, through a socket that can push back.
 
-The value is still read from the replica that the slot prefers. Always reading it locally would leave only version checks on
-the network, but it would send as many packets, and each node would cache every key that its clients touch. It was not built.
+The value was still read from the replica that the slot prefers, until [the own cache came first](#the-own-cache-first).
 
 ## Bottleneck 2: a hot key queued behind its own writes
 
@@ -100,22 +99,58 @@ major cycles, which nodes no longer run.
 
 It dealt each command to a random thread, so "pipelined" meant about one command a packet. A thread now keeps to one pool
 for a quarter of a millisecond, as with the Java client. That alone changed little (small, 30,000, one run each: 124 µs and
-7.9 ms before, 120 and 8.3 after). It does not route by slot, since any node costs the same for any key.
+7.9 ms before, 120 and 8.3 after). It does not route by slot.
 
-## The gateway
+## The own cache first
 
-The hop was tried there too, with two loops (small, 30,000 ops/s): 37.2 µs of the gateway's CPU and p99 2.9 ms with it, 36.7
-and 3.2 without. It was left out. One loop took 29 µs for the same load, so `--threads` should be as low as the load allows.
+A profile of one node at 280,000 ops/s, near saturation, had no peak. (That was on a third machine: 32 cores, ten of them busy with builds.)
+By the innermost frame of ours, the index had 20%, sockets 19%, the coordinator 12%, the Redis code 10%, the log's threads 7% and the collector 6%.
+The Java client's nodes pay over half of that too. So no one cure could be large, and several small ones were tried.
+
+These ran on the large machine at 240,000 ops/s, pipelined with writes apart. Designs took turns every 250 ms, and a figure is the geometric
+mean of about 48 such slots. The standard error of a p99 is 3 to 6%. Rotating every 2 s on small machines had shown only their hosts' noise.
+
+| Design | Read p50 / p99, ms | Server µs |
+|---|---|---|
+| Value from the preferred replica, version from the cheapest (fa83151) | 3.01 / 8.8 | 46.0 |
+| Own cache first, and a turn's version checks to one partner (ec375a9, chosen) | 2.93 / 8.8 | 44.8 |
+| That, and hand-offs between loops at the end of a turn | 2.86 / 8.5 | 44.7 |
+| That, and replies flushed at the end of a turn | 2.82 / 8.5 | 44.5 |
+| That, and a key in flux always asks all three | 2.83 / 9.1 | 44.8 |
+| That, and background turns of 40 µs with three times the rest | 2.68 / 8.8 | 44.6 |
+| That, and flushes 200 µs apart | 3.30 / 9.0 | 43.7 |
+| That, and the hand-offs, the flux and the background turns together | 2.55 / 7.7 | 44.8 |
+
+The own cache saves 3% of the CPU on loopback and leaves the tail alone. It is kept since a hit sends no value between nodes. A miss
+reads no disk there, or each node would cache every key that its clients touch. It counts as the own vote instead.
+
+The last row is the only gain in the tail, and none of its parts shows alone. It was measured last, and is not in the product, since shorter
+background turns would need every deadline for debt and catch-up measured again.
+
+A wrong guess: a busy loop puts off tasks that other tasks have queued until its next turn, so a read seemed to take eight turns and not five. Running five
+generations of tasks in each turn was *worse* on three small machines (p99 19.7, 12.9 and 24.7 ms, against 14.0, 12.3 and 19.2).
+
+ac2d6a7 also trimmed what the profile showed in the Redis code: slot order for connections that only read (1.4%), and two lambdas a read
+(0.5%), which the JVM's steady-code flags make slow to allocate. Their effect was not measured apart.
+
+## Ten thousand connections
+
+They were suspected of a regression. On small machines the tail was indeed bad, with loops waiting 10 to 30 ms for their cores. A trace of the scheduler blamed a
+kernel thread and our own metronome, which does no work, so the host had probably taken the core. A hundred connections then did as badly (p99 6.9 and 12.9 ms).
+On the large machine, 20,000 ops/s had a p99 of 2.3 ms on 100 connections, and of 2.2 and 2.0 on 10,000. Nothing was changed.
 
 ## What is left
 
-In capacity searches on the small machine, the Java client held 82,000 to 106,000 ops/s. `MGET`s held 105,000 in one search of
-two, pipelines with writes apart 44,000 and 47,000, and shared connections 21,000 and 27,000, where 01d2cac held 14,000. The
-large machine had no search. There the Java client held 400,000 and pipelines 170,000, so half is not shown.
+On the large machine at 611269f, the Java client held 520,000 ops/s, the first rate tried. `MGET`s held 251,000, pipelines 141,000, and
+unpipelined connections 119,000. So half is narrowly missed with `MGET`, and widely with pipelines.
 
-A thousand pipelined `GET`s of 4 MiB values at once (`redis-benchmark -c 20 -P 50 -r 20`) ended in `TRYAGAIN`, with the node's peak at
-1.5 GiB resident. Twenty at once are served. The same run on 01d2cac says nothing, since it had refused the writes.
+The two differ mostly in their limits, 10 ms and 5. A pipeline's replies leave in order, and its keys are on every loop of the node, so each read has the tail of a lookup.
+That tail falls slowly with load (6.9 ms at 215,000 ops/s, and 5.8 at 157,000), because less load means smaller batches and not idler loops.
 
-A Java client's request reaches a shard in one packet with many others. Here each loop exchanges packets with two peers in
-both directions, and with its clients, and a write makes three rounds of them. Carrying requests and replies between two
-shards on one socket would halve those packets, and a write in one round would remove a third.
+| Not built | Why |
+|---|---|
+| A port for each shard, advertised as a node. A cluster client's connection would then wait for one loop, with no hop | It is the likely cure, but needs 2,048 ranges in the topology, and new ports in every firewall |
+| A driver that routes by slot | On three nodes with the data cached, every node now serves every key from its own cache |
+| Requests and replies between two shards on one socket | All sends together were 9% of the profile |
+
+[The gateway](gateway.md) has a journal of its own.
