@@ -56,6 +56,15 @@ class CleaningDebtTest {
   }
 
   @Test
+  void theSchedulerIsWarnedATickBeforeTheFirstRefusal() {
+    int writes = 0;
+    while (refusedOf(1, Duration.ofMillis(10)) == 0) {
+      assertThat(++writes).isLessThan(20_000);
+    }
+    assertThat(rig.pacer.fullReports()).isGreaterThan(1);
+  }
+
+  @Test
   void theDebtOfAMassDeleteRefusesNothing() {
     for (int key = KEYS / 4; key < KEYS; key++) {
       rig.put(0, "key" + (key * 7 % KEYS), null);

@@ -33,6 +33,7 @@ final class StoreRig {
   UUID clusterId = CLUSTER;
   ToLongFunction<Work> sliceDelayNanos = _ -> 0;
   LsmStore store;
+  UnlimitedPacer pacer;
 
   private SimLoop loop;
   private IOException refusal;
@@ -63,10 +64,11 @@ final class StoreRig {
     loop = world.newLoop();
     refusal = null;
     reportedDamage.clear();
+    pacer = new UnlimitedPacer(loop, work -> sliceDelayNanos.applyAsLong(work));
     LsmStore.open(
         loop,
         disk.mount(loop),
-        new UnlimitedPacer(loop, work -> sliceDelayNanos.applyAsLong(work)),
+        pacer,
         settings,
         clusterId,
         new Completion<>() {

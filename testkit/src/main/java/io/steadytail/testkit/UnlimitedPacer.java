@@ -15,6 +15,7 @@ import java.util.function.ToLongFunction;
 public final class UnlimitedPacer implements Pacer {
   private final Map<Work, Queue<Runnable>> queues = new EnumMap<>(Work.class);
   private final BiConsumer<Work, Runnable> later;
+  private int fullReports;
 
   /** Runs each slice on the loop's next turn. */
   public UnlimitedPacer(Loop loop) {
@@ -47,7 +48,13 @@ public final class UnlimitedPacer implements Pacer {
   }
 
   @Override
-  public void reportFull() {}
+  public void reportFull() {
+    fullReports++;
+  }
+
+  public int fullReports() {
+    return fullReports;
+  }
 
   @Override
   public int queueMicros() {

@@ -46,6 +46,9 @@ public final class CleaningDebt {
   /** In units of the slack. What is beyond {@link #FREE_LEAD} is the share that is refused. */
   private double lead;
 
+  /** Whether the node has shed hedges and other background work for a tick, as it must first. */
+  private boolean announced;
+
   public CleaningDebt(
       Device device,
       EngineSettings settings,
@@ -62,7 +65,7 @@ public final class CleaningDebt {
   }
 
   public boolean refusesValue() {
-    return lead > FREE_LEAD
+    return announced
         && writtenInTick() >= AFFORDABLE * freedPerTick
         && device.loop.random().nextDouble() < lead - FREE_LEAD;
   }
@@ -80,11 +83,16 @@ public final class CleaningDebt {
     double grown = segments.sizeBytes() - lastLogBytes - needed;
     lastLogBytes = segments.sizeBytes();
     lastLiveBytes = live.liveBytes();
+    boolean wasBehind = lead > FREE_LEAD;
     if (!cleaner.isCleaning() || device.isCompactionHeld()) {
       lead = 0; // Refusing would free nothing.
     } else if (lead > 0 || cleaner.excessBytes() > slack) {
       lead = Math.clamp(lead + grown / slack, 0, FREE_LEAD + 1);
     }
+    if (lead > FREE_LEAD) {
+      device.reportFull();
+    }
+    announced = wasBehind && lead > FREE_LEAD;
   }
 
   /** Small values cost the log more than their bytes, and large ones go past it. */

@@ -64,6 +64,10 @@ public final class Device {
     pacer.reportDebt(Work.COMPACTION, urgency);
   }
 
+  public void reportFull() {
+    pacer.reportFull();
+  }
+
   public boolean isCompactionHeld() {
     return pacer.isCompactionHeld();
   }
