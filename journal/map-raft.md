@@ -94,7 +94,8 @@ same id, the first came back and applied the deltas to its own map, and both bec
 seats skips a random number of ids, up to 65,535, before each join. The forgotten node then holds nothing.
 
 The price: after a power cut that one seat doesn't survive, that node is not replaced automatically. Unless it had been sealed out, its partitions
-needed the operator anyway. Seeds now roll back two control folders at a time.
+needed the operator anyway. Seeds now roll back two control folders at a time. Seed 2029753 at c096abc then found a committed entry replaced: the empty one
+that opens a leader's term, held only by the two old copies. Nothing can recall it and it changes nothing, so the simulator excuses just that.
 
 ## A folder from another cluster
 

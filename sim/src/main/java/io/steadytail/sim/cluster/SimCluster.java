@@ -172,6 +172,11 @@ public final class SimCluster {
     return maps.isEmpty() ? null : map().named(name);
   }
 
+  public void onTwoOldSeats() {
+    coverage().count("budget: two control folders are old copies");
+    wiretap.excuseForgottenElections();
+  }
+
   /** Whether any map has given the node a part in a partition. */
   boolean everPlaced(SimNode node) {
     return maps.values().stream()

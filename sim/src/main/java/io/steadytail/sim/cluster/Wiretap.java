@@ -1,7 +1,9 @@
 package io.steadytail.sim.cluster;
 
 import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.steadytail.cluster.wire.Change;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
@@ -33,6 +35,9 @@ final class Wiretap implements SimNetwork.Filter {
 
   /** By group and index, the term of the entry there and that of the first leader to commit it. */
   private final Map<List<?>, Commit> commits = new HashMap<>();
+
+  /** The group, index and term of each entry that only opens a leader's term. */
+  private final Set<List<?>> openings = new HashSet<>();
 
   private record Commit(int entryTerm, int leaderTerm) {}
 
@@ -66,6 +71,18 @@ final class Wiretap implements SimNetwork.Filter {
                     history.note("partition " + partition + " on node " + node + ": " + standing)));
   }
 
+  /**
+   * Two old copies can take with them every trace of an election so far, and of the empty entry
+   * that followed it. Every change of the map or of its seats must still last.
+   */
+  void excuseForgottenElections() {
+    leaders.clear();
+    commits
+        .entrySet()
+        .removeIf(
+            commit -> openings.contains(List.of(commit.getKey(), commit.getValue().entryTerm())));
+  }
+
   /** Two leaders seldom do visible harm, so waiting for that misses them. */
   private void checkOneLeader(AppendEntriesRequest append) {
     RaftEndpoint first =
@@ -80,7 +97,12 @@ final class Wiretap implements SimNetwork.Filter {
   /** Nodes ignore a second map of a version that they hold, so a fork may show nowhere else. */
   private void checkNothingCommittedIsReplaced(AppendEntriesRequest append) {
     checkEntry(append, append.getPreviousLogIndex(), append.getPreviousLogTerm());
-    append.getLogEntries().forEach(entry -> checkEntry(append, entry.getIndex(), entry.getTerm()));
+    for (LogEntry entry : append.getLogEntries()) {
+      checkEntry(append, entry.getIndex(), entry.getTerm());
+      if (entry.getOperation() instanceof Change(var delta) && delta.from() == delta.to()) {
+        openings.add(List.of(List.of(append.getGroupId(), entry.getIndex()), entry.getTerm()));
+      }
+    }
   }
 
   private void checkEntry(AppendEntriesRequest append, long index, int term) {

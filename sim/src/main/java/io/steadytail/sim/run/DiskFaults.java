@@ -159,6 +159,9 @@ final class DiskFaults {
     if (!taken.isEmpty() && losses.tryLose(node)) {
       Backup backup = dice.oneIn(2) ? taken.getLast() : dice.pick(taken);
       List<SimDisk> folders = someFolders(node);
+      if (folders.contains(node.disks().getFirst())) {
+        losses.noteOldSeat(node);
+      }
       chaos.note("rollback", node + describe(node, folders) + " to " + backup.taken);
       node.crash();
       folders.forEach(disk -> disk.rollBack(backup.folders.get(node.disks().indexOf(disk))));
