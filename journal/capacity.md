@@ -148,3 +148,20 @@ Both comparisons include every other change between the two commits, such as a c
 
 Scaling by cores is not settled. Two cores a node held only 132,000 ops/s with uniform keys and 94,000 with Zipf, on an 8-core machine that left the generator
 two cores. The generator is the likely limit, but that was not shown. A run with eight cores a node was cut off before it had a result.
+
+## The engine's share at 500,000 ops/s
+
+One node's profile on the Side-by-side rig, while it cleaned 45 to 55 MB a second:
+
+| | Share of its CPU |
+|---|---|
+| Prefetching for requests, commits and cleaning: cache misses | 19.5% |
+| Sending | 7.6% |
+| The collector | 7.4% |
+| Applying commits, after their prefetch | 6.9% |
+| Writing and syncing the log | 6.8% |
+| Walking the index to plan cleaning | 4.4% |
+| Taking survivors from the cache | 3.2% |
+
+[A larger heap](jvm.md#a-larger-heap-for-more-shards) halved the collector's share, and a tree that each move was filed in (1 to 2%) became a list. Rounds of twice the size would halve the walk, but they
+move more bytes and need more spare files, and were not tried. What is left is mostly the misses, where only huge pages would help.
