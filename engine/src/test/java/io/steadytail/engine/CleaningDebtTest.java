@@ -7,6 +7,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,20 @@ class CleaningDebtTest {
       assertThat(++writes).isLessThan(20_000);
     }
     assertThat(rig.pacer.fullReports()).isGreaterThan(1);
+  }
+
+  @Test
+  void theBoundHoldsWhenManyWritesAreAdmittedBeforeAnyArrives() {
+    for (int burst = 0; burst < 600; burst++) {
+      long admitted =
+          IntStream.range(0, 100).filter(_ -> rig.store.room(false, false) == Put.ACCEPTED).count();
+      for (int i = 0; i < admitted; i++) {
+        rig.put(0, "key" + random.nextInt(KEYS), value);
+      }
+      rig.world.runFor(Duration.ofMillis(500));
+      peakBytes = Math.max(peakBytes, rig.disk.usedBytes());
+    }
+    assertThat((double) peakBytes / rig.store.stats().liveBytes()).isLessThan(2.6);
   }
 
   @Test

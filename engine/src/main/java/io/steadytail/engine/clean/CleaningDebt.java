@@ -19,12 +19,20 @@ public final class CleaningDebt {
   /** The log grows by whole segments, and a round of cleaning frees nothing while it plans. */
   private static final double FREE_LEAD = 0.5;
 
+  /** From here on nothing passes, since writes are admitted in bursts before any is counted. */
+  private static final double FULL_LEAD = FREE_LEAD + 1;
+
+  /**
+   * What a burst took beyond {@link #FULL_LEAD} must be freed, or each would ratchet the log up.
+   */
+  private static final double MOST_LEAD = FULL_LEAD + 0.5;
+
   /** Lets a small store take a burst. */
   private static final int LEAST_SLACK_SEGMENTS = 8;
 
   /**
-   * Writes within this share of what cleaning frees always pass, so refusals end with a flood. Any
-   * two of three replicas admit a write, so all may get half as much again.
+   * Writes within this share of what cleaning frees pass, so refusals end with a flood. Any two of
+   * three replicas admit a write, so all may get half as much again.
    */
   private static final double AFFORDABLE = 0.6;
 
@@ -66,7 +74,7 @@ public final class CleaningDebt {
 
   public boolean refusesValue() {
     return announced
-        && writtenInTick() >= AFFORDABLE * freedPerTick
+        && (lead >= FULL_LEAD || writtenInTick() >= AFFORDABLE * freedPerTick)
         && device.loop.random().nextDouble() < lead - FREE_LEAD;
   }
 
@@ -87,7 +95,7 @@ public final class CleaningDebt {
     if (!cleaner.isCleaning() || device.isCompactionHeld()) {
       lead = 0; // Refusing would free nothing.
     } else if (lead > 0 || cleaner.excessBytes() > slack) {
-      lead = Math.clamp(lead + grown / slack, 0, FREE_LEAD + 1);
+      lead = Math.clamp(lead + grown / slack, 0, MOST_LEAD);
     }
     if (lead > FREE_LEAD) {
       device.reportFull();
