@@ -137,6 +137,21 @@ class SealScenariosTest extends Scene {
     assertNoRestartBeforeThePullEnds();
   }
 
+  /** Its partner may believe in the seal too, and must be fenced before the third counts again. */
+  @Scenario
+  void aSealIsNoWayBackForTheMemberThatItLeftOut() {
+    c.crash();
+    awaitSeal(a, b);
+    put(KEY);
+    b.crash();
+    c.start();
+    pass(3000);
+
+    assertThat(entryOn(c, KEY)).as("pulled without a fence").isNull();
+    assertThat(c.behind().getFirst().stage()).isEqualTo(Stage.WAITING_FOR_PEERS);
+    assertRefused(tryRead(a, c, KEY));
+  }
+
   @Scenario
   void aRestartThroughASealVoidsEarlierAcknowledgements() {
     c.crash();
