@@ -89,16 +89,25 @@ log took the whole disk, cleaning moved under 1 MB a second, and the log grew un
 
 On a saturated loop, the walk that plans a round of cleaning takes seconds and the round freed only 8% of the log. A round now takes up to half of the debt.
 
-`bench steady --nodes 3 --cores-per-node 1 --generator-cores 5 --threads 2 --keys 1000000 --rate 80000 --distribution uniform --write-share 0.8`, two to three minutes, one run each on one 8-core VM:
+Three corrections followed, each found by a longer or different run:
 
-| | fa83151 | d5e3295 |
-|---|---|---|
-| Folder over live data | Up to 4.0 | 2.0 to 2.17, level |
-| Operations served a second | 46,700 | 38,000 |
-| Read p99 by window, ms | 15 to 29 | 5 to 18 |
-| Failed reads | 164 | 0 |
-| Admitted writes that a node dropped, a second | Up to 4,400 | 0 |
+1. The share fell only as the log shrank, so for 10 s after a flood 42% of a light load's writes were still refused. Writes within 60% of what cleaning frees now pass (309c76d).
+2. When refusals paused for a second, hedges came back, and the next refusal was out of order. The scheduler is now told a tick ahead (7a4334a).
+3. The first correction lost the bound, which a flood of one minute did not show. Thousands of writes are admitted before any is counted, so each tick overran its allowance, and the
+   overrun was forgotten. Now it must be freed first (99f1d7c).
 
-So a flood gets a fifth less through, since cleaning at 2.1 times moves a third of a byte for each one written, and at 4 times almost nothing.
+`bench steady --nodes 3 --cores-per-node 1 --generator-cores 5 --threads 2 --keys 1000000 --rate 80000 --distribution uniform --write-share 0.8`, one run each on one noisy 8-core VM:
+
+| | fa83151, 3 minutes | d5e3295, 2 minutes | 7a4334a, 6 minutes | 99f1d7c, 6 minutes |
+|---|---|---|---|---|
+| Folder over live data, at most | 4.0 | 2.17 | 4.29 | 2.24, level |
+| Operations served a second | 46,700 | 38,000 | 42,300 | 31,600 |
+| Worst window's read p99, ms | 29 | 18 | 32 | 27 |
+| Failed reads | 164 | 0 | 114 | 17 |
+
+So a flood gets a fifth to a third less through. At 2.2 times, cleaning moves 0.3 bytes for each one written, and at 4 times almost nothing. The read tail is that of a saturated core either way.
+After a minute's flood (`bench overload` with the same traffic, two runs), 970 and 2,430 more writes were refused, all within the first 10 s.
+
+In two of five such runs, one span in the flood's first second was out of order. A shard's log queue filled before the node had shed anything, and a full queue takes its steps at once. That was not cured.
 
 A node refuses only at a write's first step. If its two peers keep up and admit the write, it still gets its copy, and only its log's queue bounds that.
