@@ -155,6 +155,18 @@ class LsmStoreTest {
   }
 
   @Test
+  void theSchedulerIsWarnedWellBeforeTheLogsQueueRefuses() {
+    rig.open();
+    int puts = 0;
+    int beforeWarning = 0;
+    while (rig.store.room(true, false) == Put.ACCEPTED) {
+      beforeWarning += rig.pacer.fullReports() == 0 ? 1 : 0;
+      rig.store.put(0, rig.item("key-" + puts, value(puts++, 100)), Work.FOREGROUND);
+    }
+    assertThat(beforeWarning).isBetween(puts / 2, puts * 3 / 4);
+  }
+
+  @Test
   void anotherClustersFolderIsRefusedAndLeftAlone() {
     rig.open().put(0, "fare", bytes("12.50"));
     rig.sync();

@@ -101,6 +101,9 @@ public final class LogWriter {
     accepted++;
     if (work == Work.FOREGROUND) {
       lastForeground = accepted;
+      if (pendingBytes >= 5L * settings.maxPendingBytes() / 8) {
+        device.reportFull(); // Hedges and background work must go before the first refusal.
+      }
     } else {
       backgroundWork = work;
     }
