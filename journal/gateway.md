@@ -50,4 +50,7 @@ With six loops, 240 connections and at most 12 commands on each, shortened scena
 | `storm` | 8.3 / 31 | 14.0 | 4 of 7 |
 
 The windows of the faults had a p99 of 5.1 to 6.9 ms. The likely cause is that an absent node's reads go to cold caches, so more reads wait behind a disk. The p999s over 20 came after
-the nodes were whole again, and were not traced. [Performance](../docs/performance.md) has the present figures.
+the nodes were whole again, and were not traced.
+
+Shallower pipelines (480 connections, 4 commands each) did not cure it. In the short forms at 4a66b16 the worst p99 was 5.1, 7.0 and 7.6 ms, with 18 of 19, 9 of 13 and 7 of 12
+windows met. So **the objective is missed** through a gateway. [Performance](../docs/performance.md) has the present figures.

@@ -139,6 +139,9 @@ They were suspected of a regression. On small machines the tail was indeed bad, 
 kernel thread and our own metronome, which does no work, so the host had probably taken the core. A hundred connections then did as badly (p99 6.9 and 12.9 ms).
 On the large machine, 20,000 ops/s had a p99 of 2.3 ms on 100 connections, and of 2.2 and 2.0 on 10,000. Nothing was changed.
 
+4a66b16 and 0.1.0 then took turns, three times on each of three small machines. The worse of a run's two windows had a p99 of 5.3 to 105 ms (median 10.5) against 6.2 to 30 (15.6),
+and 4a66b16 was lower in seven pairs of nine. So no regression shows, though its two worst runs were the worst of all.
+
 ## What is left
 
 On the large machine at 611269f, the Java client held 520,000 ops/s, the first rate tried. `MGET`s held 251,000, pipelines 141,000, and
