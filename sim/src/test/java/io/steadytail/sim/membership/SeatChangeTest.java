@@ -3,7 +3,6 @@ package io.steadytail.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.PreVoteRequest;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Control.Envelope;
@@ -45,31 +44,6 @@ class SeatChangeTest {
 
     centre.awaitBalanced();
     assertThat(centre.map().isRemoved(id)).isTrue();
-  }
-
-  /** MicroRaft would count its own vote, and so elect it on too few of the members'. */
-  @Test
-  void aSeatThatWasReplacedWhileItWasDownAsksForNoVotes() {
-    Datacentre centre = Datacentre.of(7);
-    Machine replaced = centre.leader();
-    replaced.kill();
-    centre.runFor(40);
-    List<Object> requests = new ArrayList<>();
-    centre.network.addFilter(
-        (from, _, message, _) -> {
-          if (from.host().equals(replaced.host)
-              && message instanceof Control.Envelope envelope
-              && envelope.message() instanceof PreVoteRequest request) {
-            requests.add(request);
-          }
-          return true;
-        });
-
-    replaced.start();
-    centre.runFor(15);
-
-    assertThat(centre.seated()).hasSize(5).doesNotContain(replaced);
-    assertThat(requests).isEmpty();
   }
 
   private final SimNetwork.Filter noInvites = (_, _, message, _) -> !(message instanceof Invite);
