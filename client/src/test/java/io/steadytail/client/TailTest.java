@@ -157,6 +157,19 @@ class TailTest {
   }
 
   @Test
+  void droppedHedgesAreSeldomSentAndMoveNoReadsFromTheirReplicas() {
+    Window hedged = whileHedgesAreShed();
+    assertThat(hedged.failures()).isZero();
+    assertThat(hedged.stats.get(Count.HEDGES)).isBetween(1L, 3L * 9);
+
+    long keptFromDisks = readsKeptFromDisks();
+
+    rig = warmRig(CoordinatorSettings.defaults().withHedging(Hedging.OFF));
+    whileHedgesAreShed();
+    assertThat(keptFromDisks).isLessThan(readsKeptFromDisks() * 5 / 4);
+  }
+
+  @Test
   void aRestartedReplicaGetsItsShareGradually() {
     rig.network.reset(Rig.host(1));
     Window first = load(1000);
@@ -188,6 +201,19 @@ class TailTest {
     rig.voters().forEach(node -> node.diskNanos = () -> 3 * MILLI);
     load(1000);
     assertThat(rig.node(1).heard(Request.Latency.class).getLast().micros()).isBetween(3000, 4000);
+  }
+
+  private Window whileHedgesAreShed() {
+    for (ScriptedReplica node : rig.voters()) {
+      node.diskNanos = () -> rig.world.random().nextDouble() < 0.002 ? 4 * MILLI : 0;
+      node.declines =
+          request -> request instanceof Request.Read read && read.hedge() ? Reason.BUSY : null;
+    }
+    return load(4000);
+  }
+
+  private long readsKeptFromDisks() {
+    return rig.heard(Request.Read.class).stream().filter(read -> read.budgetMicros() == 0).count();
   }
 
   private Window brownout() {

@@ -18,6 +18,9 @@ final class Hedges {
   /** How long a replica that said "busy" gets no hedges. */
   private static final long SPARED_NANOS = 100_000_000;
 
+  /** The same for one that dropped a hedge, and so is probably shedding them all. */
+  private static final long SHEDDING_NANOS = 500_000_000;
+
   /**
    * A hedge for a value probably misses the cache, and so slows the target's other reads. It must
    * promise to be this many times quicker than the wait so far.
@@ -88,7 +91,9 @@ final class Hedges {
   }
 
   private boolean isSpared(Seat seat, long now) {
-    return hedging == Hedging.BUDGETED && seat.peer.wasBusyWithin(SPARED_NANOS, now);
+    return hedging == Hedging.BUDGETED
+        && (seat.peer.wasBusyWithin(SPARED_NANOS, now)
+            || seat.peer.droppedHedgeWithin(SHEDDING_NANOS, now));
   }
 
   private boolean affords(Seat late, boolean frozen, long now) {

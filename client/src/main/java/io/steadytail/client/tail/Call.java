@@ -32,6 +32,7 @@ public final class Call {
   final long sentNanos;
   @Nullable Caller caller;
   boolean open = true;
+  boolean hedge;
 
   Call(Kind kind, long sentNanos, @Nullable Caller caller) {
     this.kind = kind;

@@ -46,6 +46,7 @@ public final class Peer {
 
   private long probedAtNanos;
   private long busyAtNanos = NEVER;
+  private long droppedHedgeAtNanos = NEVER;
   private boolean down;
   private boolean exited;
   private @Nullable Peer bulk;
@@ -105,6 +106,7 @@ public final class Peer {
       return null;
     }
     Call call = new Call(kind, now, caller);
+    call.hedge = request instanceof Request.Read read && read.hedge();
     calls.add(call);
     if (kind != Kind.UNTIMED && unansweredSinceNanos == NEVER) {
       unansweredSinceNanos = now;
@@ -130,6 +132,10 @@ public final class Peer {
 
   public boolean wasBusyWithin(long nanos, long now) {
     return busyAtNanos != NEVER && now - busyAtNanos < nanos;
+  }
+
+  public boolean droppedHedgeWithin(long nanos, long now) {
+    return droppedHedgeAtNanos != NEVER && now - droppedHedgeAtNanos < nanos;
   }
 
   /** Nobody chooses a silent replica, so this is how it gets to show that it is back. */
@@ -207,7 +213,10 @@ public final class Peer {
     if (call == null) {
       return;
     }
-    if (call.kind != Kind.UNTIMED) {
+    if (call.hedge && reply instanceof Reply.Declined no && no.reason() == Reason.BUSY) {
+      // Hedges go long before reads do, so this must not send the replica's reads elsewhere.
+      droppedHedgeAtNanos = now;
+    } else if (call.kind != Kind.UNTIMED) {
       learn(call.kind, reply, now - call.sentNanos, now);
     }
     if (call.caller != null) {
