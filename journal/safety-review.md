@@ -38,6 +38,15 @@ the seal, a rollback of either replica, removal of the sealed one, a swap, a pur
 | A full index refused to delete an absent key, which writes nothing | `deletingAnAbsentKeyNeedsNoRoom` | A delete is never a new key at its first step |
 | A client's errors named nodes by id, so "node 2" was `node-1` | Seen in a session with a full index | They use names |
 
+Each product commit from fa83151 to a693e70 was read against R1 to R9, and no other fault was found. These got the most care:
+
+| Change | Why it is safe |
+|---|---|
+| A hot key's waiting puts share one write | The shared write asks for its version after every sharer's call, and only its owner can be uncertain. No seed reached it, so seeds now send bursts |
+| A read that takes only a cached value | A miss is a vote without a value, which a read could already get. An older node abstains instead |
+| Small values read ahead for a rebuild | A location never gets other bytes, a pin covers the read, and anything not intact goes the usual way |
+| Deleted files are truncated step by step | Only files that the manifest has dropped are deleted. The scrub may still be reading such a run, and ignores its verdict |
+
 ## Cures that were weighed and not built
 
 - Telling the size of new files about the large survivor. They are then twice its size, so it lands in a half-empty segment, and is cleaned again.

@@ -19,6 +19,15 @@ Several breaks passed every scenario and 2,000 seeds. Most were the tests' fault
   new fence voids every purge proof. A seed then brought a deleted key back with it. A copy that already knows that it missed
   a purge must not be made clean by later eras.
 
+## The whole list again
+
+At 0e985a3, with 1,500 seeds and 500 with membership changes, 54 of 55 breaks were caught: 50 by a scenario and 41 by a seed. The miss was "a seal from an
+earlier term is trusted", which had always rested on a lucky seed (2137 there). `aSealIsNoWayBackForTheMemberThatItLeftOut` now catches it.
+
+An earlier run had missed two others, after starting seats became more careful. "A leader goes on although a node holds a newer map" was hidden by the
+nodes' testimony, and now has a case with five seats. "A Raft seat that is no member stands for election" still rests on seeds: a scenario written for it
+passed with the rule broken, and was dropped.
+
 ## Which test fails
 
 Seeds were tried up to 600, and then up to 150 with membership changes (marked m), at f89db20 or a few commits either side. The
