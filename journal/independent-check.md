@@ -102,11 +102,11 @@ before the next put. `lag` arranges that. A wrong third copy is still the fault 
 
 ### What ran on which commit
 
-The store changed twice during the check, so the runs in docs/fault-tests.md span three states of it. The last state, 6818a7c, had ten
+The store changed twice during the check, so its runs span three states of it. Their table is in docs/fault-tests.md at fa83151. The last state, 6818a7c, had ten
 minutes of every fault, the power cuts, the upgrade, the overloads, `syncs` and `purge`. It did not have the 27-minute run, wrong clocks,
 `lifecycle` or TLS. A TLS run at 5ea0429 was stopped in its first minute to make room, without a verdict.
 
-These runs also held, and are left out of that page because later ones repeat them:
+These runs also held, and are left out of that table:
 
 | Commit | Runs, with their operations |
 |---|---|
@@ -122,3 +122,67 @@ After a power cut of all three two-core nodes, hardly any request succeeded for 
 cores, stopping three of them during a move cost 50 s. No promise bounds this.
 
 The short form took 2 min 24 s on two cores of a busy virtual machine.
+
+## The third check, after fa83151
+
+The guarantees were listed again beside what the runs did, and each product commit was read as it landed. Most of the new code
+runs only past some threshold, which a steady 3,000 requests a second never reached.
+
+| Promise or new path | Why no run met it | Now |
+|---|---|---|
+| Failed writes and syncs, and full disks | Only the simulator had them | `failing`, and a real full disk during the power cuts |
+| A slow replica is asked for cached values only | No disk was slow | `slow` |
+| Keys with one tag keep their order | Every check was of one key | Tagged pairs, in `rush` |
+| Gathered calls, and full pipelines | 48 clients, and pipelines of 8 | `rush` |
+| Shared puts | They need nine writers of a key in one loop, and `crowd` has two | `stampede` |
+| Refusals for cleaning debt | The garbage stayed under the slack | `debt` |
+| Small values are read ahead for a rebuild | One value in eight was small | `rebuild` |
+| Paced packets and held acknowledgements | They need nine shards and a slow network | `record --bursts` across two machines. Their kernel has no netem, so this is not a local fault |
+| Two old control folders | `seats` allowed one | It allows two |
+
+A fault for a cache that is saved at a clean stop was written too, and dropped when that cache was not built.
+
+### Planted faults
+
+| Build | `--faults` | Result |
+|---|---|---|
+| A pipeline is ordered by key, not by slot | `rush` | Caught: 160 keys |
+| A cached-only read that misses answers with zeros | `slow` | Caught: 87 keys |
+| A failed write is taken for a success | `failing`, as first written | **Missed** |
+| | `failing`, always ending in a kill | Caught: every disk was known bad, and the cluster never healed |
+| A bit is flipped in what is read ahead | `rebuild` | Caught: 862 keys |
+| A waiting put is acknowledged at once | `stampede` | Caught: 23 keys |
+
+At first `failing` ended in a kill only half of the time, and in that run never after failed writes. A few reads were refused, but at the end
+every key was read correctly. Presumably the cache had kept the values until cleaning or a checkpoint wrote them again. No fault was planted for `debt` or
+for the paced packets, and nothing shows from outside that the pacing began.
+
+### What it missed
+
+No run of an unpatched build broke a promise. But five faults were fixed after the code was meant to be final, and benchmarks found
+each of them, not this check. Two were breaks in the order of shedding (7a4334a, 3ab2a95). `debt` and `overload` had passed on the code before each
+fix: this check lets a full queue take the first two steps within one span, as the docs do, so it can't see a hedge just before the first refusal.
+The others were the bound on disk space (99f1d7c), and goodput and spare reads in a brownout (a693e70, c32388b), which this check doesn't measure.
+
+### What ran on which commit
+
+docs/fault-tests.md has the latest runs. All of these held too:
+
+| Commit | Runs, with their operations |
+|---|---|
+| 2f7aa5c | The 21 older faults 2,871,332; the same with TLS 2,248,950; `lifecycle` 1,277,506; `failing,slow` 922,398; `rush`, kills and the dropped fault 819,905 |
+| c695833 | `failing` 404,181; `rush,debt,slow` 439,932 |
+| c73aeb0 | `upgrade` from fa83151 with `slow,seats,rush,stop` 3,096,544 |
+| 6a89352 | 25 kinds of fault 3,144,460; 7 power cuts and 2 full disks 788,943 |
+| b672ce9 | `upgrade` from fa83151 with `wipe,kill_all` 1,057,348; six kinds of fault on nodes with pinned shards 1,636,053 |
+| 3e3a57b | `rebuild` 907,480 |
+| eea0562 | `stampede,kill,freeze` 308,303; the slow network 2,432,205 |
+| 4a66b16 | Every fault 4,531,873; with TLS 4,268,483; `upgrade` from fa83151 1,620,697 and from 0.1.0 1,768,706; `lifecycle` 1,150,386; the slow network 2,371,695 |
+| 0e985a3 | Disk faults and overloads 4,651,994; `upgrade` from fa83151 1,574,367; power cuts 3,347,088; clocks 723,944; the slow network 2,354,635; `purge`; `syncs` |
+| 99f1d7c | Disk faults and overloads 4,462,141; `upgrade` from fa83151 1,583,042; the slow network 2,471,540; `purge` |
+| 3ab2a95 | Every fault 4,996,902; with TLS 3,834,940; disk faults and overloads 3,948,905; `upgrade` from fa83151 1,613,134 and from 0.1.0 1,967,785; `lifecycle` 1,240,947; power cuts 3,518,767; the slow network 2,325,938; `purge` |
+
+Seven runs were stopped within nine minutes of their start, because a fix had landed: four at 0e985a3 and three at 99f1d7c. Their records were not checked.
+
+In the run with pinned shards, up to six nodes shared four cores, each as if it had them alone. The cluster took 125 s to become healthy
+under its first load, and 151 s after a join, where others take seconds.
