@@ -146,9 +146,6 @@ gain is between 1.45 and 1.7 times. The tail at low load did not get worse, but 
 
 Both comparisons include every other change between the two commits, such as a core for each loop.
 
-Scaling by cores is not settled. Two cores a node held only 132,000 ops/s with uniform keys and 94,000 with Zipf, on an 8-core machine that left the generator
-two cores. The generator is the likely limit, but that was not shown. A run with eight cores a node was cut off before it had a result.
-
 ## The engine's share at 500,000 ops/s
 
 One node's profile on the Side-by-side rig, while it cleaned 45 to 55 MB a second:
@@ -165,3 +162,27 @@ One node's profile on the Side-by-side rig, while it cleaned 45 to 55 MB a secon
 
 [A larger heap](jvm.md#a-larger-heap-for-more-shards) halved the collector's share, and a tree that each move was filed in (1 to 2%) became a list. Rounds of twice the size would halve the walk, but they
 move more bytes and need more spare files, and were not tried. What is left is mostly the misses, where only huge pages would help.
+
+## More cores a node
+
+The first comparison of all four sizes on one 32-core VM, at 85fef52, collapsed. With uniform keys, in ops/s held for 20 s, three runs in turn:
+
+| Cores | 85fef52, generator on cores 24-31 | 99f1d7c on another VM, generator off core 31 |
+|---|---|---|
+| 1 | 165,000; 142,000; 159,000 | 165,000; 159,000; 159,000 |
+| 2 | 290,000; under 285,000; 250,000 | not run |
+| 4 | under 403,000; 354,000; 270,000 | 520,000; 572,000; 554,000 |
+| 8 | under 465,000; under 317,000; 167,000 | under 465,000; 409,000; 449,000 |
+
+With Zipf keys, four cores had held under 403,000, 312,000 and 349,000, and eight under 528,000, under 316,000 and 189,000. The misses were stalls of 30 to 300 ms with the loops half idle.
+
+**We first blamed the heap.** It was 480 MiB for any number of shards, and a node allocates about 1.4 KB a client operation, so a four-core node would collect three times a second. To imitate that, two-core nodes on two 8-core VMs
+got 200 MiB, at 100,000 ops/s. Server CPU went from 28.4 and 27.8 µs an operation to 36.7 and 32.9, so the heap now grows with the shards. But no stall of that length appeared.
+
+**The likelier cause was the rig.** Hedges fell from 3.5% of reads to under 1% as nodes grew, and writes were about as late as reads. That is a stalled client, since a stalled node would have drawn hedges. These VMs deliver every disk
+interrupt to core 31, more shards make more of them, and the generator ran there. Earlier runs had avoided it by luck, with `--cores 0-19`.
+
+The second column has no such stalls short of overload. It changes the layout, the heap, the machine and the handling of deleted log files at once, so it does not tell their shares apart.
+
+Eight cores still serve less than four. The generator has seven cores left, 80% busy at 465,000 ops/s, and the VM waits for its host. But the nodes also spend 29 to 31 µs on an operation, against 20 to 21, probably because the same
+traffic is spread over twice the links and logs. Only a generator on another machine could show what eight cores can do.

@@ -103,3 +103,5 @@ once each: three nodes on two cores each, 200,000 keys, 4,000 ops/s, a node kill
 
 A quicker failure detector and earlier retries do nothing by themselves. The third row was the only one without timeouts, probably because requests that wait for the dead node no longer
 take every thread. So events are measured with it, and capacity with the default, which gives Cassandra its better side in each.
+
+The 32-core VM that then measured the events had no jemalloc, and the script carries on without it. The six searches did not check for it. What that costs Cassandra was not measured.
