@@ -214,11 +214,8 @@ public final class Peer {
       return;
     }
     if (call.hedge && reply instanceof Reply.Declined no && no.reason() == Reason.BUSY) {
-      // Hedges go long before reads do. So spare values stop, but no read is sent elsewhere.
+      // Hedges go long before reads do, so this must not send the replica's reads elsewhere.
       droppedHedgeAtNanos = now;
-      if (call.kind == Kind.VALUE) {
-        patience.noteRefusedValue(now);
-      }
     } else if (call.kind != Kind.UNTIMED) {
       learn(call.kind, reply, now - call.sentNanos, now);
     }
