@@ -89,3 +89,22 @@ Separate runs agreed: the worst window of `pause` was 7.9 / 20.2 with hedges and
 **So hedges earned nothing that this rig can measure.** Replica choice leaves a frozen node within a millisecond, and reads that are stranded there are
 replaced after 8 ms with or without hedges. The stalls that remain here are probably the host's and the generator's, which no hedge avoids. The case
 for hedges is the model's p999, above. They cost 0.4% more reads.
+
+## A dropped hedge
+
+The first full-length `brownout` on a Slice showed hedges doing harm that the short forms had hidden. With warm caches, disks at a tenth can just serve the reads. The client without hedges
+had a p99 of 5 to 41 ms in its turns. The usual one failed over 1% of reads in four turns of six, although at most 0.26% of its reads were hedged.
+
+A replica that sheds hedges answers one with "busy". The client took that for a refused read, and did two things. It raised the replica's latency estimate. And for a second it held disks to be short, and so read
+the versions of a key in flux before its value. One full run each:
+
+| A dropped hedge | Good reads a second, and with hedging off | Value requests a read |
+|---|---|---|
+| Counts as a refused read (7a4334a) | 97,950 and 99,949 | 1.02 |
+| Only spares its replica further hedges, for 0.5 s (a693e70, chosen) | 99,983 and 99,991 | 1.36 |
+| That, and holds disks to be short (c32388b, removed in a89c699) | 98,258 and 99,935 | 1.05 |
+
+Our guess was that the raised estimate did the harm, and a693e70's commit message says so. The third row shows that reading versions first does. Our next guess, not traced: the value is then asked of whichever replica
+is in the quorum, and not of the one that caches it, and flux is tracked by slot, so cold keys pay for a hot neighbour.
+
+No row meets both of the scenario's conditions. We chose the one that fails fewest reads. Asking the slot's preferred replica for the value after the versions might meet both, and has not been tried.

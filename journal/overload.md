@@ -108,6 +108,7 @@ Three corrections followed, each found by a longer or different run:
 So a flood gets a fifth to a third less through. At 2.2 times, cleaning moves 0.3 bytes for each one written, and at 4 times almost nothing. The read tail is that of a saturated core either way.
 After a minute's flood (`bench overload` with the same traffic, two runs), 970 and 2,430 more writes were refused, all within the first 10 s.
 
-In two of five such runs, one span in the flood's first second was out of order. A shard's log queue filled before the node had shed anything, and a full queue takes its steps at once. That was not cured.
+In two of five such runs, one span in the flood's first second was out of order. A shard's log queue filled before the node had shed anything, and a full queue takes its steps at once.
+The queue now warns the scheduler at five eighths, just above where background writes back off (3ab2a95). Eight more runs then had none out of order, in 5,265 spans.
 
 A node refuses only at a write's first step. If its two peers keep up and admit the write, it still gets its copy, and only its log's queue bounds that.

@@ -73,13 +73,13 @@ The request is an ordinary read that allows no time for the disk, so the wire fo
 |---|---|---|
 | Leave the slow replica | 9,083; 146 / failed | 168,131 |
 | Cached values only, and misses from the retry budget when the fallback is slow too (ad6314b) | 0; 3.5 / 6.8 | 146,252 |
-| Cached values only, but an ordinary read when the fallback is short of disk too (chosen, 86686ba) | see [Performance](../docs/performance.md) | 0 |
+| Cached values only, but an ordinary read when the fallback is short of disk too (chosen, 86686ba) | not run with uniform keys | 0 |
 
 The budget was meant to keep requests for values under 1.1 a read when every disk is slow. It ran out just when the fallbacks neared their caps, and then sent
 them everything. But if both disks are short, a miss has nowhere better to go, so the last rule needs no budget. With all disks cut it made 1.04 requests a read.
 
 A replica that is *away* has no such cure. With uniform keys on a Slice the other five then read 8,300 to 9,700 values a second from disk. They rode out four freezes
-of 5 s, but serving the catch-up after a 20 s outage took them past the cap, and 10,531 reads failed. Rolling restarts 10 s apart failed up to a tenth of a window's reads,
+of 5 s, but serving the catch-up after a 20 s outage took them past the cap, and 10,531 reads failed. Rolling restarts 10 s apart failed up to an eighth of a window's reads,
 since a node with an empty cache needs 16,700 disk reads a second. Saving the cache at a clean stop was considered and not built: under this cap it would keep the
 node away 17 s longer, and being away is already at the limit. Uniform keys at this load need a larger cache or a faster disk.
 
