@@ -182,7 +182,7 @@ docs/fault-tests.md has the latest runs. All of these held too:
 | 99f1d7c | Disk faults and overloads 4,462,141; `upgrade` from fa83151 1,583,042; the slow network 2,471,540; `purge` |
 | 3ab2a95 | Every fault 4,996,902; with TLS 3,834,940; disk faults and overloads 3,948,905; `upgrade` from fa83151 1,613,134 and from 0.1.0 1,967,785; `lifecycle` 1,240,947; power cuts 3,518,767; the slow network 2,325,938; `purge` |
 
-Seven runs were stopped within nine minutes of their start, because a fix had landed: four at 0e985a3 and three at 99f1d7c. Their records were not checked.
+Seven runs were stopped within ten minutes of their start, because a fix had landed: four at 0e985a3 and three at 99f1d7c. Their records were not checked.
 
 In the run with pinned shards, up to six nodes shared four cores, each as if it had them alone. The cluster took 125 s to become healthy
 under its first load, and 151 s after a join, where others take seconds.
