@@ -159,10 +159,10 @@ for the paced packets, and nothing shows from outside that the pacing began.
 
 ### What it missed
 
-No run of an unpatched build broke a promise. But five faults were fixed after the code was meant to be final, and benchmarks found
+No run of an unpatched build broke a promise. But four faults were fixed after the code was meant to be final, and benchmarks found
 each of them, not this check. Two were breaks in the order of shedding (7a4334a, 3ab2a95). `debt` and `overload` had passed on the code before each
 fix: this check lets a full queue take the first two steps within one span, as the docs do, so it can't see a hedge just before the first refusal.
-The others were the bound on disk space (99f1d7c), and goodput and spare reads in a brownout (a693e70, c32388b), which this check doesn't measure.
+The others were the bound on disk space (99f1d7c), and goodput in a brownout (a693e70), which this check doesn't measure.
 
 ### What ran on which commit
 
@@ -181,6 +181,7 @@ docs/fault-tests.md has the latest runs. All of these held too:
 | 0e985a3 | Disk faults and overloads 4,651,994; `upgrade` from fa83151 1,574,367; power cuts 3,347,088; clocks 723,944; the slow network 2,354,635; `purge`; `syncs` |
 | 99f1d7c | Disk faults and overloads 4,462,141; `upgrade` from fa83151 1,583,042; the slow network 2,471,540; `purge` |
 | 3ab2a95 | Every fault 4,996,902; with TLS 3,834,940; disk faults and overloads 3,948,905; `upgrade` from fa83151 1,613,134 and from 0.1.0 1,967,785; `lifecycle` 1,240,947; power cuts 3,518,767; the slow network 2,325,938; `purge` |
+| c32388b, since reverted | Six short runs that between them had every fault 7,466,128; `lifecycle` 1,148,013; `upgrade` from fa83151 1,823,352; 5 power cuts 1,706,876 |
 
 Seven runs were stopped within ten minutes of their start, because a fix had landed: four at 0e985a3 and three at 99f1d7c. Their records were not checked.
 
