@@ -33,6 +33,13 @@ class LinearizabilityTest {
   private static final List<Reason> PASSING =
       List.of(Reason.BUSY, Reason.ABSTAINS, Reason.CATCHING_UP);
 
+  private final Map<String, Version> versions = new HashMap<>();
+  private final List<Coordinator> coordinators = new ArrayList<>();
+  private final List<Rig.Heard<Found>> reads = new ArrayList<>();
+  private final List<Rig.Heard<Boolean>> writes = new ArrayList<>();
+  private Rig rig;
+  private RandomGenerator random;
+
   static LongStream seeds() {
     return LongStream.range(0, 200);
   }
@@ -40,31 +47,20 @@ class LinearizabilityTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noOperationGoesBackOnAnEarlierOne(long seed) {
-    Rig rig = new Rig(CoordinatorSettings.defaults(), seed);
-    RandomGenerator random = rig.world.newRandom();
-    Map<String, Version> versions = versionsOnTheWire(rig);
-    List<Coordinator> coordinators = coordinators(rig);
-    misbehave(rig, random);
-
-    List<Rig.Heard<Found>> reads = new ArrayList<>();
-    List<Rig.Heard<Boolean>> writes = new ArrayList<>();
+    setUp(seed);
     for (int i = 0; i < 600; i++) {
       Coordinator coordinator = coordinators.get(random.nextInt(coordinators.size()));
       if (random.nextInt(3) == 0) {
         // Short deadlines leave writes half done.
-        long deadline = rig.world.nowNanos() + random.nextLong(MILLI / 4, 30 * MILLI);
-        writes.add(rig.new Heard<>());
-        coordinator.put(
-            KEY, Rig.bytes("w" + (writes.size() - 1)), Expiry.NEVER, deadline, writes.getLast());
+        put(coordinator, random.nextLong(MILLI / 4, 30 * MILLI));
       } else {
-        reads.add(rig.new Heard<>());
-        coordinator.read(KEY, true, rig.deadline(), reads.getLast());
+        read(coordinator);
       }
       rig.world.runFor(Duration.ofNanos(random.nextLong(MILLI)));
     }
     rig.world.runFor(Duration.ofSeconds(2));
 
-    List<Effect> effects = effectsOf(reads, versions);
+    List<Effect> effects = effectsOfReads();
     for (int i = 0; i < writes.size(); i++) {
       var write = writes.get(i);
       assertThat(write.ended).isTrue();
@@ -79,9 +75,7 @@ class LinearizabilityTest {
         .extracting(read -> read.reason)
         .isEmpty();
     assertThat(effects).hasSizeGreaterThan(300);
-    for (Effect earlier : effects) {
-      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
-    }
+    assertNoneGoesBack(effects);
   }
 
   /**
@@ -90,32 +84,21 @@ class LinearizabilityTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aPutThatWasNeverSentStillHidesAllThatEndedBeforeIt(long seed) {
-    Rig rig = new Rig(CoordinatorSettings.defaults(), seed);
-    RandomGenerator random = rig.world.newRandom();
-    Map<String, Version> versions = versionsOnTheWire(rig);
-    List<Coordinator> coordinators = coordinators(rig);
-    misbehave(rig, random);
-
-    List<Rig.Heard<Found>> reads = new ArrayList<>();
-    List<Rig.Heard<Boolean>> writes = new ArrayList<>();
+    setUp(seed);
     for (int burst = 0; burst < 40; burst++) {
       Coordinator coordinator = coordinators.get(random.nextInt(coordinators.size()));
       for (int i = random.nextInt(3 * SharedPuts.MOST_AT_ONCE); i > 0; i--) {
-        long deadline = rig.world.nowNanos() + 20 * MILLI + random.nextLong(MILLI / 10);
-        writes.add(rig.new Heard<>());
-        coordinator.put(
-            KEY, Rig.bytes("w" + (writes.size() - 1)), Expiry.NEVER, deadline, writes.getLast());
+        put(coordinator, 20 * MILLI + random.nextLong(MILLI / 10));
         rig.world.runFor(Duration.ofNanos(random.nextLong(MILLI / 10)));
       }
       for (Coordinator reader : coordinators) {
         rig.world.runFor(Duration.ofNanos(random.nextLong(5 * MILLI)));
-        reads.add(rig.new Heard<>());
-        reader.read(KEY, true, rig.deadline(), reads.getLast());
+        read(reader);
       }
     }
     rig.world.runFor(Duration.ofSeconds(2));
 
-    List<Effect> effects = effectsOf(reads, versions);
+    List<Effect> effects = effectsOfReads();
     List<Rig.Heard<Boolean>> overwritten = new ArrayList<>();
     for (int i = 0; i < writes.size(); i++) {
       var write = writes.get(i);
@@ -139,13 +122,36 @@ class LinearizabilityTest {
       assertThat(effects)
           .noneMatch(later -> follows(later.operation, write) && hidden.isAtLeast(later.version));
     }
+    assertNoneGoesBack(effects);
+  }
+
+  private void setUp(long seed) {
+    rig = new Rig(CoordinatorSettings.defaults(), seed);
+    random = rig.world.newRandom();
+    noteVersionsOnTheWire();
+    addCoordinators();
+    misbehave();
+  }
+
+  private void put(Coordinator coordinator, long timeoutNanos) {
+    byte[] value = Rig.bytes("w" + writes.size());
+    writes.add(rig.new Heard<>());
+    coordinator.put(
+        KEY, value, Expiry.NEVER, rig.world.nowNanos() + timeoutNanos, writes.getLast());
+  }
+
+  private void read(Coordinator coordinator) {
+    reads.add(rig.new Heard<>());
+    coordinator.read(KEY, true, rig.deadline(), reads.getLast());
+  }
+
+  private static void assertNoneGoesBack(List<Effect> effects) {
     for (Effect earlier : effects) {
       assertThat(effects).noneMatch(later -> later.contradicts(earlier));
     }
   }
 
-  private static Map<String, Version> versionsOnTheWire(Rig rig) {
-    Map<String, Version> versions = new HashMap<>();
+  private void noteVersionsOnTheWire() {
     rig.network.addFilter(
         (_, _, message, _) -> {
           if (message instanceof Request.Write write) {
@@ -155,11 +161,9 @@ class LinearizabilityTest {
           }
           return true;
         });
-    return versions;
   }
 
-  private static List<Effect> effectsOf(
-      List<Rig.Heard<Found>> reads, Map<String, Version> versions) {
+  private List<Effect> effectsOfReads() {
     List<Effect> effects = new ArrayList<>();
     for (var read : reads) {
       assertThat(read.ended).isTrue();
@@ -180,8 +184,7 @@ class LinearizabilityTest {
     return later.startNanos > earlier.startNanos + earlier.tookNanos;
   }
 
-  private static List<Coordinator> coordinators(Rig rig) {
-    List<Coordinator> coordinators = new ArrayList<>();
+  private void addCoordinators() {
     for (int i = 0; i < 3; i++) {
       SimLoop loop = rig.world.newLoop();
       var settings = CoordinatorSettings.defaults().withChoice(Choice.values()[i % 2]);
@@ -189,10 +192,9 @@ class LinearizabilityTest {
       var links = new OneLocalLink(rig.network.attach(loop, "client-" + i), Rig.host(i));
       coordinators.add(new Coordinator(loop, links, rig.maps, settings));
     }
-    return coordinators;
   }
 
-  private static void misbehave(Rig rig, RandomGenerator random) {
+  private void misbehave() {
     rig.network.setWeather(
         Weather.CALM
             .withLoss(random.nextDouble(0.03))

@@ -21,9 +21,7 @@ class TwoLostSeatsTest {
     Machine absent = centre.allBut(leader).get(1);
     var old = leader.controlDisk.snapshot();
     absent.kill();
-    Machine first = centre.build(1).getFirst();
-    first.start();
-    centre.world.await(() -> first.started);
+    Machine first = join(centre);
 
     List.of(leader, wiped, first).forEach(Machine::kill);
     leader.controlDisk.rollBack(old);
@@ -45,8 +43,7 @@ class TwoLostSeatsTest {
     Datacentre centre = Datacentre.of(1, nodes, ClusterSettings.defaults().withPartitions(8));
     CheckedLoad load = new CheckedLoad(centre);
     List<Machine> seated = centre.seated();
-    List<SimDisk.Snapshot> old =
-        seated.stream().map(machine -> machine.controlDisk.snapshot()).toList();
+    List<SimDisk.Snapshot> old = copiesOf(seated);
     centre.grow(2);
     List<Placement> moved = centre.map().placements();
     List<Machine> newer = List.copyOf(centre.machines.subList(nodes, nodes + 2));
@@ -110,7 +107,7 @@ class TwoLostSeatsTest {
     Machine replaced = centre.allBut(centre.leader()).getLast();
     List<Machine> old = centre.allBut(replaced);
     replaced.kill();
-    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
+    List<SimDisk.Snapshot> copies = copiesOf(old);
     Machine successor = centre.build(1).getFirst();
     successor.start();
     centre.remove(replaced);
@@ -133,10 +130,8 @@ class TwoLostSeatsTest {
     Machine absent = centre.allBut(centre.leader()).getLast();
     List<Machine> old = centre.allBut(absent);
     absent.kill();
-    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
-    Machine forgotten = centre.build(1).getFirst();
-    forgotten.start();
-    centre.world.await(() -> forgotten.started);
+    List<SimDisk.Snapshot> copies = copiesOf(old);
+    Machine forgotten = join(centre);
 
     rollBack(old, copies);
     centre.runFor(15);
@@ -154,17 +149,13 @@ class TwoLostSeatsTest {
     Machine absent = centre.allBut(centre.leader()).getLast();
     List<Machine> old = centre.allBut(absent);
     absent.kill();
-    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
-    Machine forgotten = centre.build(1).getFirst();
-    forgotten.start();
-    centre.world.await(() -> forgotten.started);
+    List<SimDisk.Snapshot> copies = copiesOf(old);
+    Machine forgotten = join(centre);
     forgotten.kill();
     rollBack(old, copies);
     centre.mayFork = true;
     absent.start();
-    Machine later = centre.build(1).getFirst();
-    later.start();
-    centre.world.await(() -> later.started);
+    Machine later = join(centre);
 
     forgotten.start();
     centre.runFor(30);
@@ -177,10 +168,8 @@ class TwoLostSeatsTest {
   /** A second node must not be admitted in the place of one whose joining was forgotten. */
   private static void forgetAJoin(
       Datacentre centre, List<Machine> old, List<Machine> absent, Machine remembers) {
-    List<SimDisk.Snapshot> copies = old.stream().map(node -> node.controlDisk.snapshot()).toList();
-    Machine first = centre.build(1).getFirst();
-    first.start();
-    centre.world.await(() -> first.started);
+    List<SimDisk.Snapshot> copies = copiesOf(old);
+    Machine first = join(centre);
     centre.runFor(1);
 
     List.of(remembers, first).forEach(Machine::kill);
@@ -194,6 +183,17 @@ class TwoLostSeatsTest {
     List.of(remembers, first).forEach(Machine::start);
     centre.await(status -> status.balanced() && status.nodes().size() == centre.machines.size());
     assertThat(first.node.id()).isLessThan(second.node.id());
+  }
+
+  private static Machine join(Datacentre centre) {
+    Machine machine = centre.build(1).getFirst();
+    machine.start();
+    centre.world.await(() -> machine.started);
+    return machine;
+  }
+
+  private static List<SimDisk.Snapshot> copiesOf(List<Machine> machines) {
+    return machines.stream().map(machine -> machine.controlDisk.snapshot()).toList();
   }
 
   private static void rollBack(List<Machine> machines, List<SimDisk.Snapshot> copies) {
