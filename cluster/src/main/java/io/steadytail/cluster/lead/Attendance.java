@@ -123,6 +123,11 @@ final class Attendance {
     return note != null && note.behind().contains(partition);
   }
 
+  boolean isBehindOnAny(int node) {
+    Note note = note(node);
+    return note != null && !note.behind().isEmpty();
+  }
+
   boolean hasDone(int node, int partition, int epoch) {
     Note note = note(node);
     return note != null && note.done().getOrDefault(partition, -1) == epoch;

@@ -139,7 +139,17 @@ final class Mover {
         .max(Comparator.comparing(node -> requireNonNull(map.member(node)).zone().equals(zone)))
         .map(newcomer -> placement.copying(leaver, newcomer))
         .filter(move -> !hasGreaterNeed(map, move) && isSound(map, partition, move))
+        .filter(move -> !waitsForCatchUp(map, move))
         .orElse(null);
+  }
+
+  /**
+   * A newcomer's last pull would queue behind its catch-up, and the swap be undone for taking too
+   * long. Only a move that merely evens out the load can wait for that.
+   */
+  private boolean waitsForCatchUp(ClusterMap map, Placement move) {
+    return status(map, move.leaver()) == Member.Status.ACTIVE
+        && attendance.isBehindOnAny(move.newcomer());
   }
 
   private static List<Integer> running(ClusterMap map, List<Integer> nodes) {

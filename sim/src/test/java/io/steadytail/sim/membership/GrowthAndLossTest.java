@@ -8,8 +8,11 @@ import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes join, leave and die while clients check every answer. */
@@ -69,6 +72,32 @@ class GrowthAndLossTest {
       silent.wipe();
     }
     load.finish();
+  }
+
+  @Test
+  void aReturningNodeTakesNoMorePartitionsUntilItIsWhole() {
+    Datacentre centre = Datacentre.of(9);
+    Machine away = centre.node(5);
+    int id = away.node.id();
+    away.kill();
+    centre.runFor(40);
+    centre.remove(centre.node(2));
+    centre.await(status -> status.node("node-2").partitions() == 0);
+    List<Integer> held = heldBy(centre, id);
+
+    SimNetwork.Filter slowCatchUp =
+        (from, _, message, _) ->
+            !(from.host().equals(away.host)
+                && message instanceof PeerMessage.Exchange exchange
+                && exchange.partition() == held.getFirst());
+    centre.network.addFilter(slowCatchUp);
+    away.start();
+    centre.runFor(20);
+    assertThat(heldBy(centre, id)).isEqualTo(held);
+
+    centre.network.removeFilter(slowCatchUp);
+    centre.awaitBalanced();
+    assertThat(heldBy(centre, id)).hasSizeGreaterThan(held.size());
   }
 
   @Test
@@ -195,5 +224,13 @@ class GrowthAndLossTest {
 
   private static boolean hasSwap(Datacentre centre) {
     return centre.map().placements().stream().anyMatch(p -> p.phase() == Placement.Phase.SWAPPED);
+  }
+
+  private static List<Integer> heldBy(Datacentre centre, int node) {
+    List<Placement> all = centre.map().placements();
+    return IntStream.range(0, all.size())
+        .filter(p -> all.get(p).holders().contains(node))
+        .boxed()
+        .toList();
   }
 }
