@@ -60,27 +60,15 @@ class LinearizabilityTest {
     }
     rig.world.runFor(Duration.ofSeconds(2));
 
-    List<Effect> effects = effectsOfReads();
-    for (int i = 0; i < writes.size(); i++) {
-      var write = writes.get(i);
-      assertThat(write.ended).isTrue();
-      assertThat(versions.containsKey("w" + i)).isEqualTo(write.failure != Failure.REFUSED);
-      if (write.failure == null) {
-        effects.add(new Effect(write, versions.get("w" + i), true));
-      }
-    }
+    Checked history = checkHistory();
     assertThat(
             reads.stream()
                 .filter(read -> read.failure != null && !read.reason.contains("overloaded")))
         .extracting(read -> read.reason)
         .isEmpty();
-    assertThat(effects).hasSizeGreaterThan(300);
-    assertNoneGoesBack(effects);
+    assertThat(history.effects).isGreaterThan(300);
   }
 
-  /**
-   * A put that was overwritten in its client has no version, so it stands for the newest before it.
-   */
   @ParameterizedTest
   @MethodSource("seeds")
   void aPutThatWasNeverSentStillHidesAllThatEndedBeforeIt(long seed) {
@@ -98,6 +86,13 @@ class LinearizabilityTest {
     }
     rig.world.runFor(Duration.ofSeconds(2));
 
+    assertThat(checkHistory().overwritten).isPositive();
+  }
+
+  /**
+   * A put that was overwritten in its client has no version, so it stands for the newest before it.
+   */
+  private Checked checkHistory() {
     List<Effect> effects = effectsOfReads();
     List<Rig.Heard<Boolean>> overwritten = new ArrayList<>();
     for (int i = 0; i < writes.size(); i++) {
@@ -111,7 +106,9 @@ class LinearizabilityTest {
         effects.add(new Effect(write, version, true));
       }
     }
-    assertThat(overwritten).isNotEmpty();
+    assertThat((long) overwritten.size())
+        .isLessThanOrEqualTo(
+            coordinators.stream().mapToLong(each -> each.stats().get(Count.SHARED_PUTS)).sum());
     for (var write : overwritten) {
       Version hidden =
           effects.stream()
@@ -122,7 +119,10 @@ class LinearizabilityTest {
       assertThat(effects)
           .noneMatch(later -> follows(later.operation, write) && hidden.isAtLeast(later.version));
     }
-    assertNoneGoesBack(effects);
+    for (Effect earlier : effects) {
+      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
+    }
+    return new Checked(effects.size(), overwritten.size());
   }
 
   private void setUp(long seed) {
@@ -143,12 +143,6 @@ class LinearizabilityTest {
   private void read(Coordinator coordinator) {
     reads.add(rig.new Heard<>());
     coordinator.read(KEY, true, rig.deadline(), reads.getLast());
-  }
-
-  private static void assertNoneGoesBack(List<Effect> effects) {
-    for (Effect earlier : effects) {
-      assertThat(effects).noneMatch(later -> later.contradicts(earlier));
-    }
   }
 
   private void noteVersionsOnTheWire() {
@@ -216,6 +210,8 @@ class LinearizabilityTest {
     rig.world.schedule(
         random.nextLong(300 * MILLI), () -> rig.network.reset(Rig.host(1 + random.nextInt(3))));
   }
+
+  private record Checked(int effects, int overwritten) {}
 
   private record Effect(Rig.Heard<?> operation, Version version, boolean wrote) {
     boolean contradicts(Effect earlier) {
