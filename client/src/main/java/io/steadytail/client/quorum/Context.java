@@ -27,6 +27,7 @@ public final class Context {
   final Routes routes;
   final ReplicaChoice choice;
   final Hedges hedges;
+  final SpareValues spares;
   final Budget retries;
   final LostCalls lostCalls;
   final Alarms alarms;
@@ -44,6 +45,7 @@ public final class Context {
     routes = new Routes(loop, network, maps, patience, counters);
     choice = new ReplicaChoice(settings);
     hedges = new Hedges(settings.hedging(), patience, counters, loop.nowNanos());
+    spares = new SpareValues(loop.nowNanos());
     retries = Budget.forRetries(loop.nowNanos());
     lostCalls = new LostCalls(patience, retries);
     alarms = new Alarms(loop);

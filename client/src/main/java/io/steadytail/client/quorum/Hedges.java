@@ -63,10 +63,10 @@ final class Hedges {
     if (target != null
         && (!value || isWorthIt(target, now - call.sentNanos(), frozen, now))
         && affords(late, frozen, now)) {
-      late.hedged = read.ask(target, value, Count.HEDGES, now);
+      late.hedged = read.askAsHedge(seats, target, value, now);
       if (late.hedged && needsVote && target.stamp != null) {
         // There is no third voter, but a replica with a slow disk still knows the version.
-        read.ask(late, false, Count.HEDGE_VOTES, now);
+        read.askToVote(late, Count.HEDGE_VOTES, now);
       }
     }
   }

@@ -19,7 +19,7 @@ final class LostCalls {
     this.retries = retries;
   }
 
-  void consider(Operation<?> operation, Seat seat, long now) {
+  void consider(Operation<?> operation, Seats seats, Seat seat, long now) {
     Call call = seat.call;
     if (call == null || (call.isOpen() && !patience.isLate(call, now))) {
       return;
@@ -36,9 +36,18 @@ final class LostCalls {
       operation.cause = Count.REPLACEMENTS;
       seat.call = null;
       seat.restUntilNanos = call.isOpen() ? call.sentNanos() + lostNanos : now;
-    } else if (waited >= lostNanos && (call.kind() == Kind.VERSION || retries.trySpend(now))) {
+    } else if (waited >= lostNanos
+        && !isQueued(operation, seats, call, now)
+        && (call.kind() == Kind.VERSION || retries.trySpend(now))) {
       operation.cause = Count.RESENDS;
       seat.call = null;
     }
+  }
+
+  /** Where disks are short, a second request would only join a queue and read the value twice. */
+  private static boolean isQueued(Operation<?> operation, Seats seats, Call call, long now) {
+    return call.kind() == Kind.VALUE
+        && seats.route.disksAreShort(now)
+        && !operation.isHalfwayToDeadline(now);
   }
 }

@@ -112,7 +112,7 @@ abstract class Operation<T extends @Nullable Object> {
     Seats seats = current;
     if (!done && seats != null && now - deadlineNanos < 0) {
       for (Seat seat : seats.all) {
-        context.lostCalls.consider(this, seat, now);
+        context.lostCalls.consider(this, seats, seat, now);
       }
       hedge(seats, now);
     }

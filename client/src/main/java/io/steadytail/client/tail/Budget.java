@@ -32,6 +32,11 @@ public final class Budget {
     return new Budget(0.045, 8, 0, now);
   }
 
+  /** Half of the tenth by which requests for values may exceed reads. */
+  public static Budget forExtraValues(long now) {
+    return new Budget(0.05, 8, 0, now);
+  }
+
   /** The allowance lets a quiet client get through a lossy network. */
   public static Budget forRetries(long now) {
     return new Budget(0.03, 64, 32, now);

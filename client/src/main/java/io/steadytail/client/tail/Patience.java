@@ -21,8 +21,6 @@ public final class Patience {
 
   private double valueNanos = LEAST_LATE_NANOS;
   private double versionNanos = LEAST_LATE_NANOS;
-  private boolean refusedValue;
-  private long refusedValueAtNanos;
 
   void record(Kind kind, long latencyNanos) {
     if (kind == Kind.VALUE) {
@@ -69,19 +67,6 @@ public final class Patience {
   /** After this, a request to a live replica is taken for lost. */
   public long lostNanos() {
     return Math.max(50 * MILLI, 2 * (long) Math.max(valueNanos, versionNanos));
-  }
-
-  /**
-   * Whether values wait for disks so long, or are refused, that no request for one may be wasted.
-   */
-  public boolean disksAreShort(long now) {
-    return (valueNanos > MOST_LATE_NANOS && valueNanos > 2 * versionNanos)
-        || (refusedValue && now - refusedValueAtNanos < 1000 * MILLI);
-  }
-
-  void noteRefusedValue(long now) {
-    refusedValue = true;
-    refusedValueAtNanos = now;
   }
 
   /** The steps up and down cancel out where the estimate is the quantile. */

@@ -27,6 +27,7 @@ public final class Peer {
 
   final Endpoint endpoint;
   final Ramp ramp;
+  final DiskShortage shortage = new DiskShortage();
 
   private final int nodeId;
   private final Loop loop;
@@ -38,6 +39,8 @@ public final class Peer {
   private final LatencyEstimate valueLatency;
   private final LatencyReport report;
   private final Backlog backlog;
+  private final LastTime busy = new LastTime();
+  private final LastTime droppedHedge = new LastTime();
   private final Link link;
 
   // When the first read, and the first version request, were sent since the last reply.
@@ -45,8 +48,6 @@ public final class Peer {
   private long challengedAtNanos = NEVER;
 
   private long probedAtNanos;
-  private long busyAtNanos = NEVER;
-  private long droppedHedgeAtNanos = NEVER;
   private boolean down;
   private boolean exited;
   private @Nullable Peer bulk;
@@ -131,11 +132,11 @@ public final class Peer {
   }
 
   public boolean wasBusyWithin(long nanos, long now) {
-    return busyAtNanos != NEVER && now - busyAtNanos < nanos;
+    return busy.isWithin(nanos, now);
   }
 
   public boolean droppedHedgeWithin(long nanos, long now) {
-    return droppedHedgeAtNanos != NEVER && now - droppedHedgeAtNanos < nanos;
+    return droppedHedge.isWithin(nanos, now);
   }
 
   /** Nobody chooses a silent replica, so this is how it gets to show that it is back. */
@@ -160,7 +161,7 @@ public final class Peer {
 
   /** Whether a value that is not in its cache would be too late anyway. */
   public boolean isShortOfDisk(long now) {
-    return valueLatency.peakNanos(now) > 10 * MILLI;
+    return valueLatency.peakNanos(now) > DiskShortage.SLOW_READ_NANOS;
   }
 
   /** Whether its values are slow though its loop is not. */
@@ -213,9 +214,10 @@ public final class Peer {
     if (call == null) {
       return;
     }
+    shortage.hear(call, reply, versionLatency, now);
     if (call.hedge && reply instanceof Reply.Declined no && no.reason() == Reason.BUSY) {
       // Hedges go long before reads do, so this must not send the replica's reads elsewhere.
-      droppedHedgeAtNanos = now;
+      droppedHedge.set(now);
     } else if (call.kind != Kind.UNTIMED) {
       learn(call.kind, reply, now - call.sentNanos, now);
     }
@@ -241,10 +243,7 @@ public final class Peer {
       }
     } else if (reply instanceof Reply.Declined declined) {
       if (declined.reason() == Reason.BUSY) {
-        busyAtNanos = now;
-        if (kind == Kind.VALUE) {
-          patience.noteRefusedValue(now);
-        }
+        busy.set(now);
         latency(kind).raise(2 * patience.deadNanos(), now);
       } else if (declined.reason() == Reason.CATCHING_UP) {
         ramp.setBack(now);

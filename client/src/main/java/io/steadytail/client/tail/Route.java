@@ -48,6 +48,15 @@ public final class Route {
     avoidUntilNanos[index] = now + AVOID_NANOS;
   }
 
+  /** One short disk does not count, since the other two take its reads and make the quorums. */
+  public boolean disksAreShort(long now) {
+    int count = 0;
+    for (Peer voter : voters) {
+      count += voter.shortage.isOn(now) ? 1 : 0;
+    }
+    return count >= 2;
+  }
+
   boolean avoids(int index, long now) {
     return now - avoidUntilNanos[index] < 0;
   }
