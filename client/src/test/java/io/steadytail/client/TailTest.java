@@ -181,6 +181,27 @@ class TailTest {
   }
 
   @Test
+  void aRestartedReplicaGetsItsShareAtOnceIfTheOtherDisksAreShort() {
+    rig.network.reset(Rig.host(1));
+    for (int id = 2; id <= 3; id++) {
+      rig.node(id).diskNanos = () -> rig.world.random().nextInt(500) == 0 ? 12 * MILLI : 0;
+    }
+    load(2000);
+    Window window = load(500);
+    assertThat(rig.node(1).valueRequests() / (double) window.reads()).isGreaterThan(0.3);
+  }
+
+  @Test
+  void aReplicaThatCaughtUpQuicklySoonHasItsShareBack() {
+    rig.node(1).declines = _ -> Reason.CATCHING_UP;
+    load(2000);
+    rig.node(1).declines = _ -> null;
+    load(1000);
+    Window after = load(500);
+    assertThat(rig.node(1).valueRequests() / (double) after.reads()).isGreaterThan(0.3);
+  }
+
+  @Test
   void aReplicaThatIsCatchingUpIsRarelyAsked() {
     rig.node(1).declines = _ -> Reason.CATCHING_UP;
     Window window = load(1000);

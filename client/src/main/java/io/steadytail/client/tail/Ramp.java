@@ -8,10 +8,18 @@ final class Ramp {
   /** Small enough that one partition that never catches up doesn't hold back the rest. */
   private static final long SETBACK_NANOS = 50_000_000;
 
+  /**
+   * Setbacks add up this much faster than time passes. So a node that was only frozen, and catches
+   * up in seconds, soon has its reads back, and the others' disks are relieved of them.
+   */
+  private static final double SETBACK_PACE = 1.5;
+
   private long endNanos;
+  private long setBackAtNanos;
 
   Ramp(long now) {
     endNanos = now;
+    setBackAtNanos = now;
   }
 
   void restart(long now) {
@@ -19,7 +27,9 @@ final class Ramp {
   }
 
   void setBack(long now) {
-    endNanos = now + Math.min(LENGTH_NANOS, Math.max(0, endNanos - now) + SETBACK_NANOS);
+    long stepNanos = Math.min(SETBACK_NANOS, (long) (SETBACK_PACE * (now - setBackAtNanos)));
+    setBackAtNanos = now;
+    endNanos = now + Math.min(LENGTH_NANOS, Math.max(0, endNanos - now) + stepNanos);
   }
 
   /** Admits a growing, stable set of slots, so that what the replica caches stays useful. */

@@ -99,7 +99,7 @@ public final class ReplicaChoice {
           int inFlight = peer.inFlight(kind, now);
           double cost =
               trickle && inFlight == 0 ? 0 : peer.latency(kind).peakNanos(now) * (inFlight + 1);
-          cost += peer.ramp.admits(slot, now) ? 0 : WARMING_COST_NANOS;
+          cost += isWarming(route, peer, slot, now) ? WARMING_COST_NANOS : 0;
           if (standing < bestStanding || cost < costToBeat) {
             best = index;
             bestStanding = standing;
@@ -122,7 +122,7 @@ public final class ReplicaChoice {
     return settings.keyAffinity()
             && peer.hasSlowDisk(now)
             && standing(route, index, now) == WELL
-            && peer.ramp.admits(slot, now)
+            && !isWarming(route, peer, slot, now)
         ? index
         : NONE;
   }
@@ -139,6 +139,11 @@ public final class ReplicaChoice {
   /** Whether a request that an operation could do without is likely to be answered. */
   public boolean isResponsive(Route route, int index, long now) {
     return !route.avoids(index, now) && !route.voter(index).isSilent(now);
+  }
+
+  /** When the others' disks are short, a cold replica's idle one is the better place to read. */
+  private static boolean isWarming(Route route, Peer peer, int slot, long now) {
+    return !peer.ramp.admits(slot, now) && !route.disksAreShort(now);
   }
 
   private static boolean isFit(Route route, int eligible, int index, long now) {
