@@ -151,6 +151,12 @@ public final class LsmStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void whenDurableAtOnce(Runnable task) {
+    log.hurry();
+    log.whenDurable(task);
+  }
+
+  @Override
   public Position head() {
     return new Position(parts.catalog.opening(), parts.memtable.sequence());
   }

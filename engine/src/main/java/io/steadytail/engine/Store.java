@@ -82,6 +82,11 @@ public interface Store {
   /** Runs a task once every change made so far is durable. That may be within this call. */
   void whenDurable(Runnable task);
 
+  /** The same for a task that a read waits for, which is worth a commit of its own. */
+  default void whenDurableAtOnce(Runnable task) {
+    whenDurable(task);
+  }
+
   /** The end of durable history. */
   Position head();
 

@@ -75,7 +75,7 @@ final class Votes {
       answer.run();
     } else if (store.newestAccepted(partition.id, settle.key()).isAtLeast(settle.version())
         || !partition.sources().contains(settle.holder())) {
-      holdups.await(link, settle.id(), store::whenDurable, answer);
+      holdups.await(link, settle.id(), store::whenDurableAtOnce, answer);
     } else {
       holdups.await(link, settle.id(), then -> fetch(partition, settle, then), answer);
     }
@@ -193,7 +193,7 @@ final class Votes {
                 .items()
                 .forEach(item -> partition.take(item, answer.standing(), Work.FOREGROUND));
           }
-          store.whenDurable(then);
+          store.whenDurableAtOnce(then);
         });
   }
 

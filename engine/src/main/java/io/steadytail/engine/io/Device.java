@@ -76,8 +76,8 @@ public final class Device {
     loop.execute(guarded(task));
   }
 
-  public void after(long nanos, Runnable task) {
-    loop.schedule(nanos, guarded(task));
+  public Loop.Timer after(long nanos, Runnable task) {
+    return loop.schedule(nanos, guarded(task));
   }
 
   public void retry(Runnable task) {

@@ -1,5 +1,6 @@
 package io.steadytail.engine.log;
 
+import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Lookups;
@@ -56,6 +57,7 @@ public final class LogWriter {
   /** Whether this batch had to wait for its turn, so that the next is likely to come anyway. */
   private boolean steady;
 
+  private Loop.@Nullable Timer turn;
   private long nextStartNanos;
   private long loggedBytes;
   private long pendingBytes;
@@ -66,6 +68,7 @@ public final class LogWriter {
   private long durable;
   private long lastForeground;
   private long lastRemoval;
+  private long lastHurried;
 
   /**
    * @param prefetch sees a few changes just before {@code onDurable} does
@@ -121,6 +124,17 @@ public final class LogWriter {
     }
   }
 
+  /** Commits the changes made so far without waiting for others to join them. */
+  public void hurry() {
+    lastHurried = accepted;
+    if (turn != null) {
+      turn.cancel();
+      turn = null;
+      busy = false;
+      schedule();
+    }
+  }
+
   public void whenRemovalsDurable(Runnable task) {
     if (durable >= lastRemoval) {
       task.run();
@@ -170,16 +184,17 @@ public final class LogWriter {
       return;
     }
     busy = true;
-    long waitNanos = nextStartNanos - device.loop.nowNanos();
+    long waitNanos = lastHurried > durable ? 0 : nextStartNanos - device.loop.nowNanos();
     steady = waitNanos > 0;
     if (waitNanos <= 0 || pendingBytes >= settings.sliceBytes()) {
       device.soon(this::write);
     } else {
-      device.after(waitNanos, this::write);
+      turn = device.after(waitNanos, this::write);
     }
   }
 
   private void write() {
+    turn = null;
     int firstBytes = pending.isEmpty() ? 0 : ChangeCodec.maxBytes(pending.getFirst());
     Segment segment = segmentWithRoom(device.sectorsFor(Batch.HEADER_BYTES + firstBytes));
     if (segment == null) {
