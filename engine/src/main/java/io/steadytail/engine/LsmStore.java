@@ -121,8 +121,8 @@ public final class LsmStore implements Store, AutoCloseable {
   }
 
   @Override
-  public Put putStandby(int partition, Item item) {
-    return writes.put(partition, item, Work.FOREGROUND, false);
+  public Put putStandby(int partition, Item item, Work work) {
+    return writes.put(partition, item, work, false);
   }
 
   @Override

@@ -50,12 +50,9 @@ public interface Store {
   /** Stores an item unless one as new is accepted. An equal version replaces a damaged value. */
   Put put(int partition, Item item, Work work);
 
-  /**
-   * A client's put of a key whose reads go to another replica, so it is the first to leave the
-   * cache.
-   */
-  default Put putStandby(int partition, Item item) {
-    return put(partition, item, Work.FOREGROUND);
+  /** The same for a key whose reads go to another replica, so it has less claim to the cache. */
+  default Put putStandby(int partition, Item item, Work work) {
+    return put(partition, item, work);
   }
 
   /**

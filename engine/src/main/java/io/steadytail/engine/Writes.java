@@ -6,6 +6,7 @@ import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
+import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.ChangeCodec;
 import io.steadytail.engine.index.Entries;
@@ -67,7 +68,7 @@ final class Writes {
       long ahead = parts.ahead.take(item);
       var put =
           new Change.Put(
-              partition, ++lastSequence, item, hash, work == Work.FOREGROUND, expectsReads, ahead);
+              partition, ++lastSequence, item, hash, Caching.of(work, expectsReads), ahead);
       pending.add(put);
       parts.log.append(put, work);
       parts.device.counters.ingestedBytes += key.length + valueBytes;
@@ -98,11 +99,7 @@ final class Writes {
   void applyDurable(Change change, long endLocation) {
     if (change instanceof Change.Put put) {
       if (pending.settle(put)) {
-        index.put(
-            put.endingAt(endLocation),
-            put.hash(),
-            put.cache() ? put.item().value() : null,
-            put.expectsReads());
+        index.put(put.endingAt(endLocation), put.hash(), put.item().value(), put.caching());
       }
       parts.memtable.advanceTo(put.sequence());
     } else if (!(change instanceof Change.Remove || change instanceof Change.Drop)) {

@@ -265,7 +265,7 @@ class FootprintTest {
       assertThat(
               key % 3 == 0
                   ? rig.store.put(0, item, Work.FOREGROUND)
-                  : rig.store.putStandby(0, item))
+                  : rig.store.putStandby(0, item, Work.FOREGROUND))
           .isEqualTo(Put.ACCEPTED);
       if (key % 100 == 99) {
         rig.sync();
@@ -279,6 +279,32 @@ class FootprintTest {
     }
     assertThat(rig.store.cachedValue(0, bytes(name(1)))).as("it was read").isNotNull();
     assertThat(rig.store.cachedValue(0, bytes(name(2)))).isNull();
+  }
+
+  @Test
+  void copiesWarmAnEmptyCacheAndEvictNothing() {
+    rig.settings = EngineSettings.defaults(16 * MIB, 64 * MIB);
+    rig.open();
+    for (int key = 0; key < 1000; key++) {
+      assertThat(rig.store.putStandby(1, rig.item(name(key), value(key, 1000)), Work.FOREGROUND))
+          .isEqualTo(Put.ACCEPTED);
+    }
+    rig.store.putStandby(2, rig.item(name(0), value(0, 1000)), Work.REPAIR);
+    for (int first = 0; first < 40_000; first += 100) {
+      rig.putAhead(
+          0,
+          IntStream.range(first, first + 100)
+              .mapToObj(key -> rig.item(name(key), value(key, 1000)))
+              .toList());
+      rig.sync();
+    }
+    for (int key = 0; key < 1000; key++) {
+      assertThat(rig.store.cachedValue(0, bytes(name(key)))).isEqualTo(value(key, 1000));
+      assertThat(rig.store.cachedValue(1, bytes(name(key)))).isEqualTo(value(key, 1000));
+    }
+    assertThat(rig.store.cachedValue(0, bytes(name(39_999)))).as("no room was left").isNull();
+    assertThat(rig.store.cachedValue(2, bytes(name(0)))).as("it is read elsewhere").isNull();
+    assertThat(rig.read(2, name(0))).isEqualTo(value(0, 1000));
   }
 
   private static String name(int key) {

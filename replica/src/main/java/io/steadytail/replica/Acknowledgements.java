@@ -81,10 +81,7 @@ final class Acknowledgements {
       return Reason.BAD_VERSION;
     }
     Item stored = item.value() == null ? Item.tombstone(item.key(), item.version()) : item;
-    return holdups.reasonFor(
-        partition.isReadFirst(item.key())
-            ? store.put(partition.id, stored, Work.FOREGROUND)
-            : store.putStandby(partition.id, stored));
+    return holdups.reasonFor(partition.put(stored, Work.FOREGROUND));
   }
 
   private boolean isPlausible(Partition partition, Item item) {

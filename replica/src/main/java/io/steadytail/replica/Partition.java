@@ -61,8 +61,13 @@ final class Partition {
     return stamp;
   }
 
+  Store.Put put(Item item, Work work) {
+    Store store = shard.store();
+    return isReadFirst(item.key()) ? store.put(id, item, work) : store.putStandby(id, item, work);
+  }
+
   /** Whether a key's value is usually read here. A newcomer stands in its leaver's place. */
-  boolean isReadFirst(byte[] key) {
+  private boolean isReadFirst(byte[] key) {
     List<Integer> members = state.placement.members();
     int first = members.get(Placement.firstToRead(Slots.of(key), members.size()));
     return first == (isNewcomer() ? state.placement.leaver() : shard.self());
@@ -116,7 +121,7 @@ final class Partition {
 
   /** Stores an item from a peer, unless it may not be taken or there is no room. */
   boolean take(Item item, Standing peer, Work work) {
-    return mayTakeFrom(peer) && shard.store().put(id, item, work) == Store.Put.ACCEPTED;
+    return mayTakeFrom(peer) && put(item, work) == Store.Put.ACCEPTED;
   }
 
   /**

@@ -202,7 +202,7 @@ final class Pull {
       return;
     }
     for (int i = 0; i < items.size(); i++) {
-      Store.Put put = store.put(partition.id, items.get(i), work);
+      Store.Put put = partition.put(items.get(i), work);
       if (put == Store.Put.BUSY) {
         List<Item> rest = items.subList(i, items.size());
         shard.loop().schedule(BUSY_RETRY_NANOS, () -> storeAll(List.copyOf(rest), from, then));

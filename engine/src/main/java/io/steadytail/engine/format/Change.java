@@ -11,18 +11,9 @@ public sealed interface Change {
   /**
    * An item on its way into the log. It is read back as {@link Indexed}.
    *
-   * @param cache whether its value should be cached
-   * @param expectsReads whether it deserves the cache more than others
    * @param ahead where its value was written ahead, or {@link Location#NONE} if the log takes it
    */
-  record Put(
-      int partition,
-      long sequence,
-      Item item,
-      long hash,
-      boolean cache,
-      boolean expectsReads,
-      long ahead)
+  record Put(int partition, long sequence, Item item, long hash, Caching caching, long ahead)
       implements Change {
     /** The value, if the log is to hold it. */
     public byte @Nullable [] loggedValue() {

@@ -1,6 +1,7 @@
 package io.steadytail.engine.index;
 
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.index.ValueCache.Claim;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -42,17 +43,18 @@ public final class CachedValues {
   }
 
   /** Puts a key's new value in the place of its old one, and returns where it is cached. */
-  int replace(int partition, int tag, int oldRef, byte @Nullable [] value, boolean expectsReads) {
+  int replace(int partition, int tag, int oldRef, byte @Nullable [] value, Caching caching) {
     boolean wasCached = oldRef != ValueCache.NONE;
     if (wasCached && value != null && cache.overwrite(oldRef, value)) {
       return oldRef;
     }
-    Claim claim = expectsReads ? Claim.NEWCOMER : Claim.GUEST;
+    Claim claim = caching == Caching.WANTED ? Claim.NEWCOMER : Claim.GUEST;
     if (wasCached) {
       claim = cache.isProven(oldRef) ? Claim.PROVEN : claim;
       cache.free(oldRef);
     }
-    return value == null ? ValueCache.NONE : cache.add(partition, tag, value, claim);
+    boolean admitted = caching == Caching.SPARE ? cache.hasEmptyRoom() : caching != Caching.NONE;
+    return value != null && admitted ? cache.add(partition, tag, value, claim) : ValueCache.NONE;
   }
 
   /** Call it before an entry is removed. */

@@ -5,6 +5,7 @@ import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Store;
+import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Change.Move;
 import java.util.ArrayDeque;
@@ -75,12 +76,8 @@ public final class Index {
     return in == null ? 0 : in.lastSequence;
   }
 
-  /**
-   * Adds or replaces an entry, and caches its value if that is given.
-   *
-   * @param expectsReads whether the key's reads come to this store
-   */
-  public void put(Indexed entry, long hash, byte @Nullable [] value, boolean expectsReads) {
+  /** Adds or replaces an entry, and offers its value to the cache. */
+  public void put(Indexed entry, long hash, byte @Nullable [] value, Caching caching) {
     PartitionIndex in = atOrNew(entry.partition());
     Invariant.check(entry.sequence() > in.lastSequence, "sequence numbers rise");
     in.lastSequence = entry.sequence();
@@ -105,7 +102,7 @@ public final class Index {
     if (entry.valueBytes() < 0) {
       in.highestTombstoneCounter = Math.max(in.highestTombstoneCounter, entry.version().counter());
     }
-    entries.setCacheRef(ref, cached.replace(entry.partition(), tag, cacheRef, value, expectsReads));
+    entries.setCacheRef(ref, cached.replace(entry.partition(), tag, cacheRef, value, caching));
   }
 
   /** Removes a key's entry, unless it is newer than a sequence number. */

@@ -62,6 +62,11 @@ final class ValueCache {
         .add(partition, tag, value, guest);
   }
 
+  /** Whether one more value would push out nothing, not even a guest. */
+  boolean hasEmptyRoom() {
+    return main.isRoomy(true);
+  }
+
   boolean isProven(int ref) {
     return ringOf(ref) == main && !main.isGuest(ref);
   }

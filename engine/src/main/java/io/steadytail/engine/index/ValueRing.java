@@ -210,7 +210,7 @@ final class ValueRing {
   }
 
   /** Then closing the holes makes room enough, and nothing needs evicting. */
-  private boolean isRoomy(boolean forGuest) {
+  boolean isRoomy(boolean forGuest) {
     return liveBytes - (forGuest ? 0 : guestBytes) < (long) maxParts * slabBytes / 4 * 3;
   }
 

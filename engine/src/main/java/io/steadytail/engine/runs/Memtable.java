@@ -3,6 +3,7 @@ package io.steadytail.engine.runs;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Lookups.Use;
+import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Catalog;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.Change.Drop;
@@ -66,7 +67,7 @@ public final class Memtable {
         if (entry.sequence() <= index.lastSequence(entry.partition())) {
           return false;
         }
-        index.put(entry, KeyOrder.hash(entry.key()), null, false);
+        index.put(entry, KeyOrder.hash(entry.key()), null, Caching.NONE);
         advanceTo(entry.sequence());
       }
       case Remove remove -> {

@@ -7,6 +7,7 @@ import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Change.Move;
 import io.steadytail.engine.format.Location;
@@ -83,7 +84,7 @@ class IndexTest {
   }
 
   private void put(Indexed entry) {
-    index.put(entry, KeyOrder.hash(entry.key()), null, false);
+    index.put(entry, KeyOrder.hash(entry.key()), null, Caching.NONE);
   }
 
   private static byte[] key(int number, int length) {
