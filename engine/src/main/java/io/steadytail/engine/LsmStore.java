@@ -151,9 +151,8 @@ public final class LsmStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void whenDurableAtOnce(Runnable task) {
+  public void hurry() {
     log.hurry();
-    log.whenDurable(task);
   }
 
   @Override

@@ -79,10 +79,8 @@ public interface Store {
   /** Runs a task once every change made so far is durable. That may be within this call. */
   void whenDurable(Runnable task);
 
-  /** The same for a task that a read waits for, which is worth a commit of its own. */
-  default void whenDurableAtOnce(Runnable task) {
-    whenDurable(task);
-  }
+  /** A read waits for the changes made so far, so they are worth a commit of their own. */
+  default void hurry() {}
 
   /** The end of durable history. */
   Position head();

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,18 +105,17 @@ class FootprintTest {
     rig.open().rest(1);
     rig.put(0, name(0), value(0, 8000));
     rig.sync();
-    long patient = nanosToCommit(rig.store::whenDurable);
-    long hurried = nanosToCommit(rig.store::whenDurableAtOnce);
+    long patient = nanosToCommit(() -> {});
+    long hurried = nanosToCommit(rig.store::hurry);
     assertThat(patient - hurried).isGreaterThan(rig.settings.commitIntervalNanos());
-    assertThat(nanosToCommit(rig.store::whenDurable)).as("the next").isGreaterThan(2 * hurried);
+    assertThat(nanosToCommit(() -> {})).as("the next").isGreaterThan(2 * hurried);
   }
 
-  private long nanosToCommit(Consumer<Runnable> whenDurable) {
+  private long nanosToCommit(Runnable afterPut) {
     long start = rig.world.nowNanos();
     Item item = rig.put(0, name(0), value(0, 8000));
-    boolean[] durable = {false};
-    whenDurable.accept(() -> durable[0] = true);
-    rig.await(() -> durable[0]);
+    afterPut.run();
+    rig.sync();
     assertThat(rig.store.get(0, item.key()).version()).isEqualTo(item.version());
     return rig.world.nowNanos() - start;
   }

@@ -75,7 +75,7 @@ final class Votes {
       answer.run();
     } else if (store.newestAccepted(partition.id, settle.key()).isAtLeast(settle.version())
         || !partition.sources().contains(settle.holder())) {
-      holdups.await(link, settle.id(), store::whenDurableAtOnce, answer);
+      holdups.await(link, settle.id(), this::commitAndThen, answer);
     } else {
       holdups.await(link, settle.id(), then -> fetch(partition, settle, then), answer);
     }
@@ -128,6 +128,7 @@ final class Votes {
 
   /** Apart from its caller, as a lambda's first use discards the compiled method that holds it. */
   private void lookUpWhenSaved(Link link, Replica replica, Request.Read read, long deadline) {
+    store.hurry();
     holdups.await(
         link, read.id(), replica.partition::whenSaved, () -> lookUp(link, replica, read, deadline));
   }
@@ -136,7 +137,7 @@ final class Votes {
       Link link, Replica replica, Request.Read read, Entry entry, long deadline) {
     if (ExpirySweep.expire(replica.partition, entry, Work.FOREGROUND)) {
       holdups.await(
-          link, read.id(), store::whenDurable, () -> lookUp(link, replica, read, deadline));
+          link, read.id(), this::commitAndThen, () -> lookUp(link, replica, read, deadline));
     } else {
       pacer.reportFull();
       Holdups.decline(link, read.id(), Reason.BUSY);
@@ -193,8 +194,13 @@ final class Votes {
                 .items()
                 .forEach(item -> partition.take(item, answer.standing(), Work.FOREGROUND));
           }
-          store.whenDurableAtOnce(then);
+          commitAndThen(then);
         });
+  }
+
+  private void commitAndThen(Runnable task) {
+    store.hurry();
+    store.whenDurable(task);
   }
 
   private Reply.Held held(
