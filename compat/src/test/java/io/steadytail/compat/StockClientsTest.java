@@ -32,6 +32,9 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(OrderAnnotation.class)
 class StockClientsTest {
+  private static final int SHARDS = 2;
+  private static final int SHARD_PORT_STEP = 600;
+
   private record Client(String name, boolean cluster, Driver driver) {
     /** Enough keys to reach every node, in many slots. */
     List<String> keys() {
@@ -45,24 +48,24 @@ class StockClientsTest {
 
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
-    cluster = TestCluster.started(dir, 3);
+    cluster = new TestCluster(dir);
+    cluster.up("--set", "shards=" + SHARDS, "--set", "shard-port-step=" + SHARD_PORT_STEP);
     gateway = cluster.spawn("gateway", "--port", cluster.sparePort);
     TestCluster.awaitPort(cluster.sparePort);
-    for (String mode : List.of("plain", "cluster")) {
-      boolean aware = mode.equals("cluster");
-      add("jedis", mode, JedisDriver.open(aware, cluster.port));
-      add("lettuce", mode, LettuceDriver.open(aware, cluster.port));
+    for (String mode : List.of("plain", "cluster", "shards")) {
+      boolean aware = !mode.equals("plain");
+      String script = aware ? "cluster" : "plain";
+      int port = cluster.port + (mode.equals("shards") ? SHARD_PORT_STEP : 0);
+      add("jedis", mode, JedisDriver.open(aware, port));
+      add("lettuce", mode, LettuceDriver.open(aware, port));
       for (String library : List.of("node-redis", "ioredis")) {
-        add(
-            library,
-            mode,
-            ScriptDriver.open("node", "clients/driver.js", library, mode, cluster.port));
+        add(library, mode, ScriptDriver.open("node", "clients/driver.js", library, script, port));
       }
       add(
           "redis-py",
           mode,
-          ScriptDriver.open("/usr/bin/python3", "clients/driver.py", mode, cluster.port));
-      add("redis-cli", mode, new CliDriver(aware, cluster.port));
+          ScriptDriver.open("/usr/bin/python3", "clients/driver.py", script, port));
+      add("redis-cli", mode, new CliDriver(aware, port));
     }
     add("jedis", "gateway", JedisDriver.open(false, cluster.sparePort));
     add("lettuce", "gateway", LettuceDriver.open(true, cluster.sparePort));
@@ -123,11 +126,12 @@ class StockClientsTest {
     return each(
         clients.stream(),
         client -> {
+          long servers = client.name.endsWith("shards") ? 4 * SHARDS : 4;
           long deadline = System.nanoTime() + 60_000_000_000L;
           do {
             readsEveryKey(client);
             assertThat(System.nanoTime()).as("time to learn of the node").isLessThan(deadline);
-          } while (client.cluster && !client.driver.call("nodes").equals(4L));
+          } while (client.cluster && !client.driver.call("nodes").equals(servers));
         });
   }
 
@@ -180,7 +184,8 @@ class StockClientsTest {
   }
 
   private void add(String library, String mode, Driver driver) {
-    clients.add(new Client(library + "-" + mode, mode.equals("cluster"), driver));
+    clients.add(
+        new Client(library + "-" + mode, mode.equals("cluster") || mode.equals("shards"), driver));
   }
 
   private static Stream<DynamicTest> each(Stream<Client> some, ThrowingConsumer<Client> check) {

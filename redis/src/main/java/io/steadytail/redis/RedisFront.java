@@ -6,6 +6,8 @@ import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.topology.Deal;
+import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.NettyLoop;
@@ -14,6 +16,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 
 /** Serves the Redis protocol on one loop, where all of its methods are called. */
@@ -22,7 +26,8 @@ public final class RedisFront {
   private final Operations operations;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final SharedMemory memory = new SharedMemory();
-  private final Host host;
+  private final Function<Deal, Host> hosts;
+  private final Host nodePort;
   private long lastId;
 
   /**
@@ -38,12 +43,30 @@ public final class RedisFront {
       IntSupplier selfId) {
     this.loop = loop;
     this.operations = operations;
-    var topologies = new TopologySource(loop, maps, selfId, operations::seemsDown);
-    this.host = new Host(loop, new CommandTable(), authenticator, topologies, connections::size);
+    var commands = new CommandTable();
+    hosts =
+        deal ->
+            new Host(
+                loop,
+                commands,
+                authenticator,
+                new TopologySource(loop, maps, selfId, operations::seemsDown, deal),
+                connections::size);
+    nodePort = hosts.apply(new DealByNode());
   }
 
   /** Takes over a channel of this loop. Bytes that were already read are passed on afterwards. */
   public void install(Channel channel) {
+    install(channel, nodePort);
+  }
+
+  /** The same for a port that advertises the slots in another way. Any thread may ask. */
+  public Consumer<Channel> installerFor(Deal deal) {
+    Host host = hosts.apply(deal);
+    return channel -> install(channel, host);
+  }
+
+  private void install(Channel channel, Host host) {
     var session = new Session(host, ++lastId, (InetSocketAddress) channel.localAddress());
     var connection = new Connection(channel, loop, operations, session, memory);
     connections.add(connection);

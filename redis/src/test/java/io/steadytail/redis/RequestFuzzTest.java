@@ -12,6 +12,7 @@ import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
 import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
+import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.transport.Authenticator;
@@ -100,7 +101,8 @@ class RequestFuzzTest {
 
   private static Host host() {
     var loop = new SimWorld(1).newLoop();
-    var topologies = new TopologySource(loop, new LocalMap(), () -> 1, _ -> false);
+    var topologies =
+        new TopologySource(loop, new LocalMap(), () -> 1, _ -> false, new DealByNode());
     return new Host(loop, new CommandTable(), Authenticator.OPEN, topologies, () -> 1);
   }
 }

@@ -15,6 +15,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.protocol.net.Rights;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +29,15 @@ final class Doorway extends ChannelInboundHandlerAdapter {
 
   private final Listener listener;
   private final Channel channel;
+  private final Supplier<Listener.@Nullable Front> fronts;
   private ByteBuf held = Unpooled.EMPTY_BUFFER;
   private Loop.@Nullable Timer deadline;
   private boolean encrypted;
   private boolean decided;
   private boolean inputEnded;
 
-  Doorway(Listener listener, Channel channel) {
+  Doorway(Listener listener, Channel channel, Supplier<Listener.@Nullable Front> fronts) {
+    this.fronts = fronts;
     this.listener = listener;
     this.channel = channel;
     // A command and the end of input may arrive together, and the command must still run.
@@ -85,7 +88,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   }
 
   private void toFront() {
-    Listener.Front front = listener.nextFront();
+    Listener.Front front = fronts.get();
     if (front == null) {
       channel.close();
     } else {

@@ -15,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one port of a node or a gateway. Handshakes, TLS included, run on a thread of its own, so a
+ * The ports of a node or a gateway. Handshakes, TLS included, run on a thread of its own, so a
  * storm of new connections does not delay reads. A {@link Doorway} then moves each connection to
  * the loop that serves it.
  */
@@ -70,8 +71,13 @@ public final class Listener implements AutoCloseable {
       throws IOException {
     var listener =
         new Listener(tls, authenticator, lanes, fronts, new NettyLoop("listener", onFatal));
-    listener.bind(address);
+    listener.port = listener.bind(address, listener::nextFront);
     return listener;
+  }
+
+  /** Listens on one more port, whose Redis connections all go to one front. */
+  public void alsoOn(InetSocketAddress address, Front front) throws IOException {
+    bind(address, () -> front);
   }
 
   public int port() {
@@ -88,7 +94,7 @@ public final class Listener implements AutoCloseable {
     loop.close();
   }
 
-  private void bind(InetSocketAddress address) throws IOException {
+  private int bind(InetSocketAddress address, Supplier<@Nullable Front> front) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop.eventLoop())
@@ -98,7 +104,7 @@ public final class Listener implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    admit(channel);
+                    admit(channel, front);
                   }
                 })
             .bind(address)
@@ -110,11 +116,11 @@ public final class Listener implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
     }
-    port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void admit(Channel channel) {
+  private void admit(Channel channel, Supplier<@Nullable Front> front) {
     int count = connections.incrementAndGet();
     channel.closeFuture().addListener(_ -> connections.decrementAndGet());
     if (count > MAX_CONNECTIONS) {
@@ -122,7 +128,7 @@ public final class Listener implements AutoCloseable {
       return;
     }
     Sockets.tune(channel);
-    channel.pipeline().addLast(new Doorway(this, channel));
+    channel.pipeline().addLast(new Doorway(this, channel, front));
   }
 
   @Nullable Tls tls() {
@@ -141,7 +147,7 @@ public final class Listener implements AutoCloseable {
     return lanes.get(lane);
   }
 
-  @Nullable Front nextFront() {
+  private @Nullable Front nextFront() {
     if (fronts.isEmpty()) {
       return null;
     }

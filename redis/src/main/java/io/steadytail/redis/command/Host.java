@@ -6,7 +6,7 @@ import io.steadytail.transport.Authenticator;
 import java.util.function.IntSupplier;
 
 /**
- * What the sessions of one loop share.
+ * What the sessions of one port share on one loop.
  *
  * @param connections how many this loop serves
  */

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,13 @@ public sealed interface Resp {
 
   static Resp map(Resp... namesAndValues) {
     return new Pairs(List.of(namesAndValues));
+  }
+
+  /** For a long reply that is sent often, and is the same in both versions. */
+  static Resp encoded(Resp reply) {
+    ByteBuf out = Unpooled.wrappedBuffer(new byte[reply.maxBytes()]).clear();
+    reply.write(out, false);
+    return new Encoded(ByteBufUtil.getBytes(out));
   }
 
   /** Line ends become spaces, so that text quoted from a request can't forge a second reply. */
@@ -138,6 +147,19 @@ public sealed interface Resp {
     @Override
     public int maxBytes() {
       return FRAMING_BYTES + text.length;
+    }
+  }
+
+  /** A reply as it goes on the wire. */
+  record Encoded(byte[] bytes) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      out.writeBytes(bytes);
+    }
+
+    @Override
+    public int maxBytes() {
+      return bytes.length;
     }
   }
 

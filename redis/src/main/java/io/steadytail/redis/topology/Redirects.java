@@ -2,6 +2,7 @@ package io.steadytail.redis.topology;
 
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.redis.resp.Resp;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * judged by its keys. One key that was never this node's marks it as plain for good. Keys from many
  * slots that all were this node's mark it as routed, which chance can't do. It is then redirected
  * for slots that this node has given up since.
+ *
+ * <p>A shard's port needs no proof. It still serves a key that was never its own, since a client
+ * may have heard of a dead node first, and a redirect would send it back there.
  */
 public final class Redirects {
   private static final int SLOTS_AS_PROOF = 32;
@@ -23,12 +27,14 @@ public final class Redirects {
   private boolean plain;
   private boolean routed;
 
-  // The span of every range that this node has had while the connection was in use.
-  private int from = Slots.COUNT;
-  private int to;
+  /** Every slot that this port has had while the connection was in use. */
+  private BitSet everOwn = new BitSet(0);
+
+  private @Nullable BitSet lastOwn;
 
   public Redirects(TopologySource source) {
     this.source = source;
+    routed = !source.hasPlainClients();
   }
 
   /** Null if the command is to be served here. */
@@ -38,17 +44,31 @@ public final class Redirects {
       return null;
     }
     int slot = Slots.of(key);
-    Topology.Range own = topology.own();
-    if (own.holds(slot)) {
-      from = Math.min(from, own.from());
-      to = Math.max(to, own.to());
+    BitSet own = topology.own();
+    if (own.get(slot)) {
+      remember(own);
       // Owning most slots, as when the other nodes are down, proves nothing about the client.
-      if (!routed && 2 * (own.to() - own.from()) <= Slots.COUNT && slotsSeen.add(slot)) {
+      if (!routed && 2 * own.cardinality() <= Slots.COUNT && slotsSeen.add(slot)) {
         routed = slotsSeen.size() == SLOTS_AS_PROOF;
       }
       return null;
     }
-    plain = !routed || slot < from || slot >= to;
-    return plain ? null : topology.moved(slot);
+    boolean left = routed && everOwn.get(slot);
+    plain = !left && source.hasPlainClients();
+    return left ? topology.moved(slot) : null;
+  }
+
+  /** Shares the topology's set until there has been a second one. */
+  @SuppressWarnings("ReferenceEquality") // Comparing 16,384 bits would cost more than a read.
+  private void remember(BitSet own) {
+    if (own != lastOwn) {
+      lastOwn = own;
+      BitSet earlier = everOwn;
+      everOwn = own;
+      if (!earlier.isEmpty()) {
+        everOwn = (BitSet) own.clone();
+        everOwn.or(earlier);
+      }
+    }
   }
 }

@@ -4,78 +4,66 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The slots, dealt out to nodes in equal contiguous ranges.
- *
- * <p>Any node coordinates any key, so a range only spreads clients, and need not follow the
- * placement of replicas. The replies are built once, since clients ask in crowds.
- */
+/** The slots as one port advertises them. Replies are built once, since clients ask in crowds. */
 public final class Topology {
-  /** A node, and the slots from {@code from} up to but not including {@code to}. */
-  record Range(Member node, int from, int to) {
-    boolean holds(int slot) {
-      return slot >= from && slot < to;
-    }
-  }
-
-  private final UUID clusterId;
+  private final String idPrefix;
   private final long epoch;
-  private final Member self;
+  private final Server self;
   private final List<Range> ranges;
-  private final Range own;
+  private final Map<Server, List<Range>> byServer = new LinkedHashMap<>();
+  private final BitSet own = new BitSet();
   private @Nullable Resp slots;
+  private @Nullable Resp shards;
   private @Nullable Resp nodes;
 
-  private Topology(UUID clusterId, long epoch, Member self, List<Range> ranges) {
-    this.clusterId = clusterId;
+  /** The ranges are in order, and cover every slot. */
+  Topology(UUID clusterId, long epoch, Server self, List<Range> ranges) {
+    idPrefix = clusterId.toString().replace("-", "");
     this.epoch = epoch;
     this.self = self;
     this.ranges = ranges;
-    this.own =
-        ranges.stream()
-            .filter(range -> range.node.id() == self.id())
-            .findFirst()
-            .orElse(new Range(self, 0, 0));
+    for (Range range : ranges) {
+      byServer.computeIfAbsent(range.server(), _ -> new ArrayList<>()).add(range);
+      if (range.server().equals(self)) {
+        own.set(range.from(), range.to());
+      }
+    }
   }
 
   /** A gateway is a cluster of one. */
   static Topology alone(String host, int port) {
-    var self = new Member(Member.NONE, "gateway", "", host, port, 1, Member.Status.ACTIVE);
+    var self = new Server(host, port, Member.NONE);
     return new Topology(new UUID(0, 0), 0, self, List.of(new Range(self, 0, Slots.COUNT)));
-  }
-
-  /** A node that is down leaves its range to a neighbour, so that no other range shifts. */
-  static Topology deal(
-      UUID clusterId, long epoch, Member self, List<Member> active, IntPredicate down) {
-    List<Range> ranges = new ArrayList<>();
-    int from = 0;
-    for (int i = 0; i < active.size(); i++) {
-      if (!down.test(active.get(i).id())) {
-        int to = (i + 1) * Slots.COUNT / active.size();
-        ranges.add(new Range(active.get(i), from, to));
-        from = to;
-      }
-    }
-    Range last = ranges.isEmpty() ? new Range(self, 0, 0) : ranges.removeLast();
-    ranges.add(new Range(last.node, last.from, Slots.COUNT));
-    return new Topology(clusterId, epoch, self, ranges);
   }
 
   boolean sameAs(Topology other) {
     return ranges.equals(other.ranges) && self.equals(other.self);
   }
 
-  Range own() {
+  /** This port's slots, which the caller must not change. */
+  BitSet own() {
     return own;
   }
 
   Resp moved(int slot) {
-    Member owner = ranges.stream().filter(range -> range.holds(slot)).findAny().orElseThrow().node;
+    int low = 0;
+    for (int high = ranges.size() - 1; low < high; ) {
+      int middle = (low + high) / 2;
+      if (slot < ranges.get(middle).to()) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    Server owner = ranges.get(low).server();
     return Resp.error("MOVED " + slot + " " + owner.host() + ":" + owner.port());
   }
 
@@ -85,23 +73,26 @@ public final class Topology {
 
   public Resp slots() {
     if (slots == null) {
-      slots = new Resp.Array(ranges.stream().map(this::slotsEntry).toList());
+      slots = Resp.encoded(new Resp.Array(ranges.stream().map(this::slotsEntry).toList()));
     }
     return slots;
   }
 
   public Resp shards() {
-    return new Resp.Array(ranges.stream().map(this::shardsEntry).toList());
+    if (shards == null) {
+      List<Resp> entries = new ArrayList<>();
+      byServer.forEach((server, its) -> entries.add(shardsEntry(server, its)));
+      shards = new Resp.Array(entries);
+    }
+    return shards;
   }
 
   public Resp nodes() {
     if (nodes == null) {
       var text = new StringBuilder();
-      for (Range range : ranges) {
-        text.append(nodeLine(range.node) + " " + range.from + "-" + (range.to - 1) + "\n");
-      }
-      if (own.from == own.to) {
-        text.append(nodeLine(self)).append('\n');
+      byServer.forEach((server, its) -> appendLine(text, server, its));
+      if (own.isEmpty()) {
+        appendLine(text, self, List.of());
       }
       nodes = new Resp.Verbatim(text.toString());
     }
@@ -117,44 +108,52 @@ public final class Topology {
             "cluster_slots_ok:" + Slots.COUNT,
             "cluster_slots_pfail:0",
             "cluster_slots_fail:0",
-            "cluster_known_nodes:" + ranges.size(),
-            "cluster_size:" + ranges.size(),
+            "cluster_known_nodes:" + byServer.size(),
+            "cluster_size:" + byServer.size(),
             "cluster_current_epoch:" + epoch,
             "cluster_my_epoch:" + epoch,
             ""));
   }
 
   private Resp slotsEntry(Range range) {
-    Member node = range.node;
+    Server server = range.server();
     return Resp.array(
-        Resp.of(range.from),
-        Resp.of(range.to - 1),
-        Resp.array(Resp.of(node.host()), Resp.of(node.port()), Resp.of(idOf(node))));
+        Resp.of(range.from()),
+        Resp.of(range.to() - 1),
+        Resp.array(Resp.of(server.host()), Resp.of(server.port()), Resp.of(idOf(server))));
   }
 
-  private Resp shardsEntry(Range range) {
-    Member node = range.node;
+  private Resp shardsEntry(Server server, List<Range> its) {
+    List<Resp> bounds = new ArrayList<>();
+    for (Range range : its) {
+      bounds.add(Resp.of(range.from()));
+      bounds.add(Resp.of(range.to() - 1));
+    }
     Resp described =
         Resp.map(
-            Resp.of("id"), Resp.of(idOf(node)),
-            Resp.of("port"), Resp.of(node.port()),
-            Resp.of("ip"), Resp.of(node.host()),
-            Resp.of("endpoint"), Resp.of(node.host()),
+            Resp.of("id"), Resp.of(idOf(server)),
+            Resp.of("port"), Resp.of(server.port()),
+            Resp.of("ip"), Resp.of(server.host()),
+            Resp.of("endpoint"), Resp.of(server.host()),
             Resp.of("role"), Resp.of("master"),
             Resp.of("replication-offset"), Resp.of(0),
             Resp.of("health"), Resp.of("online"));
     return Resp.map(
-        Resp.of("slots"), Resp.array(Resp.of(range.from), Resp.of(range.to - 1)),
-        Resp.of("nodes"), Resp.array(described));
+        Resp.of("slots"), new Resp.Array(bounds), Resp.of("nodes"), Resp.array(described));
   }
 
-  private String nodeLine(Member node) {
-    String flags = node.id() == self.id() ? "myself,master" : "master";
-    return "%s %s:%d@%d %s - 0 0 %d connected"
-        .formatted(idOf(node), node.host(), node.port(), node.port(), flags, epoch);
+  private void appendLine(StringBuilder text, Server server, List<Range> its) {
+    String flags = server.equals(self) ? "myself,master" : "master";
+    text.append(
+        "%s %s:%d@%d %s - 0 0 %d connected"
+            .formatted(idOf(server), server.host(), server.port(), server.port(), flags, epoch));
+    for (Range range : its) {
+      text.append(' ').append(range.from()).append('-').append(range.to() - 1);
+    }
+    text.append('\n');
   }
 
-  private String idOf(Member node) {
-    return clusterId.toString().replace("-", "") + "%08x".formatted(node.id());
+  private String idOf(Server server) {
+    return idPrefix + HexFormat.of().toHexDigits(server.number());
   }
 }

@@ -5,13 +5,14 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import java.net.InetSocketAddress;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one loop's {@link Topology} in step with the map, and with which nodes answer. */
+/** Keeps one port's {@link Topology} in step with the map, and with which nodes answer. */
 public final class TopologySource {
   private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -19,10 +20,15 @@ public final class TopologySource {
   private final MapSource maps;
   private final IntSupplier selfId;
   private final IntPredicate seemsDown;
+  private final Deal deal;
   private @Nullable Topology topology;
+  private long dealtVersion;
+  private Set<Integer> dealtWithout = Set.of();
   private long checkedNanos;
 
-  public TopologySource(Loop loop, MapSource maps, IntSupplier selfId, IntPredicate seemsDown) {
+  public TopologySource(
+      Loop loop, MapSource maps, IntSupplier selfId, IntPredicate seemsDown, Deal deal) {
+    this.deal = deal;
     this.loop = loop;
     this.maps = maps;
     this.selfId = selfId;
@@ -35,6 +41,10 @@ public final class TopologySource {
     return current != null || maps.current() == null
         ? current
         : Topology.alone(local.getHostString(), local.getPort());
+  }
+
+  boolean hasPlainClients() {
+    return deal.hasPlainClients();
   }
 
   /** Null in a gateway, and in a node that has yet to find itself in the map. */
@@ -57,12 +67,19 @@ public final class TopologySource {
     if (self == null) {
       return;
     }
-    List<Member> active =
-        map.members().values().stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();
-    IntPredicate down = other -> other != id && seemsDown.test(other);
-    Topology dealt = Topology.deal(map.clusterId(), map.version(), self, active, down);
-    if (topology == null || !dealt.sameAs(topology)) {
-      topology = dealt;
+    Set<Integer> down = new HashSet<>();
+    for (Member other : map.present()) {
+      if (other.id() != id && seemsDown.test(other.id())) {
+        down.add(other.id());
+      }
+    }
+    if (topology == null || map.version() != dealtVersion || !down.equals(dealtWithout)) {
+      dealtVersion = map.version();
+      dealtWithout = down;
+      Topology dealt = deal.of(map, self, down);
+      if (topology == null || !dealt.sameAs(topology)) {
+        topology = dealt;
+      }
     }
   }
 }

@@ -25,7 +25,7 @@ class TopologyTest {
   private final LocalMap maps = new LocalMap();
   private final Set<Integer> down = new HashSet<>();
   private final TopologySource source =
-      new TopologySource(world.newLoop(), maps, () -> 1, down::contains);
+      new TopologySource(world.newLoop(), maps, () -> 1, down::contains, new DealByNode());
   private final Redirects connection = new Redirects(source);
 
   @BeforeEach

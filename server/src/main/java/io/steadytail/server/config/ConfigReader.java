@@ -19,9 +19,9 @@ final class ConfigReader {
   private static final List<String> KEYS =
       List.of(
           """
-          name zone data seeds listen advertise port http-listen http-port tls-ca tls-certificate
-          tls-key users allow-insecure shards cache index io background partitions replace-after
-          experiments\
+          name zone data seeds listen advertise port shard-port-step http-listen http-port tls-ca
+          tls-certificate tls-key users allow-insecure shards cache index io background partitions
+          replace-after experiments\
           """
               .split("\\s+"));
   private static final String LOOPBACK = "127.0.0.1";
@@ -68,6 +68,7 @@ final class ConfigReader {
         listen,
         advertise,
         port,
+        file.get("shard-port-step", text -> Values.whole(text, 0, 65_535 - port)).orElse(0),
         file.get("http-listen", Values::host).orElse(LOOPBACK),
         httpPort,
         file.get("allow-insecure", text -> Values.choice(text, Insecure.class))

@@ -26,6 +26,7 @@ public final class ConfigWriter {
     keys.put("listen", config.addresses().listen());
     keys.put("advertise", config.addresses().advertise());
     keys.put("port", config.addresses().port());
+    keys.put("shard-port-step", config.addresses().shardPortStep());
     keys.put("http-listen", config.addresses().httpListen());
     keys.put("http-port", config.addresses().httpPort());
     config

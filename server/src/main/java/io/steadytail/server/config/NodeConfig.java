@@ -31,11 +31,16 @@ public record NodeConfig(
   public static final int HTTP_OFFSET = 300;
   public static final int MAX_SHARDS = 64;
 
-  /** Where a node listens, and where others reach it. */
+  /**
+   * Where a node listens, and where others reach it.
+   *
+   * @param shardPortStep zero if shards have no ports of their own
+   */
   public record Addresses(
       String listen,
       String advertise,
       int port,
+      int shardPortStep,
       String httpListen,
       int httpPort,
       Insecure allowInsecure) {}

@@ -7,6 +7,7 @@ import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.route.KeyRouter;
+import io.steadytail.redis.topology.DealByShard;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.config.NodeConfig.Insecure;
@@ -94,6 +95,7 @@ public final class NodeProcess {
     listener =
         Listener.open(
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
+    openShardPorts(address, entrances);
     observer = observe(httpAddress);
     node.start();
   }
@@ -115,6 +117,22 @@ public final class NodeProcess {
     listener.close();
     node.stop(stopped::countDown);
     LOG.info(stopped.await(8, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
+  }
+
+  private void openShardPorts(InetSocketAddress own, List<Listener.Front> entrances)
+      throws IOException {
+    int step = config.addresses().shardPortStep();
+    for (int shard = 0; step > 0 && shard < fronts.size(); shard++) {
+      var deal = new DealByShard(shard, step);
+      int port = deal.portOf(own.getPort());
+      if (port > 65_535) {
+        throw new IOException(
+            "shard " + shard + " can't have port " + port + "; lower 'shard-port-step'");
+      }
+      listener.alsoOn(
+          new InetSocketAddress(own.getAddress(), port),
+          new Listener.Front(entrances.get(shard).loop(), fronts.get(shard).installerFor(deal)));
+    }
   }
 
   private static int shardsForCores() {

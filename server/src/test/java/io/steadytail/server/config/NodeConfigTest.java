@@ -63,6 +63,7 @@ class NodeConfigTest {
           cache =              | has no value
           name = b             | already set on line 1
           port = 70000         | from 1 to 65535
+          shard-port-step = -1 | from 0 to
           io = fast            | one of direct, buffered
           replace-after = 15   | with a unit
           partitions = 100     | power of two
@@ -85,6 +86,7 @@ zone = z
 listen = ::
 advertise = a.example.com
 port = 9000
+shard-port-step = 10
 http-listen = 10.0.0.1
 http-port = 80
 tls-ca = "my #1 ca.pem"

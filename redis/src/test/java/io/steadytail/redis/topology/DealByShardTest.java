@@ -1,0 +1,140 @@
+package io.steadytail.redis.topology;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.redis.resp.Resp;
+import io.steadytail.testkit.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DealByShardTest {
+  private static final int PARTITIONS = ClusterMap.DEFAULT_PARTITIONS;
+  private static final int SLOTS_EACH = Slots.COUNT / PARTITIONS;
+  private static final DealByShard SECOND_SHARD = new DealByShard(1, 10);
+
+  @Test
+  void everySlotGoesToTheShardOfANodeThatHoldsIt() {
+    ClusterMap map = cluster(7, 4);
+    Topology topology = dealWithout(map);
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
+      int partition = slot / SLOTS_EACH;
+      assertThat(addressOf(topology, slot))
+          .isIn(
+              map.placements().get(partition).members().stream()
+                  .map(id -> "host" + id + ":" + (7010 + 10 * (partition % 4)))
+                  .toList());
+      assertThat(topology.own().get(slot))
+          .isEqualTo(addressOf(topology, slot).equals("host1:7020"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 8, 12, 16})
+  void shardsGetEvenShares(int shards) {
+    double even = PARTITIONS / 3.0 / shards;
+    assertThat(partitionsByAddress(dealWithout(cluster(3, shards))).values())
+        .hasSize(3 * shards)
+        .allSatisfy(count -> assertThat((double) count).isBetween(even - 4, even + 4));
+  }
+
+  @Test
+  void onlyADeadNodesSlotsMoveAndBothOthersShareThem() {
+    Topology before = dealWithout(cluster(3, 2));
+    Topology after = dealWithout(cluster(3, 2), 2);
+    for (int slot = 0; slot < Slots.COUNT; slot += SLOTS_EACH) {
+      if (!addressOf(before, slot).startsWith("host2")) {
+        assertThat(addressOf(after, slot)).isEqualTo(addressOf(before, slot));
+      }
+    }
+    assertThat(partitionsByAddress(after))
+        .containsOnlyKeys("host1:7010", "host1:7020", "host3:7010", "host3:7020")
+        .allSatisfy((_, count) -> assertThat(count).isBetween(505L, 519L));
+  }
+
+  @Test
+  void slotsWhoseHoldersAreAllDownStayHere() {
+    assertThat(partitionsByAddress(dealWithout(cluster(4, 2), 2, 3, 4)))
+        .containsOnlyKeys("host1:7010", "host1:7020");
+  }
+
+  @Test
+  void eachShardIsOneNodeWithAnIdOfItsOwn() {
+    List<String> lines =
+        new String(((Resp.Verbatim) dealWithout(cluster(3, 4)).nodes()).text(), UTF_8)
+            .lines()
+            .toList();
+    assertThat(lines.stream().map(line -> line.split(" ", 2)[0]))
+        .hasSize(12)
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id.matches("[0-9a-f]{40}"));
+    assertThat(lines)
+        .filteredOn(line -> line.contains("myself"))
+        .singleElement()
+        .asString()
+        .contains(" host1:7020@");
+  }
+
+  @Test
+  void aConnectionHearsOfSlotsThatLeftEvenAfterSendingStrayKeys() {
+    var world = new SimWorld(1);
+    var maps = new LocalMap();
+    var source = new TopologySource(world.newLoop(), maps, () -> 1, _ -> false, SECOND_SHARD);
+    var routed = new Redirects(source);
+    maps.offer(cluster(3, 2));
+    List<byte[]> all = IntStream.range(0, 2000).mapToObj(i -> ("k" + i).getBytes(UTF_8)).toList();
+    List<byte[]> own = all.stream().filter(k -> source.current().own().get(Slots.of(k))).toList();
+    assertThat(all.stream().map(routed::forKey)).containsOnlyNulls();
+
+    maps.offer(cluster(7, 2));
+    world.runFor(Duration.ofSeconds(1));
+    Topology grown = source.current();
+    assertThat(own).anyMatch(key -> !grown.own().get(Slots.of(key)));
+    for (byte[] key : own) {
+      int slot = Slots.of(key);
+      assertThat(routed.forKey(key)).isEqualTo(grown.own().get(slot) ? null : grown.moved(slot));
+    }
+  }
+
+  private static Topology dealWithout(ClusterMap map, Integer... down) {
+    return SECOND_SHARD.of(map, map.member(1), Set.of(down));
+  }
+
+  private static Map<String, Long> partitionsByAddress(Topology topology) {
+    return IntStream.range(0, PARTITIONS)
+        .boxed()
+        .collect(groupingBy(partition -> addressOf(topology, partition * SLOTS_EACH), counting()));
+  }
+
+  private static String addressOf(Topology topology, int slot) {
+    return ((Resp.Problem) topology.moved(slot)).message().split(" ", 3)[2];
+  }
+
+  private static ClusterMap cluster(int nodes, int shards) {
+    var members = new TreeMap<Integer, Member>();
+    for (int id = 1; id <= nodes; id++) {
+      members.put(id, new Member(id, "n", "z", "host" + id, 7000, shards, Member.Status.ACTIVE));
+    }
+    List<Placement> placements =
+        IntStream.range(0, PARTITIONS)
+            .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> 1 + i % nodes).toList())
+            .map(ids -> Placement.stable(1, ids))
+            .toList();
+    return new ClusterMap(new UUID(1, 1), nodes, members, placements);
+  }
+}
