@@ -20,6 +20,8 @@ public final class ClientOptions {
   public enum Via {
     JAVA,
     REDIS,
+    /** The Redis protocol, routed by slot. A rig gives each shard a port for it. */
+    CLUSTER,
     /** The Redis protocol too; a rig starts a gateway for it. */
     GATEWAY,
     CASSANDRA,
@@ -27,7 +29,9 @@ public final class ClientOptions {
     ECHO
   }
 
-  @Option(names = "--via", description = "java (default), redis, gateway, cassandra or echo.")
+  @Option(
+      names = "--via",
+      description = "java (default), redis, cluster, gateway, cassandra or echo.")
   public Via via = Via.JAVA;
 
   @Option(
@@ -60,6 +64,11 @@ public final class ClientOptions {
       description = "Redis: unanswered commands a connection (default: 256).")
   int pipeline = 256;
 
+  @Option(
+      names = "--flush-micros",
+      description = "Redis: the least time between a thread's sends (default: 0).")
+  int flushMicros;
+
   @Option(names = "--driver-hedge-millis", description = "Cassandra: delay of the driver's hedge.")
   int driverHedgeMillis;
 
@@ -82,8 +91,17 @@ public final class ClientOptions {
     Duration timeout = Duration.ofMillis(timeoutMillis);
     return switch (via) {
       case JAVA -> openJava(seeds, access, coordinator());
-      case REDIS, GATEWAY ->
-          new RedisTarget(seeds, threads, connections, writeConnections, pipeline, timeout);
+      case REDIS, CLUSTER, GATEWAY ->
+          new RedisTarget(
+              seeds,
+              new RedisSettings(
+                  threads,
+                  connections,
+                  writeConnections,
+                  pipeline,
+                  Duration.ofNanos(1000L * flushMicros),
+                  timeout),
+              via == Via.CLUSTER);
       case ECHO -> new EchoTarget(seeds, threads);
       case CASSANDRA ->
           new CassandraTarget(

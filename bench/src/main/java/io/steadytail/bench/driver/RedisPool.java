@@ -9,7 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.redis.ErrorRedisMessage;
 import io.netty.handler.codec.redis.RedisArrayAggregator;
 import io.netty.handler.codec.redis.RedisBulkStringAggregator;
@@ -22,12 +21,11 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's Redis connections. A command waits for one with room in its pipeline. The generator
+ * Redis connections of one thread. A command waits for one with room in its pipeline. The generator
  * bounds how many can wait.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures close the channel, which is watched.
@@ -45,36 +43,41 @@ final class RedisPool {
     }
   }
 
+  private final RedisFlusher flusher;
+  private final Bootstrap sockets;
   private final EventLoop loop;
   private final int pipeline;
   private final long timeoutNanos;
   private final Queue<Call<?>> waiting = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final List<Connection> open = new ArrayList<>();
   private final ArrayDeque<Connection> withRoom = new ArrayDeque<>();
 
-  RedisPool(EventLoop loop, List<InetSocketAddress> addresses, int pipeline, long timeoutNanos) {
-    this.loop = loop;
-    this.pipeline = pipeline;
-    this.timeoutNanos = timeoutNanos;
+  RedisPool(
+      RedisFlusher flusher,
+      Bootstrap sockets,
+      List<InetSocketAddress> addresses,
+      RedisSettings settings) {
+    this.flusher = flusher;
+    this.sockets = sockets;
+    loop = flusher.loop();
+    pipeline = settings.pipeline();
+    timeoutNanos = settings.timeout().toNanos();
+    flusher.add(this);
     addresses.forEach(this::connect);
     loop.scheduleAtFixedRate(this::expire, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   void submit(Call<?> call) {
     waiting.add(call);
-    scheduleDrain();
+    flusher.request();
   }
 
-  private void scheduleDrain() {
-    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-      loop.execute(this::drain);
-    }
+  boolean canSend() {
+    return !waiting.isEmpty() && !withRoom.isEmpty();
   }
 
-  private void drain() {
-    drainScheduled.set(false);
-    while (!waiting.isEmpty() && !withRoom.isEmpty()) {
+  void send() {
+    while (canSend()) {
       withRoom.remove().fill();
     }
   }
@@ -93,9 +96,8 @@ final class RedisPool {
 
   private void connect(InetSocketAddress address) {
     ChannelFuture connecting =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
+        sockets
+            .clone()
             .handler(
                 new ChannelInitializer<>() {
                   @Override
@@ -150,14 +152,14 @@ final class RedisPool {
     public void channelActive(ChannelHandlerContext context) {
       open.add(this);
       withRoom.add(this);
-      scheduleDrain();
+      flusher.request();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, RedisMessage reply) {
       if (sent.size() == pipeline) {
         withRoom.add(this);
-        scheduleDrain();
+        flusher.request();
       }
       sent.remove().complete(reply);
     }

@@ -29,6 +29,9 @@ public final class SteadytailNodes {
   private static final int HTTP_OFFSET = 300;
   private static final int GATEWAY_OFFSET = 299;
 
+  /** Sixteen nodes of sixteen shards fit below the gateway's port. */
+  private static final int SHARD_PORT_STEP = 16;
+
   private final Rig rig;
   private final @Nullable Secrets secrets;
   private final AdminClient admin;
@@ -92,6 +95,13 @@ public final class SteadytailNodes {
         .toList();
   }
 
+  /** Where a cluster client is told of the shards' ports. */
+  public List<InetSocketAddress> shardAddresses() {
+    return addresses().stream()
+        .map(node -> new InetSocketAddress(node.getAddress(), node.getPort() + SHARD_PORT_STEP))
+        .toList();
+  }
+
   public Access access() {
     return secrets == null ? Access.PLAIN : secrets.access();
   }
@@ -109,6 +119,9 @@ public final class SteadytailNodes {
     lines.put("listen", host(node));
     lines.put("http-listen", host(node));
     lines.put("port", "" + port(node));
+    if (rig.layout().slots() <= SHARD_PORT_STEP) {
+      lines.put("shard-port-step", "" + SHARD_PORT_STEP);
+    }
     lines.put("seeds", seeds());
     lines.put("shards", "" + rig.layout().coresPerNode());
     lines.put(

@@ -43,6 +43,7 @@ final class Site implements AutoCloseable {
         switch (options.client.via) {
           case ECHO -> throw new IllegalArgumentException("--via echo is for load, not for a rig");
           case JAVA, REDIS -> Objects.requireNonNull(nodes).addresses();
+          case CLUSTER -> Objects.requireNonNull(nodes).shardAddresses();
           case GATEWAY -> List.of(Objects.requireNonNull(nodes).startGateway());
           case CASSANDRA -> Objects.requireNonNull(cassandra).addresses();
         };

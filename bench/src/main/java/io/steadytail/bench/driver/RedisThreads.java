@@ -1,0 +1,52 @@
+package io.steadytail.bench.driver;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A Redis client's threads. They use epoll where it exists, since NIO's timers are too coarse. */
+final class RedisThreads {
+  private final RedisSettings settings;
+  private final EventLoopGroup group;
+  private final List<RedisFlusher> flushers = new ArrayList<>();
+
+  RedisThreads(RedisSettings settings) {
+    this.settings = settings;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            settings.threads(),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    for (int i = 0; i < settings.threads(); i++) {
+      flushers.add(new RedisFlusher(group.next(), settings.flushGap().toNanos()));
+    }
+  }
+
+  RedisSettings settings() {
+    return settings;
+  }
+
+  /** Opens a connection to each address. {@code thread} wraps around. */
+  RedisPool open(int thread, List<InetSocketAddress> addresses) {
+    RedisFlusher flusher = flushers.get(thread % flushers.size());
+    EventLoop loop = flusher.loop();
+    Bootstrap sockets =
+        new Bootstrap()
+            .group(loop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class);
+    return new RedisPool(flusher, sockets, addresses, settings);
+  }
+
+  void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}
