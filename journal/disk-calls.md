@@ -47,6 +47,19 @@ Now the wait is 2 ms only after a batch of one to four blocks, which is where pa
 
 What it adds in third replies on hot keys has not been measured.
 
+Twelve logs that sync one virtual disk were suspected of slowing its reads, and so of [the gateway's miss](gateway.md). An uncommitted build changed the interval every second, on the Slice rig through a gateway.
+Cells are the geometric mean of 11 seconds each, or their median for counts and CPU:
+
+| Interval | Flushes a second | Disk read, mean ms | Read p99 / p999 | Write p99 | Server µs/op |
+|---|---|---|---|---|---|
+| 1 ms | 9,760 | 0.06 | 1.11 / 2.5 | 2.8 | 48.1 |
+| 1 or 2 ms (kept) | 6,250 | 0.06 | 1.07 / 2.1 | 3.6 | 43.9 |
+| 4 ms | 3,100 | 0.06 | 1.10 / 2.5 | 5.6 | 42.0 |
+| 8 ms | 1,650 | 0.06 | 1.19 / 2.3 | 10.3 | 41.3 |
+| No sync at all, as a bound | 7 | 0.06 | 1.05 / 2.0 | 3.5 | 43.1 |
+
+Syncs cost reads nothing on that disk. It was not the machine that had missed, though, so the guess stands untested for slower ones.
+
 ## Padding
 
 At a Slice node's rate a shard commits 500 times a second, and a batch wastes half a block on average: about 2 MB/s a node. That looked too small to matter, but padding is also garbage,

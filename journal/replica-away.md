@@ -106,6 +106,21 @@ change aimed at it, the worst window was 4.3 / 7.9 (86686ba, with the client's p
 That probe also showed what a calm window's 2 ms is made of. Of the 0.7% of reads that took over 1.8 ms in the coordinator, about three fifths waited longest for a value, and so probably
 for the virtual disk, and an eighth found both replicas slow, which points to the client's own loop. While a node restarts, write-backs before the seal are the largest part.
 
+## Cure 5: a waiting read starts the commit
+
+On a machine with a quick disk (0.06 ms a read), calm windows through a gateway had a p99 of 1.1 ms, and those with a freeze 2.5 to 2.9. No stall was left to blame.
+For the 3 to 6 s before the seal a read of a hot key needs a write-back, and that waited for the log's next turn, up to [2 ms later](disk-calls.md#the-commit-interval).
+The interval exists to save padding, which is worth less than a read's time. So a read that waits for a commit now starts it (62ce055).
+
+Short forms of `pause` on half a Slice with a million keys, and a tenth of the keys read in lookups. Two 8-core VMs ran the builds in turn, in opposite orders. Worst window of each run:
+
+| | Read p99 | Read p999 | Lookup p99 | Server µs/op |
+|---|---|---|---|---|
+| The commit waits its turn (6009581) | 2.9, 3.2, 3.0, 3.1 | 11.9, 7.4, 5.9, 8.6 | 4.8, 4.9, 4.2, 4.3 | 25.3 to 26.6 |
+| It starts at once | 2.0, 2.5, 2.0, 2.1 | 5.8, 8.4, 6.0, 10.9 | 3.4, 3.9, 3.3, 3.8 | 24.8 to 27.2 |
+
+A shorter interval for all would have done the same, for a tenth more CPU at all times. Here the extra commits are bounded by the hot keys' writes, and stop at the seal.
+
 ## Wrong guesses
 
 - "Class loading is the cause." It cost a few stalls of 1 to 5 ms. The 15 s came from discarded code.
