@@ -153,9 +153,12 @@ public final class SteadytailNodes {
     return address;
   }
 
-  /** Deletes a stopped node's data. */
-  public void wipe(int node) throws IOException, InterruptedException {
-    rig.runTool(List.of("rm", "-rf", rig.folder(node).toString()));
+  /**
+   * Takes a stopped node's data away. It is deleted with the rig: deleting it now would stall the
+   * other nodes' disk, which a lost disk does not do.
+   */
+  public void wipe(int node) throws IOException {
+    Files.move(rig.folder(node), Files.createTempDirectory(rig.data(), "lost").resolve("data"));
   }
 
   /** Runs a {@code steadytail} command against this cluster, and returns what it printed. */
