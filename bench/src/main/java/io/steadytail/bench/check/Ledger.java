@@ -145,7 +145,8 @@ public final class Ledger {
       return "a value of " + value.length + " bytes that was never written";
     }
     long stamp = Values.stamp(value);
-    if (terms.writesHere().test(key) && stamp > stripe(key).lastStamp) {
+    // No floor is above the last stamp, which other threads keep writing and so is slow to read.
+    if (stamp > floor && terms.writesHere().test(key) && stamp > stripe(key).lastStamp) {
       return "stamp " + stamp + ", which was never issued";
     }
     if (stamp < floor && !isExempt(key, stamp)) {

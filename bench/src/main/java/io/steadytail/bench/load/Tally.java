@@ -3,8 +3,11 @@ package io.steadytail.bench.load;
 import io.steadytail.bench.result.Kind;
 import io.steadytail.bench.result.Latency;
 import io.steadytail.bench.result.Window;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
@@ -14,13 +17,16 @@ final class Tally {
   private static final Kind[] KINDS = Kind.values();
 
   private final LongAdder[] begun = new LongAdder[KINDS.length];
-  private final AtomicHistogram[] ended = new AtomicHistogram[KINDS.length];
+
+  /** For each kind, a histogram for each thread, so that the client's loops share no memory. */
+  private final List<Map<Thread, AtomicHistogram>> ended = new ArrayList<>();
+
   private final LongAdder wrong = new LongAdder();
 
   Tally() {
     for (int i = 0; i < KINDS.length; i++) {
       begun[i] = new LongAdder();
-      ended[i] = new AtomicHistogram(Latency.FAILED_MICROS, Latency.DIGITS);
+      ended.add(new ConcurrentHashMap<>());
     }
   }
 
@@ -29,11 +35,11 @@ final class Tally {
   }
 
   void succeeded(Kind kind, long dueNanos) {
-    ended[kind.ordinal()].recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1000);
+    ownHistogram(kind).recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1000);
   }
 
   void failed(Kind kind) {
-    ended[kind.ordinal()].recordValue(Latency.FAILED_MICROS);
+    ownHistogram(kind).recordValue(Latency.FAILED_MICROS);
   }
 
   void wrong() {
@@ -41,7 +47,11 @@ final class Tally {
   }
 
   long unfinished(Kind kind) {
-    return begun[kind.ordinal()].sum() - ended[kind.ordinal()].getTotalCount();
+    long unfinished = begun[kind.ordinal()].sum();
+    for (AtomicHistogram ofThread : ended.get(kind.ordinal()).values()) {
+      unfinished -= ofThread.getTotalCount();
+    }
+    return unfinished;
   }
 
   /** Whatever has not ended by now counts as failed. */
@@ -51,7 +61,7 @@ final class Tally {
     long good = 0;
     for (Kind kind : KINDS) {
       Histogram micros = new Histogram(Latency.FAILED_MICROS, Latency.DIGITS);
-      micros.add(ended[kind.ordinal()]);
+      ended.get(kind.ordinal()).values().forEach(micros::add);
       long lost = begun[kind.ordinal()].sum() - micros.getTotalCount();
       if (lost > 0) {
         micros.recordValueWithCount(Latency.FAILED_MICROS, lost);
@@ -63,6 +73,14 @@ final class Tally {
     }
     return new Window(
         second, 1, operations, good, wrong.sum(), clientCpuSeconds, serverCpuSeconds, latencies);
+  }
+
+  private AtomicHistogram ownHistogram(Kind kind) {
+    return ended
+        .get(kind.ordinal())
+        .computeIfAbsent(
+            Thread.currentThread(),
+            _ -> new AtomicHistogram(Latency.FAILED_MICROS, Latency.DIGITS));
   }
 
   /** How many operations one request stands for. */

@@ -68,6 +68,20 @@ class LedgerTest {
   }
 
   @Test
+  void aValueTornBetweenTwoWritesOrShiftedWasNeverWritten() {
+    byte[] older = saved(Change.PUT);
+    byte[] newer = saved(Change.PUT);
+    for (int from = Values.MIN_BYTES; from <= newer.length - 8; from++) {
+      byte[] torn = newer.clone();
+      System.arraycopy(older, from, torn, from, torn.length - from);
+      assertThat(read(ledger, torn)).contains("never written");
+      byte[] shifted = newer.clone();
+      System.arraycopy(newer, from - 8, shifted, from, shifted.length - from);
+      assertThat(read(ledger, shifted)).contains("never written");
+    }
+  }
+
+  @Test
   void absenceNeedsADeleteAndADeletedValueStaysGone() {
     byte[] value = saved(Change.PUT);
     assertThat(read(ledger, null)).contains("absent");
