@@ -9,15 +9,18 @@ import org.jspecify.annotations.Nullable;
  * @param blocks whether the calling thread waits for the outcome
  */
 record HandOff(Lanes lanes, boolean background, boolean blocks) implements Operations {
+  private static final byte[] NO_KEY = {};
+
   @Override
   public void read(
       byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome) {
     Sizes.checkKey(key);
     Lane lane = lanes.of(key);
-    lane.submit(
+    submit(
+        lane,
+        key,
         1,
         0,
-        blocks,
         outcome,
         () -> lane.coordinator(background).read(key, withValue, deadlineNanos, outcome));
   }
@@ -25,10 +28,11 @@ record HandOff(Lanes lanes, boolean background, boolean blocks) implements Opera
   void readAll(List<byte[]> keys, long deadlineNanos, Outcome<List<byte @Nullable []>> outcome) {
     List<byte[]> checked = keys.stream().map(Sizes::checkKey).toList();
     Lane lane = lanes.next(deadlineNanos);
-    lane.submit(
+    submit(
+        lane,
+        NO_KEY,
         checked.size(),
         0,
-        blocks,
         outcome,
         () -> new MultiRead(lane.coordinator(background), checked, deadlineNanos, outcome).start());
   }
@@ -39,10 +43,11 @@ record HandOff(Lanes lanes, boolean background, boolean blocks) implements Opera
     byte[] ownKey = Sizes.detach(Sizes.checkKey(key), value);
     byte[] ownValue = Sizes.detach(Sizes.checkValue(value), value);
     Lane lane = lanes.of(key);
-    lane.submit(
+    submit(
+        lane,
+        ownKey,
         1,
         value.length,
-        blocks,
         outcome,
         () -> lane.coordinator(background).put(ownKey, ownValue, expiry, deadlineNanos, outcome));
   }
@@ -51,10 +56,11 @@ record HandOff(Lanes lanes, boolean background, boolean blocks) implements Opera
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
     Sizes.checkKey(key);
     Lane lane = lanes.of(key);
-    lane.submit(
+    submit(
+        lane,
+        key,
         1,
         0,
-        blocks,
         outcome,
         () -> lane.coordinator(background).delete(key, deadlineNanos, outcome));
   }
@@ -62,11 +68,17 @@ record HandOff(Lanes lanes, boolean background, boolean blocks) implements Opera
   @Override
   public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
     Lane lane = lanes.next(deadlineNanos);
-    lane.submit(
+    submit(
+        lane,
+        NO_KEY,
         1,
         0,
-        blocks,
         outcome,
         () -> lane.coordinator(background).scan(cursor, count, deadlineNanos, outcome));
+  }
+
+  private void submit(
+      Lane lane, byte[] key, int operations, int valueBytes, Outcome<?> outcome, Runnable start) {
+    lane.intake().submit(new Intake.Call(key, operations, valueBytes, blocks, start), outcome);
   }
 }

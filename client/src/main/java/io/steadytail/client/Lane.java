@@ -1,28 +1,20 @@
 package io.steadytail.client;
 
-import io.steadytail.client.Operations.Failure;
-import io.steadytail.client.Operations.Outcome;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.transport.NettyLoop;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One of a client's loops. Code that runs on {@link #loop} may use the coordinator and the map
  * directly, which saves a hand-off for each operation. It must never block.
  */
 public final class Lane {
-  /** What a waiting operation is charged, besides its value. */
-  private static final int OPERATION_BYTES = 512;
-
   private final NettyLoop loop;
   private final MapSource maps;
   private final Coordinator coordinator;
   private final Coordinator background;
   private final Coordinator direct;
-  private final long maxWaitingBytes;
-  private final AtomicLong waitingBytes = new AtomicLong();
-  private volatile boolean closed;
+  private final Intake intake;
 
   Lane(NettyLoop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this.loop = loop;
@@ -30,7 +22,7 @@ public final class Lane {
     coordinator = new Coordinator(loop, network, maps, settings);
     background = coordinator.background();
     direct = coordinator.forBorrowedArrays();
-    maxWaitingBytes = settings.maxPendingBytes();
+    intake = new Intake(loop, settings.maxPendingBytes());
   }
 
   public NettyLoop loop() {
@@ -50,37 +42,16 @@ public final class Lane {
     return inBackground ? background : coordinator;
   }
 
-  /** Passes a call to the loop from any thread, or else refuses it. */
-  void submit(int operations, int valueBytes, boolean blocks, Outcome<?> outcome, Runnable call) {
-    long bytes = (operations + 1L) * OPERATION_BYTES + valueBytes;
-    // Counted before the check, so that closing either refuses a call or waits for it.
-    long before = waitingBytes.getAndAdd(bytes);
-    if (closed || before >= maxWaitingBytes) {
-      waitingBytes.addAndGet(-bytes);
-      outcome.failed(
-          Failure.REFUSED,
-          closed ? "the client is closed" : "too many operations are waiting in this client");
-      return;
-    }
-    loop.submit(
-        () -> {
-          waitingBytes.addAndGet(-bytes);
-          call.run();
-        },
-        blocks);
+  Intake intake() {
+    return intake;
   }
 
   /** Ends the loop once every operation has heard its outcome. */
   void close() {
-    closed = true;
-    loop.execute(this::closeOnceDrained);
+    intake.close(this::closeDrained);
   }
 
-  private void closeOnceDrained() {
-    if (waitingBytes.get() > 0) {
-      loop.execute(this::closeOnceDrained);
-      return;
-    }
+  private void closeDrained() {
     try {
       coordinator.close();
     } finally {

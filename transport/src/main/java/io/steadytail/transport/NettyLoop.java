@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -66,14 +67,24 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   /**
-   * Runs an application's call, from any thread. While requests are gathering, the loop is woken
-   * only for a call whose thread {@code blocks}. Others run before the next flush.
+   * Runs an application's calls, from any thread. While requests are gathering, the loop is woken
+   * only if that thread {@code blocks}. Otherwise they run before the next flush.
    */
-  public void submit(Runnable call, boolean blocks) {
-    turns.tasks.add(new Call(call, blocks));
+  public void submit(Runnable calls, boolean blocks) {
+    turns.tasks.add(calls);
     if (blocks || !turns.wakeUpDue) {
       turns.wake();
     }
+  }
+
+  /** Counts an application's call towards the load that spaces flushes. Call it on the loop. */
+  public void countCall(boolean blocks) {
+    spacing.onCall(blocks);
+  }
+
+  /** An unbounded queue that any thread may add to, and that one loop empties. */
+  public static <T> Queue<T> newQueue() {
+    return PlatformDependent.newMpscQueue();
   }
 
   /** Runs a flush once, after this turn's input, timers and tasks. Call it on the loop. */
@@ -120,27 +131,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return spacing.longGapNanos();
   }
 
-  void guarded(Runnable task) {
+  /** Runs a task now, on the loop, and reports what it throws. */
+  public void guarded(Runnable task) {
     try {
       task.run();
     } catch (Throwable cause) {
       fail(cause);
-    }
-  }
-
-  private final class Call implements Runnable {
-    private final Runnable task;
-    private final boolean blocks;
-
-    Call(Runnable task, boolean blocks) {
-      this.task = task;
-      this.blocks = blocks;
-    }
-
-    @Override
-    public void run() {
-      spacing.onCall(blocks);
-      task.run();
     }
   }
 

@@ -97,16 +97,17 @@ public final class EchoTarget implements Target {
     int lane = hash % loops.size();
     List<Caller> all = callers.get(lane);
     int first = hash / loops.size();
-    loops
-        .get(lane)
-        .submit(
-            () ->
-                action.accept(
-                    List.of(
-                        all.get(first % all.size()),
-                        all.get((first + 1) % all.size()),
-                        all.get((first + 2) % all.size()))),
-            false);
+    NettyLoop loop = loops.get(lane);
+    loop.submit(
+        () -> {
+          loop.countCall(false);
+          action.accept(
+              List.of(
+                  all.get(first % all.size()),
+                  all.get((first + 1) % all.size()),
+                  all.get((first + 2) % all.size())));
+        },
+        false);
   }
 
   /** A task that acts the second time that it runs, as a quorum does. */
