@@ -171,7 +171,7 @@ final class DialledLink implements Link {
           && isOpen()
           && agreedOn(Frames.TAKES_NEXT_BATCH)
           && output.unsentBytes() == 0) {
-        long gap = loop.longGapNanos();
+        long gap = loop.nextBatchNanos();
         if (gap > 0) {
           Frames.writeNextBatch(output(), gap);
         }
