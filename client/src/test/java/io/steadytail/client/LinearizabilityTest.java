@@ -110,6 +110,9 @@ class LinearizabilityTest {
         .isLessThanOrEqualTo(
             coordinators.stream().mapToLong(each -> each.stats().get(Count.SHARED_PUTS)).sum());
     for (var write : overwritten) {
+      assertThat(effects)
+          .as("a put that was sent, and succeeded with the overwritten one")
+          .anyMatch(sent -> sent.wrote && endOf(sent.operation) == endOf(write));
       Version hidden =
           effects.stream()
               .filter(earlier -> follows(write, earlier.operation))
@@ -175,7 +178,11 @@ class LinearizabilityTest {
   }
 
   private static boolean follows(Rig.Heard<?> later, Rig.Heard<?> earlier) {
-    return later.startNanos > earlier.startNanos + earlier.tookNanos;
+    return later.startNanos > endOf(earlier);
+  }
+
+  private static long endOf(Rig.Heard<?> operation) {
+    return operation.startNanos + operation.tookNanos;
   }
 
   private void addCoordinators() {
