@@ -32,9 +32,9 @@ public final class Budget {
     return new Budget(0.045, 8, 0, now);
   }
 
-  /** Half of the tenth by which requests for values may exceed reads. */
+  /** The limit is a tenth, of which the time to notice a shortage takes a part. */
   public static Budget forExtraValues(long now) {
-    return new Budget(0.05, 8, 0, now);
+    return new Budget(0.04, 8, 0, now);
   }
 
   /** The allowance lets a quiet client get through a lossy network. */
