@@ -79,6 +79,22 @@ class CleaningDebtTest {
     assertThat((double) peakBytes / rig.store.stats().liveBytes()).isLessThan(2.6);
   }
 
+  /** The other two replicas admit the writes, so this one's refusals don't stop them coming. */
+  @Test
+  void cleaningGoesOnWhileTheLogIsNeverClear() {
+    rig.sliceDelayNanos = work -> work == Work.FOREGROUND ? SLOW_SLICE_NANOS : 0;
+    rig.disk.latency(500_000, 500_000);
+    EngineStats before = rig.store.stats();
+    long floodBytes = 10L * KEYS * value.length;
+    while (rig.store.stats().ingestedBytes() - before.ingestedBytes() < floodBytes) {
+      while (rig.store.room(false, true) == Put.ACCEPTED) {
+        rig.put(0, "key" + random.nextInt(random.nextInt(8) == 0 ? KEYS : 10), value);
+      }
+      rig.world.runFor(Duration.ofMillis(1));
+    }
+    assertThat(rig.store.stats().diskBytes() - before.diskBytes()).isLessThan(floodBytes / 3);
+  }
+
   @Test
   void theDebtOfAMassDeleteRefusesNothing() {
     for (int key = KEYS / 4; key < KEYS; key++) {

@@ -83,6 +83,10 @@ public final class Cleaner {
     return cleaning;
   }
 
+  void setPressing(boolean pressing) {
+    cold.pressing = pressing;
+  }
+
   public void tick() {
     ticks++;
     if (!cleaning) {

@@ -100,6 +100,7 @@ public final class CleaningDebt {
     if (lead > FREE_LEAD) {
       device.reportFull();
     }
+    cleaner.setPressing(lead > 0);
     announced = wasBehind && lead > FREE_LEAD;
   }
 

@@ -15,9 +15,19 @@ import io.steadytail.engine.log.StoredValue;
  * number and is checked when it is applied, so it can't revive a key that went meanwhile.
  */
 final class Mover {
+  /** A move is a few dozen bytes, so these take little of the room for clients' writes. */
+  private static final int MOST_PRESSING_MOVES = 16_384;
+
   private final Device device;
   private final ColdWriter cold;
   private final LogWriter log;
+  private int movesInLog;
+
+  /**
+   * Whether to go on behind a backlog of writes. Other replicas may admit more than this log can
+   * take, and it is slowest when cleaning gives it no files to reuse.
+   */
+  boolean pressing;
 
   Mover(Device device, ColdWriter cold, LogWriter log) {
     this.device = device;
@@ -38,7 +48,7 @@ final class Mover {
     Runnable again = () -> drain(all, done);
     if (cold.waitingBytes() == 0 || !(all || cold.hasWholeWrite())) {
       done.run();
-    } else if (log.isBackedUp(Work.COMPACTION)) {
+    } else if (log.isBackedUp(Work.COMPACTION) && !(pressing && movesInLog < MOST_PRESSING_MOVES)) {
       log.whenDurable(again);
     } else {
       cold.writeSome(device.paced(Work.COMPACTION), again, () -> device.retry(again));
@@ -55,6 +65,11 @@ final class Mover {
         new Move(value.partition(), value.tag(), value.sequence(), location), Work.COMPACTION);
     device.counters.movedBytes += value.valueBytes();
     into.pins++; // It may look empty until the move is applied.
-    log.whenDurable(() -> into.pins--);
+    movesInLog++;
+    log.whenDurable(
+        () -> {
+          into.pins--;
+          movesInLog--;
+        });
   }
 }
