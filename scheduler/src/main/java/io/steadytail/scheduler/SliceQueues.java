@@ -31,6 +31,7 @@ final class SliceQueues {
   private final List<ArrayDeque<Slice>> queues = new ArrayList<>();
   private final List<Work> order = new ArrayList<>(Tally.WORKS);
   private final Comparator<Work> mostUrgentFirst;
+  private final CompactionPause pause = new CompactionPause();
   private final Runnable turn = this::turn;
   private int waiting;
   private boolean inTurn;
@@ -80,6 +81,7 @@ final class SliceQueues {
     inTurn = true;
     order.sort(mostUrgentFirst);
     long startNanos = loop.nowNanos();
+    pause.onTimer(startNanos - timerDueNanos);
     long nowNanos = startNanos;
     long waitNanos = 0;
     for (int i = 0;
@@ -108,13 +110,20 @@ final class SliceQueues {
       if (slice == null) {
         continue;
       }
-      long waitNanos = controller.request(work, slice.cost, diskIsSlow, nowNanos);
+      long waitNanos = work == Work.COMPACTION ? pause.leftNanos(nowNanos) : 0;
+      if (waitNanos == 0) {
+        waitNanos = controller.request(work, slice.cost, diskIsSlow, nowNanos);
+      }
       if (waitNanos == 0) {
         queue.remove();
         waiting--;
         demand.waitingSlices[work.ordinal()]--;
         slice.task.run();
-        tally.use(work, Resource.CPU_NANOS, loop.nowNanos() - nowNanos);
+        long endNanos = loop.nowNanos();
+        tally.use(work, Resource.CPU_NANOS, endNanos - nowNanos);
+        if (work == Work.COMPACTION) {
+          pause.afterSlice(endNanos - nowNanos, demand.urgency(work), endNanos);
+        }
         return 0;
       }
       soonestNanos = Math.min(soonestNanos, waitNanos);
