@@ -6,6 +6,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +46,20 @@ class OwnReplicaTest {
     counters[THIRD - 1] = third;
     rig.hold(counters);
     assertThat(rig.get()).isEqualTo(median);
+  }
+
+  @Test
+  void aKeyInFluxAsksAllThreeAtOnceEvenForOneCaller() {
+    rig.hold(1, 2, 3);
+    for (int i = 0; i < 4; i++) {
+      assertThat(rig.get()).isEqualTo("v2");
+    }
+    rig.hold(3, 3, 3);
+    int before = rig.heard(Request.Read.class).size();
+    assertThat(rig.get()).isEqualTo("v3");
+    rig.world.runFor(Duration.ofSeconds(1));
+    assertThat(rig.heard(Request.Read.class).stream().skip(before).map(Request.Read::want))
+        .containsExactly(Request.Want.VALUE, Request.Want.VALUE, Request.Want.VALUE);
   }
 
   @Test

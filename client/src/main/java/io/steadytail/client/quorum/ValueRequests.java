@@ -39,7 +39,7 @@ final class ValueRequests {
       return true;
     } else {
       askOneOf(seats, free, now);
-      if (first && wantsAll(inFlux)) {
+      if (first && wantsAll(seats, inFlux)) {
         askOthers(seats, now);
       }
     }
@@ -125,12 +125,13 @@ final class ValueRequests {
 
   /**
    * One of three values is always the median's, so a key in flux can be read in a single round.
-   * That is done for three callers, so that it takes no more than one value for each. Where packets
-   * are short, extra values ride in those that leave anyway, and a second round is what costs.
+   * That is done for three callers, so that it takes no more than one value for each, and in a
+   * node, where the replies of a whole pipeline wait behind it. Where packets are short, extra
+   * values ride in those that leave anyway, and a second round is what costs.
    */
-  private boolean wantsAll(boolean inFlux) {
+  private boolean wantsAll(Seats seats, boolean inFlux) {
     return !read.background
-        && ((inFlux && callers >= 3)
+        && ((inFlux && (callers >= 3 || seats.route.hasOwn()))
             || (context.slightFlux.isInFlux(read.slot) && context.network.isShortOfPackets()));
   }
 

@@ -30,6 +30,10 @@ public final class Route {
     return epoch;
   }
 
+  public boolean hasOwn() {
+    return own != ReplicaChoice.NONE;
+  }
+
   public int size() {
     return voters.length;
   }
