@@ -47,7 +47,6 @@ final class DialledLink implements Link {
   private @Nullable Attempt attempt;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private boolean ended;
-  private boolean gathers;
 
   DialledLink(NettyNetwork network, Endpoint to, Receiver receiver) {
     this.network = network;
@@ -62,17 +61,9 @@ final class DialledLink implements Link {
     if (current == null || !current.welcomed) {
       return false;
     }
-    if (gathers) {
-      current.output.gatherWhenBusy();
-    }
     current.unanswered = true;
     current.announceGap();
     return current.write(message);
-  }
-
-  @Override
-  public void gatherWhenBusy() {
-    gathers = true;
   }
 
   @Override
@@ -180,7 +171,7 @@ final class DialledLink implements Link {
           && isOpen()
           && agreedOn(Frames.TAKES_NEXT_BATCH)
           && output.unsentBytes() == 0) {
-        long gap = gathers ? loop.gatheringNanos() : loop.nextBatchNanos();
+        long gap = loop.nextBatchNanos();
         if (gap > 0) {
           Frames.writeNextBatch(output(), gap);
         }

@@ -22,7 +22,6 @@ final class FrameOutput {
   private int nextBatchBytes = MIN_BUFFER_BYTES;
   private long unsentBytes;
   private boolean flushDue;
-  private boolean gathers;
   private boolean expectsFlush;
   private long expectedByNanos;
   private Loop.@Nullable Timer held;
@@ -35,11 +34,6 @@ final class FrameOutput {
     this.onSent = onSent;
   }
 
-  /** Later batches wait for the loop's {@link BusyPace}. */
-  void gatherWhenBusy() {
-    gathers = true;
-  }
-
   long unsentBytes() {
     return unsentBytes;
   }
@@ -48,11 +42,7 @@ final class FrameOutput {
   ByteBuf batch() {
     if (!flushDue) {
       flushDue = true;
-      if (gathers) {
-        loop.onceGathered(flushAtEndOfTurn);
-      } else {
-        loop.atEndOfTurn(flushAtEndOfTurn);
-      }
+      loop.atEndOfTurn(flushAtEndOfTurn);
     }
     return buffer();
   }

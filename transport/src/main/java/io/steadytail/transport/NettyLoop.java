@@ -5,7 +5,6 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,20 +22,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Tasks that keep deferring more tasks get this long before the sockets have their turn. */
   private static final long TASK_QUANTUM_NANOS = 200_000;
 
-  /** A command takes several tasks in a row. While requests gather, they get this long instead. */
-  private static final long GATHERING_QUANTUM_NANOS = 1_000_000;
-
-  private static final int GATHERING_GENERATIONS = 6;
-
   private static final long BUFFER_BUDGET_BYTES = 64 << 20;
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
   private final Consumer<Throwable> onFatal;
   private final FlushSpacing spacing = new FlushSpacing();
-  private final BusyPace busyPace =
-      new BusyPace(
-          () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), System.nanoTime());
   private final Turns turns;
 
   /** {@code onFatal} hears of whatever a task, a timer or a receiver throws. */
@@ -101,16 +92,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     turns.flushes.add(flush);
   }
 
-  /** The same, but a busy loop puts it off for its {@link BusyPace}. */
-  void onceGathered(Runnable flush) {
-    turns.gathering.add(flush);
-  }
-
-  /** The gap between such flushes, or zero. */
-  long gatheringNanos() {
-    return busyPace.gapNanos(System.nanoTime());
-  }
-
   public EventLoop eventLoop() {
     return turns;
   }
@@ -171,7 +152,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final class Turns extends SingleThreadIoEventLoop {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
-    private final Queue<Runnable> gathering = new ArrayDeque<>();
 
     /** While it is set, a timer will start another turn. */
     private volatile boolean wakeUpDue;
@@ -200,29 +180,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
       if (!tasks.isEmpty()) {
         runTasks();
       }
-      if (!gathering.isEmpty()) {
-        long wait = isShuttingDown() ? 0 : busyPace.waitNanos(System.nanoTime());
-        if (wait == 0) {
-          flushAll(gathering);
-        }
-        wakeUpIn(wait);
-      }
       if (flushes.isEmpty()) {
         return;
       }
       boolean spaced = spacing.isOn() && !isShuttingDown();
       long wait = spaced ? spacing.waitNanos(flushes.size(), System.nanoTime()) : 0;
       if (wait == 0) {
-        flushAll(flushes);
+        for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {
+          guarded(flush);
+        }
       }
       if (spaced) {
         wakeUpIn(wait == 0 ? spacing.gapNanos() : wait);
-      }
-    }
-
-    private void flushAll(Queue<Runnable> due) {
-      for (Runnable flush = due.poll(); flush != null; flush = due.poll()) {
-        guarded(flush);
       }
     }
 
@@ -239,18 +208,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     private void runTasks() {
       long start = System.nanoTime();
-      int generations = busyPace.gapNanos(start) > 0 ? GATHERING_GENERATIONS : 1;
+      int ran = 0;
       // All that was waiting runs, or a busy socket could starve disk completions.
       int waiting = tasks.size();
       for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
         guarded(task);
-        if (--waiting > 0) {
-          continue;
-        }
-        long spent = System.nanoTime() - start;
-        if (--generations > 0 && spent < GATHERING_QUANTUM_NANOS) {
-          waiting = tasks.size();
-        } else if (spent > TASK_QUANTUM_NANOS) {
+        if (++ran >= waiting && System.nanoTime() - start > TASK_QUANTUM_NANOS) {
           return;
         }
       }

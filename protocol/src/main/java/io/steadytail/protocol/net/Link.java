@@ -12,9 +12,6 @@ public interface Link {
   /** Whether it is connected now. An outgoing link reconnects by itself until it is closed. */
   boolean isUp();
 
-  /** Lets messages wait for each other, for under a millisecond, while the loop is short of CPU. */
-  default void gatherWhenBusy() {}
-
   /** Whether its other end is on the same loop, so that a message costs no packet and no wait. */
   default boolean isLocal() {
     return false;

@@ -40,8 +40,7 @@ final class ShardLane {
     network =
         new OwnShardNetwork(
             lane.loop(), lane.network(), new Endpoint(settings.host(), settings.port(), index));
-    coordinator =
-        new Coordinator(lane.loop(), new GatheringNetwork(network), maps, settings.coordinator());
+    coordinator = new Coordinator(lane.loop(), network, maps, settings.coordinator());
   }
 
   Loop loop() {
