@@ -17,7 +17,11 @@ public final class Slots {
     int i = tagged ? open + 1 : 0;
     int end = tagged ? close : key.length;
     for (; i + 4 <= end; i += 4) {
-      crc = row(3, (crc >>> 8) ^ key[i]) ^ row(2, crc ^ key[i + 1]) ^ row(1, key[i + 2]) ^ row(0, key[i + 3]);
+      crc =
+          row(3, (crc >>> 8) ^ key[i])
+              ^ row(2, crc ^ key[i + 1])
+              ^ row(1, key[i + 2])
+              ^ row(0, key[i + 3]);
     }
     for (; i < end; i++) {
       crc = (crc << 8) ^ row(0, (crc >>> 8) ^ key[i]);
