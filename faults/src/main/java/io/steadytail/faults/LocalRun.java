@@ -29,7 +29,10 @@ abstract class LocalRun {
           new Load(
               recorder,
               new Routes(
-                  cluster::addresses, List.of(cluster.gateway().address()), cluster.signIn()),
+                  cluster::addresses,
+                  List.of(cluster.gateway().address()),
+                  cluster.shardPortStep(),
+                  cluster.signIn()),
               clients.rate,
               clients.seed)) {
         try {

@@ -41,6 +41,11 @@ final class RecordCommand implements Callable<Integer> {
   List<String> gateways = new ArrayList<>();
 
   @Option(
+      names = "--shard-port-step",
+      description = "The nodes' setting, to use their shards' ports as well.")
+  int shardPortStep;
+
+  @Option(
       names = "--seconds",
       description = "How long to run before the last reading (default: ${DEFAULT-VALUE}).")
   int seconds = 60;
@@ -58,7 +63,7 @@ final class RecordCommand implements Callable<Integer> {
         var load =
             new Load(
                 recorder,
-                new Routes(() -> seeds, gateways, SignIn.NONE),
+                new Routes(() -> seeds, gateways, shardPortStep, SignIn.NONE),
                 clients.rate,
                 clients.seed)) {
       long end = recorder.now() + Duration.ofSeconds(seconds).toNanos();

@@ -29,6 +29,6 @@ class ShortRunIT {
     Process run = builder.start();
     String output = run.inputReader().readAllAsString();
     assertThat(run.waitFor()).as(output).isZero();
-    assertThat(output).contains("KILL_ALL=", "FREEZE=", "WIPE=", "ROLLBACK=", "DAMAGE=");
+    assertThat(output).contains("KILL_ALL=", "FREEZE=", "WIPE=", "ROLLBACK=", "DAMAGE=", "shard=");
   }
 }

@@ -60,7 +60,8 @@ public final class Checker {
   private void checkNoFailure(Note change, long end) {
     List<Op> failed =
         history.ops().stream()
-            .filter(op -> !op.ok() && op.start() >= change.time() && op.end() <= end)
+            .filter(op -> op.outcome().isFailure())
+            .filter(op -> op.start() >= change.time() && op.end() <= end)
             .toList();
     if (!failed.isEmpty()) {
       violations.add(

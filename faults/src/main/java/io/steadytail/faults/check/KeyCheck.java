@@ -86,7 +86,7 @@ final class KeyCheck {
     if (put == null || put.start() > read.end()) {
       return violation(Promise.NOTHING_INVENTED, "nobody had sent this value", read);
     }
-    if (put.outcome() == Outcome.REFUSED) {
+    if (put.outcome() == Outcome.REFUSED || put.outcome() == Outcome.MOVED) {
       return violation(Promise.REFUSED_NOT_APPLIED, "a refused value was read", put, read);
     }
     if (clocksRight && read.start() > Lifetime.latestEnd(put)) {

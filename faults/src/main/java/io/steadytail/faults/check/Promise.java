@@ -3,7 +3,7 @@ package io.steadytail.faults.check;
 /** What a record is checked against. */
 public enum Promise {
   NOTHING_INVENTED("Nothing returned was never written"),
-  REFUSED_NOT_APPLIED("A refused write is never read"),
+  REFUSED_NOT_APPLIED("A refused or redirected write is never read"),
   WRITES_SURVIVE("A read returns the last acknowledged write, or a newer one"),
   DELETES_STAY("Deleted and expired keys never reappear"),
   LINEARIZABLE("Operations on one key are linearizable"),

@@ -28,8 +28,14 @@ public record Op(
 
   public enum Outcome {
     OK,
+    /** Sent on to another port. It was not applied, but has not failed either. */
+    MOVED,
     REFUSED,
-    UNCERTAIN
+    UNCERTAIN;
+
+    public boolean isFailure() {
+      return this == REFUSED || this == UNCERTAIN;
+    }
   }
 
   public boolean ok() {

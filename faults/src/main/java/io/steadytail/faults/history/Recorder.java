@@ -26,7 +26,7 @@ public final class Recorder implements AutoCloseable {
   public synchronized void add(Op op) {
     if (op.ok()) {
       succeeded++;
-    } else {
+    } else if (op.outcome().isFailure()) {
       failed++;
     }
     write(op.toString());

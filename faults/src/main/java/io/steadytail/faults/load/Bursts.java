@@ -117,7 +117,7 @@ public final class Bursts {
       for (int i = 0; i < Load.LARGE_CLIENTS; i++) {
         Route route = routes.forLargeValues(i);
         Supplier<List<Request>> next =
-            () -> workload.large(route instanceof RedisRoute, ThreadLocalRandom.current());
+            () -> workload.large(route.speaksRedis(), ThreadLocalRandom.current());
         clients.execute(
             () -> repeat(route, next, () -> recorder.now() < end, Duration.ofMillis(10)));
       }
@@ -172,7 +172,7 @@ public final class Bursts {
                     goOn,
                     Duration.ofMillis(200)));
       }
-      for (int i = 0; i < 2; i++) {
+      for (int i = 0; i < Routes.REDIS_WAYS; i++) {
         Route route = routes.redis(i);
         connections.execute(
             () ->

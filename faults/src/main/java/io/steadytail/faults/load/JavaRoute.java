@@ -29,6 +29,11 @@ record JavaRoute(SteadytailClient client, boolean async) implements Route {
   }
 
   @Override
+  public boolean speaksRedis() {
+    return false;
+  }
+
+  @Override
   public List<Answer> send(List<Request> requests) {
     return requests.stream().map(this::send).toList();
   }

@@ -13,9 +13,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
-/** Recorded clients: a third each use the Java client, the nodes' Redis ports and the gateways. */
+/** Recorded clients, of the Java client, the nodes' and the shards' ports, and the gateways. */
 public final class Load implements AutoCloseable {
-  private static final int CLIENTS = 48;
+  private static final int CLIENTS = 60;
+  private static final int SHARD_CLIENTS = 12;
   static final int LARGE_CLIENTS = 6;
   private static final int TURNS_PER_LARGE_TURN = 200;
   private static final long SECOND = 1_000_000_000;
@@ -39,19 +40,16 @@ public final class Load implements AutoCloseable {
     var seeds = new SplittableRandom(seed);
     for (int i = 0; i < CLIENTS; i++) {
       int client = i;
-      Route route = routes.any(i);
+      Route route = i < SHARD_CLIENTS ? routes.shards() : routes.any(i);
       SplittableRandom random = seeds.split();
-      Supplier<List<Request>> next =
-          () -> workload.next(client, route instanceof RedisRoute, random);
+      Supplier<List<Request>> next = () -> workload.next(client, route.speaksRedis(), random);
       start(() -> work(route, next, random, SECOND * CLIENTS / rate));
     }
     for (int i = 0; i < LARGE_CLIENTS; i++) {
       Route route = routes.forLargeValues(i);
       SplittableRandom random = seeds.split();
       long gap = SECOND * LARGE_CLIENTS * TURNS_PER_LARGE_TURN / rate;
-      start(
-          () ->
-              work(route, () -> workload.large(route instanceof RedisRoute, random), random, gap));
+      start(() -> work(route, () -> workload.large(route.speaksRedis(), random), random, gap));
     }
     start(this::scan);
   }

@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -19,8 +20,11 @@ import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisSocketFactory;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Protocol.Command;
+import redis.clients.jedis.exceptions.JedisAccessControlException;
+import redis.clients.jedis.exceptions.JedisClusterException;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.exceptions.JedisMovedDataException;
 
 /** The Redis protocol, on one bare connection at a time, with the requests pipelined. */
 final class RedisRoute implements Route {
@@ -29,6 +33,7 @@ final class RedisRoute implements Route {
   private final String name;
   private final Supplier<List<String>> addresses;
   private final SignIn signIn;
+  private boolean mayBeRedirected;
   private String address = "";
   private @Nullable Connection connection;
 
@@ -36,6 +41,12 @@ final class RedisRoute implements Route {
     this.signIn = signIn;
     this.name = name;
     this.addresses = addresses;
+  }
+
+  static RedisRoute toShard(String address, SignIn signIn) {
+    var route = new RedisRoute("shard", () -> List.of(address), signIn);
+    route.mayBeRedirected = true;
+    return route;
   }
 
   @Override
@@ -57,6 +68,18 @@ final class RedisRoute implements Route {
     } catch (JedisConnectionException e) {
       close();
       return Collections.nCopies(requests.size(), Answer.failed(ifBroken, e));
+    }
+  }
+
+  /** Empty if the node can't be reached, or has no map yet. */
+  Optional<List<?>> clusterSlots() {
+    try {
+      Connection open = connect();
+      open.sendCommand(Command.CLUSTER, "SLOTS");
+      return Optional.of((List<?>) open.getOne());
+    } catch (JedisConnectionException | JedisClusterException _) {
+      close();
+      return Optional.empty();
     }
   }
 
@@ -87,6 +110,11 @@ final class RedisRoute implements Route {
   private void signIn(Connection open) {
     Credentials user = signIn.access().credentials();
     if (user != null) {
+      open.sendCommand(Command.GET, "before signing in");
+      Object early = open.getMany(1).getFirst();
+      if (!(early instanceof JedisAccessControlException)) {
+        throw new IllegalStateException(address + " answered a stranger with " + early);
+      }
       open.sendCommand(Command.AUTH, user.user(), user.password());
       open.getOne();
     }
@@ -114,7 +142,10 @@ final class RedisRoute implements Route {
     connection.sendCommand(command, arguments.toArray(byte[][]::new));
   }
 
-  private static Answer answer(Request request, @Nullable Object reply) {
+  private Answer answer(Request request, @Nullable Object reply) {
+    if (mayBeRedirected && reply instanceof JedisMovedDataException moved) {
+      return new Answer(Outcome.MOVED, List.of(), String.valueOf(moved.getMessage()));
+    }
     if (reply instanceof JedisDataException error) {
       return switch (String.valueOf(error.getMessage()).split(" ", 2)[0]) {
         case "TRYAGAIN" -> Answer.failed(Outcome.REFUSED, error);

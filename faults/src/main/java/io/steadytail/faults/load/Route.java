@@ -6,6 +6,11 @@ import java.util.List;
 interface Route extends AutoCloseable {
   String name();
 
+  /** Whether it takes pipelines, and writes of several keys. */
+  default boolean speaksRedis() {
+    return true;
+  }
+
   /** Sends requests that must take effect in this order, and answers each. */
   List<Answer> send(List<Request> requests);
 

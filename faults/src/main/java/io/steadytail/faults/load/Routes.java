@@ -11,15 +11,20 @@ import java.util.function.Supplier;
  * blocking methods. The second deals keys to three loops, and is called asynchronously.
  */
 public final class Routes implements AutoCloseable {
+  static final int REDIS_WAYS = 3;
   private static final Duration LARGE_VALUE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Supplier<List<String>> nodes;
   private final List<String> gateways;
+  private final int shardPortStep;
   private final SignIn signIn;
 
   private final List<SteadytailClient> clients;
 
-  public Routes(Supplier<List<String>> nodes, List<String> gateways, SignIn signIn) {
+  /** A {@code shardPortStep} of zero means that the shards have no ports. */
+  public Routes(
+      Supplier<List<String>> nodes, List<String> gateways, int shardPortStep, SignIn signIn) {
+    this.shardPortStep = shardPortStep;
     this.nodes = nodes;
     this.gateways = gateways;
     this.signIn = signIn;
@@ -59,11 +64,24 @@ public final class Routes implements AutoCloseable {
     return new JavaRoute(client(), true);
   }
 
-  /** By turns a node's port and a gateway. */
+  /** By turns a node's port, a gateway and the shards' ports. */
   Route redis(int number) {
-    return number % 2 == 0 || gateways.isEmpty()
-        ? new RedisRoute("node", nodes, signIn)
-        : new RedisRoute("gateway", () -> gateways, SignIn.NONE);
+    return switch (number % REDIS_WAYS) {
+      case 0 -> node();
+      case 1 ->
+          gateways.isEmpty() ? node() : new RedisRoute("gateway", () -> gateways, SignIn.NONE);
+      default -> shards();
+    };
+  }
+
+  Route shards() {
+    return shardPortStep == 0
+        ? node()
+        : new ShardRoute(new ShardPorts(nodes, shardPortStep), signIn);
+  }
+
+  private Route node() {
+    return new RedisRoute("node", nodes, signIn);
   }
 
   /** As {@link #any}, but all share one Java client and one node. */

@@ -17,7 +17,7 @@ final class Sender {
     this.recorder = recorder;
   }
 
-  /** Returns whether all succeeded. */
+  /** Returns whether none failed. */
   boolean send(Route route, List<Request> requests) {
     long start = recorder.now();
     List<Answer> answers = route.send(requests);
@@ -52,11 +52,12 @@ final class Sender {
                 request.ttlMillis(),
                 route.name()));
       }
-      if (!ok && nextErrorNote.get() < start) {
+      boolean failed = answer.outcome().isFailure();
+      if (failed && nextErrorNote.get() < start) {
         nextErrorNote.set(recorder.now() + ERROR_NOTE_GAP_NANOS);
         recorder.note(Note.Kind.INFO, "a failure via " + route.name() + ": " + answer.error());
       }
-      allOk &= ok;
+      allOk &= !failed;
     }
     return allOk;
   }

@@ -34,7 +34,7 @@ final class Workload {
   static final int SWEPT_KEYS = 3_000;
   static final int CHURNED_KEYS = 20_000;
   static final int TINY_KEYS = 100_000;
-  static final int PIPELINERS = 8;
+  static final int PIPELINERS = 4 * Routes.REDIS_WAYS;
   private static final int RUSHED_KEYS = 5_000;
   private static final int DEEPEST_PIPELINE = 600;
   private static final long FOCUS_NANOS = 200_000_000;

@@ -18,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LocalCluster implements AutoCloseable {
   static final int ZONES = 3;
   private static final int GATEWAY_OFFSET = 299;
+  private static final String SHARD_PORT_STEP = "shard-port-step";
   private static final String USER = "ops";
 
   private final Path dir;
@@ -43,7 +44,10 @@ public final class LocalCluster implements AutoCloseable {
     this.tls = tls;
     this.dir = dir;
     this.firstPort = firstPort;
-    this.settings = settings;
+    this.settings = new LinkedHashMap<>(settings);
+    if (build.equals(Shell.home())) { // An older build may not know the setting.
+      this.settings.putIfAbsent(SHARD_PORT_STEP, "100");
+    }
     this.firewalled = firewalled;
     gateway = new Server("gateway", -1, firstPort + GATEWAY_OFFSET, dir, build);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -123,6 +127,10 @@ public final class LocalCluster implements AutoCloseable {
     return Files.write(
         node.file("conf"),
         config.entrySet().stream().map(line -> line.getKey() + "=" + line.getValue()).toList());
+  }
+
+  public int shardPortStep() {
+    return Integer.parseInt(settings.getOrDefault(SHARD_PORT_STEP, "0"));
   }
 
   public SignIn signIn() throws IOException {

@@ -22,6 +22,8 @@ class CheckerTest {
       garbled bytes | NOTHING_INVENTED | PUT 1 OK 0 1; GET -1 OK 2 3
       read from the future | NOTHING_INVENTED | GET 1 OK 0 1; PUT 1 UNCERTAIN 2 3
       refused put read | REFUSED_NOT_APPLIED | PUT 1 REFUSED 0 1; GET 1 OK 2 3
+      redirected put read | REFUSED_NOT_APPLIED | PUT 1 MOVED 0 1; GET 1 OK 2 3
+      redirected delete applied | WRITES_SURVIVE | PUT 1 OK 0 1; DELETE 0 MOVED 2 3; GET 0 OK 4 5
       refused delete applied | WRITES_SURVIVE | PUT 1 OK 0 1; DELETE 0 REFUSED 2 3; GET 0 OK 4 5
       lost write | WRITES_SURVIVE | PUT 1 OK 0 1; GET 0 OK 2 3
       stale read | WRITES_SURVIVE | PUT 1 OK 0 1; PUT 2 OK 2 3; GET 1 OK 4 5

@@ -1,0 +1,48 @@
+package io.steadytail.faults.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The port that the cluster last named for each slot. It throws if it is told nonsense. */
+final class SlotTable {
+  private static final int SLOTS = 16_384;
+
+  private final @Nullable String[] ports = new String[SLOTS];
+
+  @Nullable String portOf(int slot) {
+    return ports[slot];
+  }
+
+  /** Takes a reply to {@code CLUSTER SLOTS}, which must name each slot once. */
+  void load(List<?> ranges) {
+    int next = 0;
+    for (Object entry : ranges) {
+      List<?> range = (List<?>) entry;
+      List<?> server = (List<?>) range.get(2);
+      if ((Long) range.get(0) != next) {
+        break;
+      }
+      int end = Math.toIntExact((Long) range.get(1) + 1);
+      Arrays.fill(
+          ports, next, end, new String((byte[]) server.get(0), UTF_8) + ":" + server.get(1));
+      next = end;
+    }
+    if (next != SLOTS) {
+      throw new IllegalStateException("CLUSTER SLOTS has a gap or an overlap at slot " + next);
+    }
+  }
+
+  /** Takes the {@code MOVED} reply to a key of this slot, and returns the port that it names. */
+  String redirect(int slot, String reply) {
+    String prefix = "MOVED " + slot + " ";
+    if (!reply.startsWith(prefix)) {
+      throw new IllegalStateException("a key of slot " + slot + " was answered " + reply);
+    }
+    String address = reply.substring(prefix.length());
+    ports[slot] = address;
+    return address;
+  }
+}
