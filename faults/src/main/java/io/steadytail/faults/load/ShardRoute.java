@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import redis.clients.jedis.util.JedisClusterCRC16;
 
 /**
  * A Redis cluster client of the shards' ports. Each request goes to the port that was last named
@@ -55,7 +54,7 @@ final class ShardRoute implements Route {
 
     Map<String, List<Integer>> byPort = new LinkedHashMap<>();
     for (int i = 0; i < requests.size(); i++) {
-      String named = table.portOf(slotOf(requests.get(i)));
+      String named = table.portOf(requests.get(i).keys().getFirst());
       // A shard serves other keys too, which spares a node that is about to be stopped.
       String address = named != null && ports.isPublished(named) ? named : seed;
       byPort.computeIfAbsent(address, _ -> new ArrayList<>()).add(i);
@@ -83,18 +82,14 @@ final class ShardRoute implements Route {
       }
       // Nodes hear of a change at different times, and until then may name each other.
       LockSupport.parkNanos(redirects * REDIRECT_PAUSE_NANOS);
-      String address = table.redirect(slotOf(request), last.error());
-      if (!ports.isPublished(address)) {
+      String key = table.redirect(request.keys(), last.error());
+      String address = table.portOf(key);
+      if (address == null || !ports.isPublished(address)) {
         break;
       }
-      Request probe = Request.get(request.keys().subList(0, 1));
-      last = connectionTo(address).send(List.of(probe)).getFirst();
+      last = connectionTo(address).send(List.of(Request.get(List.of(key)))).getFirst();
     }
     return first;
-  }
-
-  private static int slotOf(Request request) {
-    return JedisClusterCRC16.getSlot(request.key(0));
   }
 
   private RedisRoute connectionTo(String address) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.util.JedisClusterCRC16;
 
 /** The port that the cluster last named for each slot. It throws if it is told nonsense. */
 final class SlotTable {
@@ -12,8 +13,8 @@ final class SlotTable {
 
   private final @Nullable String[] ports = new String[SLOTS];
 
-  @Nullable String portOf(int slot) {
-    return ports[slot];
+  @Nullable String portOf(String key) {
+    return ports[JedisClusterCRC16.getSlot(key)];
   }
 
   /** Takes a reply to {@code CLUSTER SLOTS}, which must name each slot once. */
@@ -35,14 +36,15 @@ final class SlotTable {
     }
   }
 
-  /** Takes the {@code MOVED} reply to a key of this slot, and returns the port that it names. */
-  String redirect(int slot, String reply) {
-    String prefix = "MOVED " + slot + " ";
-    if (!reply.startsWith(prefix)) {
-      throw new IllegalStateException("a key of slot " + slot + " was answered " + reply);
+  /** Takes a {@code MOVED} reply, and returns the one of its command's keys that it is about. */
+  String redirect(List<String> keys, String reply) {
+    for (String key : keys) {
+      String prefix = "MOVED " + JedisClusterCRC16.getSlot(key) + " ";
+      if (reply.startsWith(prefix)) {
+        ports[JedisClusterCRC16.getSlot(key)] = reply.substring(prefix.length());
+        return key;
+      }
     }
-    String address = reply.substring(prefix.length());
-    ports[slot] = address;
-    return address;
+    throw new IllegalStateException(keys + " are in other slots, but were answered " + reply);
   }
 }
