@@ -112,3 +112,24 @@ In two of five such runs, one span in the flood's first second was out of order.
 The queue now warns the scheduler at five eighths, just above where background writes back off (3ab2a95). Eight more runs then had none out of order, in 5,265 spans.
 
 A node refuses only at a write's first step. If its two peers keep up and admit the write, it still gets its copy, and only its log's queue bounds that.
+
+### The node that stopped cleaning
+
+That last case hid a trap. While one rig was being filled, two nodes cleaned 26 GB each and the third 12 MB. It dropped 40% of its copies, and its garbage reached four times its data.
+The rig noticed only because it waits for every node to clean before it measures.
+
+Cleaning stood back whenever the log had a backlog, so as to leave the room to clients' writes. But the two peers went on admitting writes, so the backlog never cleared. And a log that
+gets no files from cleaning must prewrite new ones, which kept it the slowest of the three. Once the flood ended, the debt was paid in 20 s.
+
+Now, while debt is large, cleaning goes on behind a backlog, with at most 16,384 of its small records in the log (6d54fed). It still stands back when debt is small, as when a disk is merely slow.
+Dropping every copy at the debt's limit would be a harder bound, and was not built: writes that were admitted just before would end uncertain.
+
+`CleaningDebtTest.cleaningGoesOnWhileTheLogIsNeverClear` grew by 15.1 MB of 20 before, and by 4.9 after. On real nodes the trap was provoked by holding one node's compaction for 15 s, in a flood of 110,000 writes a second on
+three one-core nodes with 0.5 GB each. Three 8-core VMs ran both builds, which also differ in the client's batching. That node's folder, in MiB:
+
+| | At its peak | 30 s into the run |
+|---|---|---|
+| 6009581 | 2,440, 2,529, 3,243 | 1,939, 2,295, 3,243 |
+| With the cure | 2,106, 2,028, 2,465 | 1,431, 1,170, 1,190 |
+
+Only the third of the old runs was trapped, for some 20 s. Elsewhere the backlog cleared now and then.

@@ -121,6 +121,20 @@ Short forms of `pause` on half a Slice with a million keys, and a tenth of the k
 
 A shorter interval for all would have done the same, for a tenth more CPU at all times. Here the extra commits are bounded by the hot keys' writes, and stop at the seal.
 
+## The rebuild that missed
+
+On the Side-by-side rig, a rebuild from an empty disk missed in one or two windows of every run, at a p99 of 10 to 17 ms. We suspected the rebuilt node's cold cache, and [warmed it](value-cache.md#copies-from-peers). The miss stayed.
+
+The nodes' counters, second by second, put it before the node had even started. The survivors' syncs were slow and the client's waits long, while their loops were on time. In those seconds the rig was deleting
+the victim's folder, on the disk that all three share and on the generator's cores. It now sets the folder aside. Worst window at 420,000 ops/s:
+
+| | Read p99 / p999 |
+|---|---|
+| The folder is deleted: 6009581, and with a warmed cache | 4.9 / 13.4, and 7.5 / 29.4 |
+| It is set aside: two rebuilds in one run | 2.4 / 5.4, and 2.2 / 3.5 |
+
+So that gain is the rig's, and not the product's.
+
 ## Wrong guesses
 
 - "Class loading is the cause." It cost a few stalls of 1 to 5 ms. The 15 s came from discarded code.

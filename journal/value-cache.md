@@ -50,3 +50,11 @@ A *guest* is cached while there is room, and gives its place to any other value 
 
 Not caching them at all is better in this table, because guests are pushed out only until three quarters of the cache is in use. Guests were chosen for what the table leaves out: a cache that holds all
 the data would be two thirds empty, and cold at a failure, and so would it be for a client that reads from another replica.
+
+## Copies from peers
+
+A rebuilt node had all the data pass through it, and then started with an empty cache, because background work must not evict. But filling empty room evicts nothing. Now a fetched value is
+cached if its key is read here, and the cache is under three quarters full. It enters as a guest (6b67bb7).
+
+On the Side-by-side rig at 420,000 ops/s, one run each, the rebuilt node made 12,300 disk reads a second just after it was whole, and 5,600 twenty seconds later. With the change it made 520 and 310.
+That disk was too quick for the tail to show it. A Slice node's cap is 10,000.
