@@ -3,43 +3,45 @@ package io.steadytail.bench.load;
 import io.steadytail.bench.result.Kind;
 import io.steadytail.bench.result.Latency;
 import io.steadytail.bench.result.Window;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 
 /** Collects the outcomes of the requests that were due in one second. Thread-safe. */
 final class Tally {
   private static final Kind[] KINDS = Kind.values();
 
-  private final LongAdder[] begun = new LongAdder[KINDS.length];
-
-  /** For each kind, a histogram for each thread, so that the client's loops share no memory. */
-  private final List<Map<Thread, AtomicHistogram>> ended = new ArrayList<>();
-
+  private final Map<Thread, Share> shares = new ConcurrentHashMap<>();
   private final LongAdder wrong = new LongAdder();
 
-  Tally() {
-    for (int i = 0; i < KINDS.length; i++) {
-      begun[i] = new LongAdder();
-      ended.add(new ConcurrentHashMap<>());
+  /**
+   * What one thread has counted. Only it writes here, so the threads neither share memory nor wait
+   * for their own stores. A count is published after the outcome that it counts.
+   */
+  private static final class Share {
+    final AtomicLongArray begun = new AtomicLongArray(KINDS.length);
+    final AtomicLongArray ended = new AtomicLongArray(KINDS.length);
+    final Histogram[] micros = new Histogram[KINDS.length];
+
+    Share() {
+      Arrays.setAll(micros, _ -> new Histogram(Latency.FAILED_MICROS, Latency.DIGITS));
     }
   }
 
   void begin(Kind kind) {
-    begun[kind.ordinal()].increment();
+    increment(own().begun, kind);
   }
 
   void succeeded(Kind kind, long dueNanos) {
-    ownHistogram(kind).recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1000);
+    end(kind, Math.max(0, System.nanoTime() - dueNanos) / 1000);
   }
 
   void failed(Kind kind) {
-    ownHistogram(kind).recordValue(Latency.FAILED_MICROS);
+    end(kind, Latency.FAILED_MICROS);
   }
 
   void wrong() {
@@ -47,9 +49,9 @@ final class Tally {
   }
 
   long unfinished(Kind kind) {
-    long unfinished = begun[kind.ordinal()].sum();
-    for (AtomicHistogram ofThread : ended.get(kind.ordinal()).values()) {
-      unfinished -= ofThread.getTotalCount();
+    long unfinished = 0;
+    for (Share share : shares.values()) {
+      unfinished += share.begun.get(kind.ordinal()) - share.ended.get(kind.ordinal());
     }
     return unfinished;
   }
@@ -61,8 +63,14 @@ final class Tally {
     long good = 0;
     for (Kind kind : KINDS) {
       Histogram micros = new Histogram(Latency.FAILED_MICROS, Latency.DIGITS);
-      ended.get(kind.ordinal()).values().forEach(micros::add);
-      long lost = begun[kind.ordinal()].sum() - micros.getTotalCount();
+      long begun = 0;
+      for (Share share : shares.values()) {
+        begun += share.begun.get(kind.ordinal());
+        if (share.ended.get(kind.ordinal()) > 0) {
+          micros.add(share.micros[kind.ordinal()]);
+        }
+      }
+      long lost = begun - micros.getTotalCount();
       if (lost > 0) {
         micros.recordValueWithCount(Latency.FAILED_MICROS, lost);
       }
@@ -75,12 +83,18 @@ final class Tally {
         second, 1, operations, good, wrong.sum(), clientCpuSeconds, serverCpuSeconds, latencies);
   }
 
-  private AtomicHistogram ownHistogram(Kind kind) {
-    return ended
-        .get(kind.ordinal())
-        .computeIfAbsent(
-            Thread.currentThread(),
-            _ -> new AtomicHistogram(Latency.FAILED_MICROS, Latency.DIGITS));
+  private void end(Kind kind, long micros) {
+    Share share = own();
+    share.micros[kind.ordinal()].recordValue(micros);
+    increment(share.ended, kind);
+  }
+
+  private Share own() {
+    return shares.computeIfAbsent(Thread.currentThread(), _ -> new Share());
+  }
+
+  private static void increment(AtomicLongArray counts, Kind kind) {
+    counts.setRelease(kind.ordinal(), counts.getPlain(kind.ordinal()) + 1);
   }
 
   /** How many operations one request stands for. */
