@@ -4,7 +4,6 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Sharers.Caller;
 import io.steadytail.core.Loop;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,7 @@ final class SharedPuts {
   private final Loop loop;
   private final Writer writer;
   private final Runnable onShared;
-  private final Map<ByteBuffer, Flight> flights = new HashMap<>();
+  private final Map<OwnKey, Flight> flights = new HashMap<>();
   private int waiting;
 
   /** Starts one quorum write of a value. */
@@ -43,8 +42,7 @@ final class SharedPuts {
   }
 
   void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
-    // A flight outlives its first caller, who may then reuse the array.
-    Flight flight = flights.computeIfAbsent(ByteBuffer.wrap(key.clone()), Flight::new);
+    Flight flight = flights.computeIfAbsent(new OwnKey(key), Flight::new);
     var put = new Put(value, expiry, deadlineNanos);
     // A caller waits for another put only if that must end by the caller's own deadline.
     if (flight.puts < MOST_AT_ONCE
@@ -58,13 +56,13 @@ final class SharedPuts {
 
   /** The puts of one key that are under way. */
   private final class Flight {
-    private final ByteBuffer key;
+    private final OwnKey key;
     private List<Caller<Boolean>> next = new ArrayList<>();
     private @Nullable Put last;
     private int puts;
     private long lastDeadlineNanos;
 
-    Flight(ByteBuffer key) {
+    Flight(OwnKey key) {
       this.key = key;
     }
 
@@ -80,12 +78,11 @@ final class SharedPuts {
       next.add(new Caller<>(put.deadlineNanos(), outcome));
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // It wraps exactly the key.
     void start(Put put, Outcome<Boolean> outcome) {
       puts++;
       lastDeadlineNanos = put.deadlineNanos();
       writer.put(
-          key.array(),
+          key.bytes(),
           put.value(),
           put.expiry(),
           put.deadlineNanos(),

@@ -5,7 +5,6 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Sharers.Caller;
 import io.steadytail.core.Loop;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,7 @@ final class SharedReads {
   private final Loop loop;
   private final Reader reader;
   private final Runnable onShared;
-  private final Map<ByteBuffer, Flight> flights = new HashMap<>();
+  private final Map<OwnKey, Flight> flights = new HashMap<>();
   private int waiting;
 
   /** Starts one quorum read of a value. */
@@ -41,8 +40,7 @@ final class SharedReads {
   }
 
   void read(byte[] key, long deadlineNanos, Outcome<@Nullable Found> outcome) {
-    // A flight outlives its first caller, who may then reuse the array.
-    Flight flight = flights.computeIfAbsent(ByteBuffer.wrap(key.clone()), Flight::new);
+    Flight flight = flights.computeIfAbsent(new OwnKey(key), Flight::new);
     boolean hasRoom = flight.reads < MOST_AT_ONCE;
     // A caller waits for another read only if that must end by the caller's own deadline.
     if (flight.reads == 0
@@ -60,21 +58,20 @@ final class SharedReads {
 
   /** The reads of one key that are under way. */
   private final class Flight {
-    private final ByteBuffer key;
+    private final OwnKey key;
     private List<Caller<@Nullable Found>> next = new ArrayList<>();
     private int reads;
     private long lastDeadlineNanos;
 
-    Flight(ByteBuffer key) {
+    Flight(OwnKey key) {
       this.key = key;
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // It wraps exactly the key.
     void start(int callers, long deadlineNanos, Outcome<@Nullable Found> outcome) {
       reads++;
       lastDeadlineNanos = deadlineNanos;
       reader.read(
-          key.array(),
+          key.bytes(),
           callers,
           deadlineNanos,
           new Outcome<>() {

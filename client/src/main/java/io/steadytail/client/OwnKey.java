@@ -1,0 +1,29 @@
+package io.steadytail.client;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of a key, to index what outlives its caller, who may then reuse the array. */
+final class OwnKey {
+  private final byte[] bytes;
+  private final int hash;
+
+  OwnKey(byte[] borrowed) {
+    hash = Arrays.hashCode(borrowed);
+    bytes = borrowed.clone();
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof OwnKey key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}
