@@ -154,7 +154,7 @@ final class CatchUp {
       inTurn(shard.copyTurns(), this::copy);
     } else if (fenced == null) {
       inTurn(shard.fencingTurns(), this::fence);
-    } else {
+    } else if (isListing() || !shard.isWinningVotes(behindSinceNanos)) {
       Fenced plan = fenced;
       inTurn(isListing() ? shard.listingTurns() : shard.catchUpTurns(), over -> pull(plan, over));
     }

@@ -54,4 +54,14 @@ record ShardContext(
   long now() {
     return loop.nowNanos();
   }
+
+  /**
+   * Whether a partition's values should wait for other partitions' listings. Those would queue
+   * behind the values at the peers, whose disks carry this replica's reads until it votes. The wait
+   * is bounded, as a listing may never end.
+   */
+  boolean isWinningVotes(long behindSinceNanos) {
+    return (fencingTurns.isBusy() || listingTurns.isBusy())
+        && now() - behindSinceNanos < 10 * settings.retryInterval().toNanos();
+  }
 }

@@ -9,11 +9,17 @@ import java.util.function.Consumer;
 final class Turns {
   private final Loop loop;
   private final Deque<Consumer<Runnable>> waiting = new ArrayDeque<>();
+  private final int atOnce;
   private int free;
 
   Turns(Loop loop, int atOnce) {
     this.loop = loop;
+    this.atOnce = atOnce;
     this.free = atOnce;
+  }
+
+  boolean isBusy() {
+    return free < atOnce;
   }
 
   /** Runs a job later. It is handed a task that it must run, once, when it is over. */

@@ -3,6 +3,7 @@ package io.steadytail.replica;
 import static io.steadytail.replica.Rig.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.core.Item;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
@@ -51,6 +52,27 @@ class CatchUpTest {
     rig.network.removeFilter(noValues);
     rig.awaitWhole(rig.c);
     assertThat(rig.c.value("missed")).isEqualTo("new");
+  }
+
+  @Test
+  void valuesWaitForAnotherPartitionsListingButNotForEver() {
+    Rig two = new Rig(2);
+    Item missed = item("missed", 1, "new");
+    two.c.crash();
+    two.a.write(missed);
+    two.b.write(missed);
+    two.network.addFilter(
+        (_, _, message, _) ->
+            !(message instanceof Exchange exchange
+                && exchange.from() == two.c.id
+                && exchange.partition() != two.partitionOf(missed)
+                && exchange.body() instanceof Body.ListChanges));
+    two.c.start();
+
+    two.world.runFor(Rig.FAST.retryInterval().multipliedBy(2));
+    assertThat(two.c.read("missed")).isEqualTo(new Reply.Declined(1, Reply.Reason.ABSTAINS));
+    two.idle();
+    assertThat(two.c.value("missed")).isEqualTo("new");
   }
 
   @Test
