@@ -30,6 +30,7 @@ final class CatchUp {
   private boolean busy;
   private long notBeforeNanos;
   private long behindSinceNanos;
+  private boolean wasWhole;
   private boolean diskChecked;
   private Waiting waiting = new Waiting(Stage.WAITING_FOR_PEERS, List.of());
 
@@ -83,9 +84,8 @@ final class CatchUp {
   }
 
   void restart() {
-    if (partition.whole) {
-      behindSinceNanos = shard.now();
-    }
+    behindSinceNanos = partition.whole ? shard.now() : behindSinceNanos;
+    wasWhole |= partition.whole;
     attempt++;
     partition.whole = false;
     versionsKnown = false;
@@ -154,7 +154,7 @@ final class CatchUp {
       inTurn(shard.copyTurns(), this::copy);
     } else if (fenced == null) {
       inTurn(shard.fencingTurns(), this::fence);
-    } else if (isListing() || !shard.isWinningVotes(behindSinceNanos)) {
+    } else if (isListing() || !wasWhole || !shard.isWinningVotes(behindSinceNanos)) {
       Fenced plan = fenced;
       inTurn(isListing() ? shard.listingTurns() : shard.catchUpTurns(), over -> pull(plan, over));
     }

@@ -58,7 +58,8 @@ record ShardContext(
   /**
    * Whether a partition's values should wait for other partitions' listings. Those would queue
    * behind the values at the peers, whose disks carry this replica's reads until it votes. The wait
-   * is bounded, as a listing may never end.
+   * is bounded, as a listing may never end. It is not for a process that has just started, whose
+   * cold code is better off voting late.
    */
   boolean isWinningVotes(long behindSinceNanos) {
     return (fencingTurns.isBusy() || listingTurns.isBusy())

@@ -55,10 +55,11 @@ class CatchUpTest {
   }
 
   @Test
-  void valuesWaitForAnotherPartitionsListingButNotForEver() {
+  void afterASplitValuesWaitForAnotherPartitionsListingButNotForEver() {
     Rig two = new Rig(2);
     Item missed = item("missed", 1, "new");
-    two.c.crash();
+    two.network.isolate(two.c.name);
+    two.idle();
     two.a.write(missed);
     two.b.write(missed);
     two.network.addFilter(
@@ -66,8 +67,17 @@ class CatchUpTest {
             !(message instanceof Exchange exchange
                 && exchange.from() == two.c.id
                 && exchange.partition() != two.partitionOf(missed)
-                && exchange.body() instanceof Body.ListChanges));
-    two.c.start();
+                && exchange.body() instanceof Body.ListChanges(_, _, boolean forVote)
+                && forVote));
+    SimNetwork.Filter otherFirst =
+        (_, _, message, _) ->
+            !(message instanceof Exchange exchange
+                && exchange.partition() == two.partitionOf(missed));
+    two.network.addFilter(otherFirst);
+    two.network.heal();
+    two.await(() -> two.c.status().whole() == 1);
+    two.network.removeFilter(otherFirst);
+    two.await(() -> two.c.status().whole() == 0);
 
     two.world.runFor(Rig.FAST.retryInterval().multipliedBy(2));
     assertThat(two.c.read("missed")).isEqualTo(new Reply.Declined(1, Reply.Reason.ABSTAINS));
