@@ -171,7 +171,7 @@ final class DialledLink implements Link {
           && isOpen()
           && agreedOn(Frames.TAKES_NEXT_BATCH)
           && output.unsentBytes() == 0) {
-        long gap = loop.nextBatchNanos();
+        long gap = loop.longGapNanos();
         if (gap > 0) {
           Frames.writeNextBatch(output(), gap);
         }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Lets a client loop's requests gather between flushes, when that saves many packets.
  *
- * <p>A packet costs each end as much as ten requests do. So the gap follows the {@link LoadPace},
+ * <p>A packet costs each end as much as ten requests do. So the gap grows with the rate of calls,
  * and where round trips are slow it is at least an eighth of one. With many links it keeps to the
  * {@link PacketPace}. A quiet loop never waits.
  */
@@ -16,16 +16,24 @@ final class FlushSpacing {
   private static final long MIN_GAP_NANOS = 150_000;
 
   private static final long MAX_GAP_FOR_NETWORK_NANOS = 5_000_000;
+  private static final long MAX_GAP_FOR_LOAD_NANOS = 400_000;
 
-  /** From here on, a second round costs a read more than extra values do. */
+  /** So the gap begins at 10,000 calls a second. */
+  private static final long NANOS_PER_CALL_A_SECOND = 15;
+
+  private static final long WINDOW_NANOS = 10_000_000;
+
+  /** Less than this is not worth a timer at the other end. */
   private static final long LONG_GAP_NANOS = 2_000_000;
 
-  private final LoadPace load = new LoadPace();
   private final PacketPace pace = new PacketPace();
   private int lastPackets;
   private boolean lastHurried;
   private long gapForNetworkNanos;
+  private long gapForLoadNanos;
   private long lastFlushNanos;
+  private long windowStartNanos;
+  private long calls;
   private boolean hurried;
 
   /** Takes the round trips of the loop's links. The median ignores a few slow or nearby peers. */
@@ -42,19 +50,23 @@ final class FlushSpacing {
    */
   void onCall(boolean blocks) {
     hurried |= blocks;
-    if (!blocks) {
-      load.onCall();
-    }
+    calls += blocks ? 0 : 1;
   }
 
   /** Whether {@link #waitNanos} is worth a look at the clock. */
   boolean isOn() {
-    return gapForNetworkNanos > 0 || load.isOn() || pace.isOn();
+    return gapForNetworkNanos > 0 || gapForLoadNanos > 0 || calls > 0 || pace.isOn();
   }
 
   /** How long a flush of so many packets must wait. Zero means that it is taken to happen now. */
   long waitNanos(int packets, long nowNanos) {
-    load.measure(nowNanos);
+    long window = nowNanos - windowStartNanos;
+    if (window >= WINDOW_NANOS || window < 0) {
+      long perSecond = calls * 1_000_000_000 / window;
+      gapForLoadNanos = worthwhile(perSecond * NANOS_PER_CALL_A_SECOND, MAX_GAP_FOR_LOAD_NANOS);
+      windowStartNanos = nowNanos;
+      calls = 0;
+    }
     long since = nowNanos - lastFlushNanos;
     long gap = hurried ? Math.max(gapForNetworkNanos, gapForPacketsNanos(true)) : gapNanos();
     if (since >= 0 && since < gap) {
@@ -69,28 +81,13 @@ final class FlushSpacing {
 
   /** The least time from one flush to the next. */
   long gapNanos() {
-    return Math.max(gapForPacketsNanos(false), Math.max(gapForNetworkNanos, gapForLoadNanos()));
+    return Math.max(gapForPacketsNanos(false), Math.max(gapForNetworkNanos, gapForLoadNanos));
   }
 
   /** The gap, if it is long for lack of packets and no thread is blocked. Otherwise zero. */
   long longGapNanos() {
     long gap = lastHurried ? 0 : gapForPacketsNanos(false);
     return gap < LONG_GAP_NANOS ? 0 : gap;
-  }
-
-  /**
-   * When a link's next batch is due, if acknowledgements should wait to leave with its replies.
-   * Otherwise zero: a thread is blocked, or the next flush may well have nothing for that link.
-   */
-  long nextBatchNanos() {
-    long gap = gapForLoadNanos();
-    boolean reachesEveryLink = !lastHurried && load.nanosFor(lastPackets) <= gap;
-    // A busy loop flushes up to a turn late.
-    return Math.max(longGapNanos(), reachesEveryLink ? gap * 3 / 2 : 0);
-  }
-
-  private long gapForLoadNanos() {
-    return worthwhile(load.gapNanos(lastPackets), LoadPace.MAX_GAP_NANOS);
   }
 
   private long gapForPacketsNanos(boolean blocked) {

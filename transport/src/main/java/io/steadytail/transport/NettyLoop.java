@@ -131,11 +131,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return spacing.longGapNanos();
   }
 
-  /** See {@link FlushSpacing#nextBatchNanos}. */
-  long nextBatchNanos() {
-    return spacing.nextBatchNanos();
-  }
-
   /** Runs a task now, on the loop, and reports what it throws. */
   public void guarded(Runnable task) {
     try {

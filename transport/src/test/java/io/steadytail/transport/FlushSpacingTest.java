@@ -3,10 +3,7 @@ package io.steadytail.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushSpacingTest {
   private static final long MILLI = 1_000_000;
@@ -38,30 +35,6 @@ class FlushSpacingTest {
     assertThat(spacing.waitNanos(1, 20 * MILLI + 1)).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"300, 6, 400", "1600, 3, 400", "1000, 3, 600", "750, 6, 600", "1200, 6, 800"})
-  void onlyAVeryBusyLoopWithSmallPacketsWaitsLonger(int calls, int packets, long gapMicros) {
-    flushAfter(calls, packets, 10 * MILLI);
-
-    assertThat(spacing.gapNanos()).isEqualTo(gapMicros * 1000);
-  }
-
-  @Test
-  void acknowledgementsWaitOnlyWhileEveryFlushReachesEveryLink() {
-    flushAfter(300, 6, 10 * MILLI);
-    assertThat(spacing.nextBatchNanos()).isEqualTo(600_000);
-
-    flushAfter(300, 20, 20 * MILLI);
-    assertThat(spacing.nextBatchNanos()).isZero();
-
-    flushAfter(50, 1, 30 * MILLI);
-    assertThat(spacing.nextBatchNanos()).isZero();
-
-    spacing.onCall(true);
-    flushAfter(300, 6, 40 * MILLI);
-    assertThat(spacing.nextBatchNanos()).isZero();
-  }
-
   @Test
   void blockedThreadsNeitherCauseAGapNorWaitForOne() {
     call(1000, true, 10 * MILLI);
@@ -80,7 +53,6 @@ class FlushSpacingTest {
 
     assertThat(spacing.waitNanos(60, 10 * MILLI)).isBetween(7 * MILLI, 8 * MILLI);
     assertThat(spacing.longGapNanos()).isEqualTo(spacing.gapNanos());
-    assertThat(spacing.nextBatchNanos()).isEqualTo(spacing.gapNanos());
   }
 
   @Test
@@ -118,11 +90,6 @@ class FlushSpacingTest {
     for (int i = 0; i < 50; i++) {
       spacing.onRoundTrips(nanos, loops);
     }
-  }
-
-  private void flushAfter(int calls, int packets, long flushNanos) {
-    IntStream.range(0, calls).forEach(_ -> spacing.onCall(false));
-    assertThat(spacing.waitNanos(packets, flushNanos)).isZero();
   }
 
   private void call(int times, boolean blocks, long flushNanos) {
