@@ -35,7 +35,7 @@ extra requests on the three hottest shards for a twentieth of p50. It was remove
 
 The third replica is asked for its value too, which usually saves a round, and makes 1.11 value requests a read in these
 runs. When disks are short it is asked only for its version, and a key in flux gets its versions before any value. A Zipf
-brownout then made 1.045.
+brownout then made 1.045. That was a short form, and the full one needed [a budget](hedging.md#one-budget-for-extra-values).
 
 Not built: caching values by version in the client. Sharing requests among reads of one key was left out too, on the guess
 that no coordinator in a fleet sees much of a key's traffic. [The fleet](fleet.md) showed that guess wrong.

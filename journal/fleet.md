@@ -145,7 +145,7 @@ freezes, of that node and two others, failed nothing. The disks were not being s
 
 - A node that returned after ten minutes was at once given five more partitions, to even out a removal. Their handover lasted the map's 30 s and was aborted,
   so 307 MB were copied twice. The second attempt, after the catch-up, took a few seconds. Its short pull probably waited behind the catch-ups, as it once did behind bulk copies.
-  Giving no partition to a node that is not whole would avoid it.
+  Since efab04a such a move waits until its newcomer is whole. Only the simulator has tested that.
 - Zipf keys at 2,100,000 ops/s had a p99 of 41 in a trial, and 79 on the final code, three minutes after a restart and with eight times the write-backs. Whether the
   cold caches, the place of the hot keys or the extra values did that was not found out.
 - By "nothing fails" alone, sixty nodes reach at least 35,000 a node with uniform keys, which is 87% of six. The bound on p99 was chosen before either search, so 75% stands.

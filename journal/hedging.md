@@ -107,4 +107,41 @@ the versions of a key in flux before its value. One full run each:
 Our guess was that the raised estimate did the harm, and a693e70's commit message says so. The third row shows that reading versions first does. Our next guess, not traced: the value is then asked of whichever replica
 is in the quorum, and not of the one that caches it, and flux is tracked by slot, so cold keys pay for a hot neighbour.
 
-No row meets both of the scenario's conditions. We chose the one that fails fewest reads. Asking the slot's preferred replica for the value after the versions might meet both, and has not been tried.
+No row meets both of the scenario's conditions. We chose the one that fails fewest reads, until the next section.
+
+## One budget for extra values
+
+Half a Slice shows the same miss (`bench brownout --nodes 3 --generator-cores 2 --threads 1 --keys 2000000 --rate 60000`, full length, 8-core VMs). A probe in the client, not committed,
+counted its requests for values by cause. With every disk at a tenth, per 1,000 reads:
+
+| Cause, beyond each read's first | Requests |
+|---|---|
+| Third replies with a value | 300 to 390 |
+| Refetches, since neither value was the median's | 35 to 100 |
+| Misses in a slow replica's cache, asked for again | about 12 |
+| Asking all three for a shared read | about 7 |
+| Redirects, resends and hedges | under 2 each |
+
+So the cause is slow *syncs*. A write reaches the three disks hundreds of milliseconds apart, and a third of reads find a disagreement, against 3% in calm. The reads themselves just fit
+under the cap, at 920 to 980 of 1,000 a second, so the client mostly did not take the disks for short. When it did, 7 in 100 reads went to a replica other than the one that caches the key.
+
+Now every request after a read's first is charged to one budget while disks are short. A spare value is asked of a cache only, and only if the budget has room. Without room, a key in flux has its versions read first,
+with the slot's preferred replica among the voters, and its value comes from a replica that is neither behind nor ahead. Each row is one full run, or two on two VMs. Tails are the range over the windows with all disks cut, where the objective is waived.
+
+| | Value requests a read, worst turn | Good reads a second, and with hedging off | Read p99, ms |
+|---|---|---|---|
+| As it was (6009581) | 1.556 | 50,002 and 49,985 | 4.5 to 22, after 313 at first |
+| The budget at 5%. Short means that one voter took 10 ms for a value in the last 2 s | 1.099, 1.158 | 49,998 and 50,009; 49,938 and 49,986 | 207 to 532 |
+| Two voters in 3 s. A refetch that saves a write-back is never cut, but is from a cache only | 1.055 | 49,967 and 49,970 | 7.7 to 40 |
+| That refetch may read the disk | 1.055 | 49,983 and 50,024 | 4.5 to 13 |
+| Slow syncs count too, and stalls must recur for 0.2 s (2af29bf) | 1.076, 1.072 | 49,962 and 49,976; 49,986 and 50,004 | 3.9 to 23 |
+| The budget at 4% (2114f0b, chosen) | 1.067 | 49,994 and 49,972 | 9.7 to 49, on a host whose calm p99 had doubled |
+
+The second row taught two things. Cutting every optional request made 2% of reads wait for a write-back, which is a sync on those same disks. And reads alone are a poor sign: for seconds at a time none stalled, while syncs still did.
+
+Stalls must recur because the shortage also ends a restarted replica's ramp, and one stall of a shared disk should not do that. The price is up to half a second in which a client that was idle has not noticed, which is all of the excess over the budget.
+
+One short disk alone changes nothing, though it makes 1.2 requests a read. Counting it, as the second row did, raised that phase's p99 from about 2.1 ms to 2.5.
+A hot key lost nothing: in `hotkey --form short --time-scale 0.6` at 100,000 ops/s, in turn on one VM, its p99 was 2.02 and 2.01 ms against 2.42 and 2.34 before.
+
+Two guesses were wrong. We had blamed asking all three and the misses in caches, which together are a twentieth of the excess. And we had taken a dropped hedge for the best sign of a shortage, but a client with hedging off never sees one.

@@ -95,4 +95,4 @@ results to within 0.4 ms. That alone did not cure it: see [hedging](hedging.md).
 Peak with affinity. C3 was removed in ce2b86d. `--affinity false` and `--choice fixed` remain as controls.
 
 A restarted replica ramps by slot rather than by chance, so that what it caches early stays useful. One that was only
-frozen does not ramp, because its cache is the warm one.
+frozen should not ramp, because its cache is the warm one. [It did](returning-replica.md), until 3ab3e0a.
