@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of a key, to index what outlives its caller, who may then reuse the array. */
-final class OwnKey {
+final class OwnKey implements Comparable<OwnKey> {
   private final byte[] bytes;
   private final int hash;
 
@@ -15,6 +15,12 @@ final class OwnKey {
 
   byte[] bytes() {
     return bytes;
+  }
+
+  /** Keeps a hash map quick when users' keys collide. */
+  @Override
+  public int compareTo(OwnKey other) {
+    return Arrays.compare(bytes, other.bytes);
   }
 
   @Override
