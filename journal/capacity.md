@@ -186,3 +186,75 @@ The second column has no such stalls short of overload. It changes the layout, t
 
 Eight cores still serve less than four. The generator has seven cores left, 80% busy at 465,000 ops/s, and the VM waits for its host. But the nodes also spend 29 to 31 µs on an operation, against 20 to 21, probably because the same
 traffic is spread over twice the links and logs. Only a generator on another machine could show what eight cores can do.
+
+## Why eight cores serve no more than four
+
+The question was whether something in a node stops scaling. We found no such thing, but can't rule it out above the rates that one machine can offer. Three causes add up.
+All figures are from 32-core VMs with uniform keys, one run each.
+
+**The generator runs out first.** At 04473de and 630,000 ops/s it used 83% of its seven cores, and the nodes 64% of theirs. With the pacing of 38f399f, the same cluster served
+850,000 ops/s with no failure, at a read p99 of 11 ms, and 700,000 at 4.6 ms. Each of those is one 10-second window of `bench load`.
+
+**A shard has fixed costs, and twice the shards pay them twice.** At 6009581, 500,000 ops/s and six client threads:
+
+| | 4 cores | 8 cores | 8 cores, four client threads |
+|---|---|---|---|
+| Server µs/op | 21.9 | 28.5 | 27.9 |
+| Of that, loops | 18.0 | 22.9 | 22.1 |
+| Log writers | 1.7 | 2.8 | 2.8 |
+| Metronomes | 0.6 | 1.0 | 1.1 |
+| Times a second that a loop is given its core | 42,000 | 85,000 | 74,000 |
+| Disk writes a second | 23,000 | 39,000 | 38,000 |
+| TCP segments a second | 100,000 | 168,000 | 100,000 |
+
+We had blamed the links, but the last column has as few packets as the first, and saves only 0.6 µs. Each shard commits and wakes about as often at half the load. So "30 µs against 20" compared
+a half-idle node with a full one, and the cost falls with load: 24 µs at 630,000, and 20 at 850,000 (with that pacing). With the data in tmpfs it was 23.3 at 500,000, but that run's client was overloaded.
+
+**The cores are not independent.** A C loop of register arithmetic ran on ever more cores at once, before and after those runs:
+
+| Busy cores | 1 | 5 | 12 | 20 | 31 |
+|---|---|---|---|---|---|
+| Speed of each, before | 7,650 | 6,800 | 5,560 | 5,060 | 4,490 |
+| After | 7,720 | 7,400 | 6,000 | 5,810 | 4,870 |
+
+The guest is told of one thread a core, but this looks like a host's hyperthreads. One core alone, tried again at once, gave 4,510 and 6,980, so other tenants count too. A chain of cache misses slowed by only a tenth.
+A node is part arithmetic and part misses, so the rig with 1 core a node has faster cores than the rig with 8.
+
+### Client threads should divide the shards
+
+Six loops deal four shards over 24 links, and four loops over 12. At 560,000 ops/s on one cluster, in turn:
+
+| Client | Segments a second | Server µs/op | Client loops, µs/op | Read p99 |
+|---|---|---|---|---|
+| 6009581, six threads | 91,000 | 20.2 | | 4.5 |
+| fa939f2, six threads | 85,000 | 19.8 | 7.6 | 6.0, with the disk probe at 22 ms |
+| fa939f2, four threads | 48,000 | 19.0 | 6.0 | 3.4 |
+
+That is worth more than all the [changes to the client](client-cost.md#a-second-look). The client does not do it by itself: giving each shard exactly one loop would leave two of six idle, or load them
+unevenly, and only the application knows whether it needs them. Four loops are full at 650,000 to 750,000 ops/s.
+
+### Runs of the rig
+
+Hosts differed by more than the builds did. On the first, 640,000 ops/s with Zipf keys met the objective for one window (p99 3.6, four threads, acknowledgements held).
+On a slower one nothing that we tried with the new build held, in runs that began far above capacity:
+
+| Cores, keys | 6009581, six threads | With the pacing of 38f399f |
+|---|---|---|
+| 4, Zipf | 620,000 to 548,000 missed, the last at p99 5.1 | 700,000 to 581,000 missed, the last at 6.8 (four threads) |
+| 4, uniform | | 630,000 to 523,000 missed, the last on p999 (four threads) |
+| 8, uniform | 486,000 held; 540,000 missed at 8.3 | 780,000 to 607,000 missed, the last at 8.4 (eight threads; the VM waited 204 s for its host) |
+| 1, uniform | | 200,000 to 156,000 missed, the last at 6.0 (one thread) |
+
+That led to [the trial that removed the pacing](transport.md#fewer-packets-under-load-a-worse-tail). The figures in [Performance](../docs/performance.md#by-cores-a-node) came after it, on a third VM.
+
+### What did not help a node
+
+Three nodes of different builds served one load together, so that the host's noise hit all alike: one core each, 1.4 million keys, 160,000 ops/s, the loop's CPU over 30 s.
+
+| Change | Against a plain node in the same run |
+|---|---|
+| Also prefetching each partition's vote and seal | 0%, +1% |
+| The JVM prefetching further ahead of allocation | −4%, −1% |
+| Huge pages for slabs | −8%, −1%, −4%, −3% |
+
+None was kept. Huge pages still carry the risk of a stall on the loop. The codec is under 4% of a loop, so it was left alone.

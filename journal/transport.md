@@ -54,3 +54,32 @@ other end checks again.
 A black-holed peer sends no reset. A dialler that has sent something and heard nothing for 0.3 s pings, and gives up 1.5 s
 later. It counts ticks of its own loop, not time, or a client that was itself paused would drop all its links on waking.
 This only frees the socket: reads have long since been hedged elsewhere.
+
+## Fewer packets under load, a worse tail
+
+Commit 38f399f did two things for a busy client, and 04473de removed both.
+
+- **Held acknowledgements.** While every flush reached every link, the client announced its next batch, and nodes sent acknowledgements of writes with that batch's replies. Slow networks do this still.
+- **A longer gap.** Above 50,000 calls a second, a loop waited up to 0.8 ms, until a packet held 20 calls.
+
+At moderate load both looked good. Three one-core nodes on two 8-core VMs, two client loops, 160,000 ops/s:
+
+| | Segments a second | Client loops, µs/op | Nodes' loops | Read p50 / p99 |
+|---|---|---|---|---|
+| Neither | 34,000 | 4.6, 4.8 | 8.7, 9.2 | 0.60 / 1.5, 0.63 / 1.6 |
+| Held acknowledgements | 26,000 | 4.4, 4.2 | 8.6, 8.9 | 0.63 / 1.5, 0.64 / 1.6 |
+| A gap of 0.8 ms | 24,000 | 4.0, 4.0 | 8.5, 9.5 | 0.88 / 1.9, 0.93 / 2.3 |
+| Both | 15,000 | 3.5, 3.7 | 8.1, 8.7 | 0.89 / 1.8, 0.94 / 2.1 |
+
+They also helped where the generator was short of CPU. With 8 cores a node, 700,000 ops/s and six threads, the read p99 was 55 ms with neither, 20 with the first, and 10.5 with both. That is one run each, in that order, on nodes that were still warming up.
+
+But capacity is decided near the nodes' limit. At 190,000 ops/s, with the nodes 80 to 99% busy, five rounds in turn gave these read p99s:
+
+| | Zipf | Median | Uniform | Median |
+|---|---|---|---|---|
+| Neither | 3.8, 5.3, 4.4, 3.0, 3.3 | 3.8 | 6.2, 6.1, 6.0, 9.8, 6.8 | 6.2 |
+| Held acknowledgements | 6.9, 4.1, 6.2, 3.5, 4.3 | 4.3 | 6.8, 7.9, 6.9, 7.2, 5.8 | 6.9 |
+| Both | 5.5, 5.8, 4.0, 3.9, 5.0 | 5.0 | 6.1, 7.4, 7.0, 8.4, 16.1 | 7.4 |
+
+The nodes' CPU was the same in all three, since a busy loop makes large batches by itself. The runs are noisy, and we don't know why a held acknowledgement should delay a read. But nothing here
+shows a gain, and the read tail outranks a client's CPU. A client that is short of cores is the case in which to try it again.
