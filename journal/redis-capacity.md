@@ -99,7 +99,7 @@ major cycles, which nodes no longer run.
 
 It dealt each command to a random thread, so "pipelined" meant about one command a packet. A thread now keeps to one pool
 for a quarter of a millisecond, as with the Java client. That alone changed little (small, 30,000, one run each: 124 µs and
-7.9 ms before, 120 and 8.3 after). It does not route by slot.
+7.9 ms before, 120 and 8.3 after). `--via cluster` routes by slot.
 
 ## The own cache first
 
@@ -142,18 +142,87 @@ On the large machine, 20,000 ops/s had a p99 of 2.3 ms on 100 connections, and o
 4a66b16 and 0.1.0 then took turns, three times on each of three small machines. The worse of a run's two windows had a p99 of 5.3 to 105 ms (median 10.5) against 6.2 to 30 (15.6),
 and 4a66b16 was lower in seven pairs of nine. So no regression shows, though its two worst runs were the worst of all.
 
+## A port for each shard
+
+At 611269f the large machine held 251,000 ops/s in `MGET`s and 141,000 in pipelines, against the Java client's 520,000. A pipeline's replies leave in order,
+and its keys are on every loop of the node, so each read has the tail of a lookup. With a port for each shard (24e6f34), a cluster client's connection waits
+for one loop and its partner. [The topology's journal](redis-topology.md#shards-as-nodes) has the design.
+
+Routing has its own costs. The client's commands are spread over twelve sockets, so each packet holds few, and all reads of the top key reach one loop.
+
+| Machine, ops/s | Client | Read p50 / p99, ms | Server + client µs |
+|---|---|---|---|
+| Small, 180,000, one run each | Nodes' ports | 0.57 / 2.9 | 19.9 + 3.3 |
+| | Shards' ports | 0.48 / 2.3 | 22.3 + 5.1 |
+| | And sends 0.4 ms apart | 0.68 / 3.0 | 20.5 + 4.6 |
+| Large, 220,000 | Nodes' ports | 1.9 / 7.4 | 46.0 + 7.7 |
+| Large, 300,000 | Shards' ports | 1.4 / 6.2 | 36.8 + 9.7 |
+| Large, 380,000 | And sends 0.4 ms apart, one connection a shard | 2.2 / 33 | 29.0 + 6.7 |
+
+In the last row writes had a p99 of only 14 ms, so the queue was probably in the driver. The top key's shard gets 45,000 reads a second, and a connection with 256
+unanswered carries that only while they take under 6 ms. With two connections a shard, at 320,000, p99 was 8.4 ms.
+
+## What the tail is made of
+
+**We first blamed the hot keys**, since nearly every `MGET` of 30 holds one whose replicas disagree. But uniform keys did no better (small, 220,000: lookup p99 13.2 ms
+against 12.2). Of the single reads that took over 4 ms, two thirds had found agreement at once.
+
+So a node filed its commands in buckets of 20 ms, beside its background work and its collector's log (small, 180,000 ops/s in `MGET`s, 45 s):
+
+| In the bucket | Share of the time | Commands over 5 ms | Share of all those |
+|---|---|---|---|
+| Neither | 61% | 5% | 22% |
+| Background work, over 3% of the CPU | 21% | 17 to 33% | 37% |
+| A collection | 10% | 23% | 16% |
+| Both | 8% | 44 to 61% | 25% |
+
+Background work is under 5% of a node, but one shard's round of cleaning could take half of its loop, since the budget for CPU is the node's. A Java
+client hedges round that loop. `CompactionPause` (7ee198d) makes a loop whose timers are late rest after each slice of compaction, down to a tenth of the loop at the
+usual urgency. Short forms on half a Slice passed with it: `debt` drained 1,764 MiB in 18 s, and `steady --uniform-writes` stayed level, at 1.87 times its data.
+
+In the trials below designs took turns every second, or every 4 s where they defer work. A figure is the geometric mean of 11 to 48 seconds' p99, in ms, before and
+after. Equal designs differ by about 10%, so only a row's trend means anything.
+
+| Design | `MGET`s | Pipelines | |
+|---|---|---|---|
+| A busy loop rests after compaction | small 10.0 → 9.2 | | Kept |
+| Compaction always rests that long | small 10.0 → 9.4 | | It would slow idle nodes for nothing |
+| A key in flux asks all three, in a node | small 4.4 → 4.5, 10.3 → 8.9, 5.6 → 5.2; large 9.8 → 11.1 | small 5.5 → 4.3 | Kept (6393604), on weak evidence |
+| Those two, and the next two | | large 7.3 → 6.4; shards' ports 8.4 → 7.8 | |
+| Six generations of tasks in a turn | small 4.4 → 4.3; large 9.8 → 10.7 | small 5.5 → 5.1 | |
+| Ask the third replica even if it is silent | small 10.3 → 10.2 | | |
+| After a disagreement, ask the own replica again first | small 10.3 → 9.3 | | Asking all three does as well |
+| Six generations, and hand-offs and replies at the end of a turn | small 4.4 → 4.8; large 9.8 → 11.9 | small 5.5 → 5.3; large 7.4 → 6.0 | |
+
+The collector's share stayed. Two workers at nice 10, in place of one at nice 5, halved the harm of a collection and doubled its length: 31% of that node's commands were slow, and 29% of its
+neighbour's. A quarter of the garbage is the copy of each value out of the cache, and no other source has over an eighth.
+
+## Failed again: gathering a node's requests
+
+**Nor was coordination the cost.** Of a node's CPU at 290,000 ops/s in `MGET`s (large), sockets and wake-ups had 25%, serving replica requests 19%, commits 10%, the log's
+threads 8%, the coordinator about 13% and the Redis connections 5%. On the small machine the kernel had half. So batches between loops, and fewer objects for each read, were not built.
+
+Earlier trials had spaced whole turns. This one spaced only the coordinator's requests, as the Java client does, and let acknowledgements ride with the next replies.
+The product form (0aebb5c, removed in d86bdef) takes its gap from the loop's CPU. These are fixed gaps on the small machine, with six generations of tasks, as p50 / p99 in ms and server µs:
+
+| Load | No gap | 0.4 ms | 0.8 ms |
+|---|---|---|---|
+| `MGET`s, 190,000 | 0.72 / 3.4, 19.1 | | 1.58 / 4.2, 16.9 |
+| 270,000 | 1.11 / 5.5, 16.2 | 1.38 / 5.6, 15.6 | 1.99 / 6.6, 14.9 |
+| 310,000 | 1.88 / 11.5, 15.7 | 1.97 / 10.6, 15.3 | 2.75 / 11.1, 15.1 |
+| Pipelines, 230,000 | 0.84 / 4.9, 18.4 | 1.16 / 4.9, 18.2 | 1.60 / 5.4, 17.1 |
+
+It saves CPU only where there is CPU to spare. Near the limit the loops' turns are long, and batch by themselves. It was not tried on the large machine.
+
 ## What is left
 
-On the large machine at 611269f, the Java client held 520,000 ops/s, the first rate tried. `MGET`s held 251,000, pipelines 141,000, and
-unpipelined connections 119,000. So half is narrowly missed with `MGET`, and widely with pipelines.
-
-The two differ mostly in their limits, 10 ms and 5. A pipeline's replies leave in order, and its keys are on every loop of the node, so each read has the tail of a lookup.
-That tail falls slowly with load (6.9 ms at 215,000 ops/s, and 5.8 at 157,000), because less load means smaller batches and not idler loops.
+[Performance](../docs/performance.md#through-the-redis-protocol) has today's figures. Past its limit the port does not degrade gently: on a large machine that was short of its host's CPU, 310,000 ops/s in
+`MGET`s from a cold start gave 245,000 for two minutes, with timeouts, at 44 µs an operation against 37. That was not traced.
 
 | Not built | Why |
 |---|---|
-| A port for each shard, advertised as a node. A cluster client's connection would then wait for one loop, with no hop | It is the likely cure, but needs 2,048 ranges in the topology, and new ports in every firewall |
-| A driver that routes by slot | On three nodes with the data cached, every node now serves every key from its own cache |
-| Requests and replies between two shards on one socket | All sends together were 9% of the profile |
+| Requests and replies between two shards on one socket | At most 7% of the CPU, and each side's backpressure would then stop the other's replies |
+| Moving connections off the top key's loop | Up to a tenth of that loop. A connection can move only while it is idle |
+| Compiling without the steady-code flags | About a tenth of a node's user time, in one noisy comparison. They [protect the tail when a peer fails](replica-away.md) |
 
 [The gateway](gateway.md) has a journal of its own.

@@ -11,7 +11,7 @@ redirects they would never use a new node. A plain client, on the same port, fai
 | One of the slot's replicas | One of the two replica requests stays on the machine | Up to 2,048 ranges in each reply, fetched by every client; it changes with every move |
 | Equal contiguous ranges (chosen) | One range a node; it changes only with membership | No locality |
 
-The first was not built. On three nodes every key is local anyway. On more, most keys are not, and
+Only [the shards' ports](#shards-as-nodes) use the first. On three nodes every key is local anyway. On more, most keys are not, and
 [the node's direct call to its own replica](redis-capacity.md) then seldom applies.
 
 A dead node stays in the map until it is replaced, 15 minutes by default, and its clients would fail
@@ -37,3 +37,23 @@ range, before the proof is complete, marks it plain.
 
 What remains: a plain client that reads keys in `SCAN` order, which is slot order, on a fresh
 connection can pass for routed. It hears `MOVED` only if the ranges also change under it.
+
+## Shards as nodes
+
+A client picks a node, not a loop, and tells nodes apart by their ports. So a shard needs a port to get only its own keys.
+
+| How others learn a shard's port | |
+|---|---|
+| A field in the map | A new format for the map, on disk and on the wire, and old nodes would drop it |
+| A rule that every node is given, `shard-port-step` (chosen) | Nothing checks that the nodes agree |
+
+Advertising the new ports on the old one would have broken every client behind a firewall at the upgrade. So each kind of port
+advertises its own kind, and a client chooses by its seed.
+
+A partition goes to one of its three holders. Counting round them by its number would give a node with three or six shards work on
+only a third of them, and the least loaded holder would change all over the map after one move. Multiples of the golden ratio depend on
+the partition alone, and on three nodes leave every shard within four partitions of the mean.
+
+These ports first used the same proof before `MOVED`. In `StockClientsTest` ioredis then never learned of a new node. The likely cause is that it sends a key to a
+random node after a failure, which marks that connection plain for good. Now a shard's port takes every connection for routed. Always
+redirecting, as Redis does, was dropped on paper: a node that has yet to notice a death would send the client back to the dead one.
