@@ -214,6 +214,18 @@ The product form (0aebb5c, removed in d86bdef) takes its gap from the loop's CPU
 
 It saves CPU only where there is CPU to spare. Near the limit the loops' turns are long, and batch by themselves. It was not tried on the large machine.
 
+## A search on a starved machine
+
+At 831fb9a four clients took turns on one large cluster, each for two windows after 12 s of warm-up. A client's rate rose by a tenth after a hold, and fell after a miss. The VM ran for 7,940 CPU seconds
+and waited 1,925 for its host, against 7 and 52 in the two earlier trials, so this proves nothing, and there was no time to repeat it. No answer was wrong. Thousands of ops/s and the worse p99 in ms, holds in bold:
+
+| Client | First round | Second | Third | Fourth |
+|---|---|---|---|---|
+| Pipelines, nodes' ports | 170: 135 | 155: 15.7 | 140: 12.2 | **128: 2.6** |
+| Pipelines, shards' ports | 240: reads failed | 218: 11.5 | 198: 6.7 | **180: 3.7** |
+| `MGET`s | 280: 528 | 254: 23.2 | 231: 10.1 | 211: 49.4 |
+| Java | **560: 3.3** | 616: requests failed | **560: 4.9** | 616: requests failed |
+
 ## What is left
 
 [Performance](../docs/performance.md#through-the-redis-protocol) has today's figures. Past its limit the port does not degrade gently: on a large machine that was short of its host's CPU, 310,000 ops/s in
