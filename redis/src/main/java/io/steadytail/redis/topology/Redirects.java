@@ -55,7 +55,8 @@ public final class Redirects {
     }
     boolean left = routed && everOwn.get(slot);
     plain = !left && source.hasPlainClients();
-    return left ? topology.moved(slot) : null;
+    // Shards' slots shift with every move, and two ports may each think that the other has one.
+    return left && (source.hasPlainClients() || source.isSettled()) ? topology.moved(slot) : null;
   }
 
   /** Shares the topology's set until there has been a second one. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class TopologySource {
   private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** By then the other nodes have heard of a change too. */
+  private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Loop loop;
   private final MapSource maps;
   private final IntSupplier selfId;
@@ -25,6 +28,7 @@ public final class TopologySource {
   private long dealtVersion;
   private Set<Integer> dealtWithout = Set.of();
   private long checkedNanos;
+  private long changedNanos;
 
   public TopologySource(
       Loop loop, MapSource maps, IntSupplier selfId, IntPredicate seemsDown, Deal deal) {
@@ -45,6 +49,11 @@ public final class TopologySource {
 
   boolean hasPlainClients() {
     return deal.hasPlainClients();
+  }
+
+  /** Whether the topology has stood for a while. */
+  boolean isSettled() {
+    return checkedNanos - changedNanos >= SETTLED_NANOS;
   }
 
   /** Null in a gateway, and in a node that has yet to find itself in the map. */
@@ -79,6 +88,7 @@ public final class TopologySource {
       Topology dealt = deal.of(map, self, down);
       if (topology == null || !dealt.sameAs(topology)) {
         topology = dealt;
+        changedNanos = checkedNanos;
       }
     }
   }

@@ -104,6 +104,8 @@ class DealByShardTest {
     maps.offer(cluster(7, 2));
     world.runFor(Duration.ofSeconds(1));
     Topology grown = source.current();
+    assertThat(own.stream().map(routed::forKey)).as("while others may lag").containsOnlyNulls();
+    world.runFor(Duration.ofSeconds(2));
     assertThat(own).anyMatch(key -> !grown.own().get(Slots.of(key)));
     for (byte[] key : own) {
       int slot = Slots.of(key);
