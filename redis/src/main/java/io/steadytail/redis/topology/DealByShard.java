@@ -52,7 +52,7 @@ public record DealByShard(int shard, int portStep) implements Deal {
     for (int step = 0; step < members.size(); step++) {
       Member member = map.member(members.get((turn / 2 + step * stride) % members.size()));
       if (member != null
-          && member.status() != Member.Status.REMOVED
+          && member.status() == Member.Status.ACTIVE
           && !down.contains(member.id())) {
         return serverOf(member, member.shardOf(partition));
       }

@@ -55,7 +55,7 @@ public final class Redirects {
     }
     boolean left = routed && everOwn.get(slot);
     plain = !left && source.hasPlainClients();
-    // Shards' slots shift with every move, and two ports may each think that the other has one.
+    // Shards' slots shift with every move. A new owner that has yet to hear would send it back.
     return left && (source.hasPlainClients() || source.isSettled()) ? topology.moved(slot) : null;
   }
 

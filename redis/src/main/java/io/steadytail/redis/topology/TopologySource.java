@@ -51,7 +51,7 @@ public final class TopologySource {
     return deal.hasPlainClients();
   }
 
-  /** Whether the topology has stood for a while. */
+  /** Whether this port's own slots have stood for a while. */
   boolean isSettled() {
     return checkedNanos - changedNanos >= SETTLED_NANOS;
   }
@@ -86,9 +86,11 @@ public final class TopologySource {
       dealtVersion = map.version();
       dealtWithout = down;
       Topology dealt = deal.of(map, self, down);
+      if (topology == null || !dealt.own().equals(topology.own())) {
+        changedNanos = checkedNanos;
+      }
       if (topology == null || !dealt.sameAs(topology)) {
         topology = dealt;
-        changedNanos = checkedNanos;
       }
     }
   }

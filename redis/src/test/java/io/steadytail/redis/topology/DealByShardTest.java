@@ -68,6 +68,14 @@ class DealByShardTest {
   }
 
   @Test
+  void aLeavingNodeHasNoSlotsThoughItStillHoldsThem() {
+    ClusterMap map = cluster(4, 1);
+    map.members().put(2, map.member(2).withStatus(Member.Status.LEAVING));
+    assertThat(partitionsByAddress(dealWithout(map)))
+        .containsOnlyKeys("host1:7010", "host3:7010", "host4:7010");
+  }
+
+  @Test
   void slotsWhoseHoldersAreAllDownStayHere() {
     assertThat(partitionsByAddress(dealWithout(cluster(4, 2), 2, 3, 4)))
         .containsOnlyKeys("host1:7010", "host1:7020");
