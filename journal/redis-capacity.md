@@ -217,7 +217,7 @@ It saves CPU only where there is CPU to spare. Near the limit the loops' turns a
 ## A search on a starved machine
 
 At 831fb9a four clients took turns on one large cluster, each for two windows after 12 s of warm-up. A client's rate rose by a tenth after a hold, and fell after a miss. The VM ran for 7,940 CPU seconds
-and waited 1,925 for its host, against 7 and 52 in the two earlier trials, so this proves nothing, and there was no time to repeat it. No answer was wrong. Thousands of ops/s and the worse p99 in ms, holds in bold:
+and waited 1,925 for its host, against 7 and 52 in the two earlier trials, so this proves nothing. No answer was wrong. Thousands of ops/s and the worse p99 in ms, holds in bold:
 
 | Client | First round | Second | Third | Fourth |
 |---|---|---|---|---|
@@ -228,7 +228,10 @@ and waited 1,925 for its host, against 7 and 52 in the two earlier trials, so th
 
 ## What is left
 
-[Performance](../docs/performance.md#through-the-redis-protocol) has today's figures. Past its limit the port does not degrade gently: on a large machine that was short of its host's CPU, 310,000 ops/s in
+[Performance](../docs/performance.md#through-the-redis-protocol) has the same search on a quiet machine. `MGET`s held 315,000 ops/s once, but the Java client rose too, and the old build was not run there. So the
+gain since 611269f may be partly the machine's. Shards' ports against nodes' ports, on one machine and at about the same tail, carried 300,000 for 220,000.
+
+Past its limit the port does not degrade gently: on a large machine that was short of its host's CPU, 310,000 ops/s in
 `MGET`s from a cold start gave 245,000 for two minutes, with timeouts, at 44 µs an operation against 37. That was not traced.
 
 | Not built | Why |

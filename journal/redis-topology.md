@@ -57,3 +57,15 @@ the partition alone, and on three nodes leave every shard within four partitions
 These ports first used the same proof before `MOVED`. In `StockClientsTest` ioredis then never learned of a new node. The likely cause is that it sends a key to a
 random node after a failure, which marks that connection plain for good. Now a shard's port takes every connection for routed. Always
 redirecting, as Redis does, was dropped on paper: a node that has yet to notice a death would send the client back to the dead one.
+
+`bench grow --via cluster` (three one-core nodes, 15,000 ops/s, one seed) then found two faults. The driver follows five redirects and repeats nothing. No answer was wrong, and all three runs missed the read
+objective on a busy 8-core VM.
+
+| Build | Failed requests | Why |
+|---|---|---|
+| 24e6f34 | 289 | Nodes hear of a move at different times, and two ports sent a client back and forth |
+| No redirect until the topology has stood for 2 s (6d35043) | 1,061 | It never stood while a node was leaving, so clients were still on that node when it exited |
+| Until the port's own slots have, and a leaving node has none (f7c66df) | 0 | |
+
+After a `kill -9` at 60,000 ops/s, about a second of that node's requests failed. When it came back, it got its whole share before its code was compiled, and p99 was 63 and 21 ms for two windows.
+The Java client ramps such a node up, and a topology could too, by handing its slots back a few at a time. That is not built.
