@@ -187,3 +187,46 @@ Seven runs were stopped within ten minutes of their start, because a fix had lan
 
 In the run with pinned shards, up to six nodes shared four cores, each as if it had them alone. The cluster took 125 s to become healthy
 under its first load, and 151 s after a join, where others take seconds.
+
+## The fourth check, after 6009581
+
+| Promise or new path | Met by |
+|---|---|
+| The shards' ports, their redirects, TLS and users | New: 12 cluster clients in every run, and a third of the pipelines and tagged pairs of `rush` |
+| Copies from peers enter the cache | `wipe` and the other rebuilds, as the planted fault below shows |
+| Commits that a waiting read starts | `away`, `relay` and `freeze` on raced keys, and the power cuts |
+| The budget for extra values, which needs two short disks | `slow` and `debt` |
+| Calls are handed to a client's loop in batches | `rush` and `overload` |
+
+Nothing shows from outside that the last three paths ran, and no fault was planted in them. The new slot hash decides where data lives, so it was
+compared with the released one on five million random keys, with and without tags. None differed.
+
+A stock cluster client sends a redirected write again, which would hide one that had been applied as well. So these clients drop the write,
+and follow the redirect with a read.
+
+### Planted faults
+
+| Build | Command | Result |
+|---|---|---|
+| A command is answered `MOVED`, but runs | `run --faults kill,freeze,resize --seconds 60` | Caught: 1,163 keys |
+| The shards' ports ask for no user | `run --tls --faults freeze --seconds 0` | Caught by all 12 clients |
+| A bit is flipped in a peer's copy as it is cached | `run --faults wipe --seconds 40` | Caught: 4,235 keys |
+
+### Where the check was wrong
+
+The first run with cluster clients (`--tls --seed 73`) failed on three redirects. The check wanted the slot of a command's first key, but `MSET` and `DEL`
+sort their keys, so `race/100` came before `race/98`. No document says which key counts, and cluster clients never mix slots. It now takes any
+of the command's keys. The change was reviewed separately, and the same seed and faults then passed.
+
+### Two changed tests
+
+**The client's `LinearizabilityTest`** had taken every successful put to have been sent, which overwritten puts are not. Its first
+replacement allowed as many unsent puts as the client itself had counted, and was weaker. 9f8954e also demands that each ends together with a put that was sent.
+
+| Planted fault | Seeds of 200 that failed the first test: old | First replacement | Now |
+|---|---|---|---|
+| One put in 150 is acknowledged unsent, and counted as overwritten | 200 | 64 | 200 |
+| A waiting put is acknowledged at once, and counted | 7 | 2 | 7 |
+
+**The benchmark's rebuild** now sets the lost folder aside instead of deleting it on the survivors' disk. The node starts as empty, and the data,
+load and limits are the same, so the store has as much to do. Figures from before and after that change can't be compared.
