@@ -166,7 +166,7 @@ The others were the bound on disk space (99f1d7c), and goodput in a brownout (a6
 
 ### What ran on which commit
 
-docs/fault-tests.md has the latest runs. All of these held too:
+All of these held:
 
 | Commit | Runs, with their operations |
 |---|---|
@@ -181,6 +181,7 @@ docs/fault-tests.md has the latest runs. All of these held too:
 | 0e985a3 | Disk faults and overloads 4,651,994; `upgrade` from fa83151 1,574,367; power cuts 3,347,088; clocks 723,944; the slow network 2,354,635; `purge`; `syncs` |
 | 99f1d7c | Disk faults and overloads 4,462,141; `upgrade` from fa83151 1,583,042; the slow network 2,471,540; `purge` |
 | 3ab2a95 | Every fault 4,996,902; with TLS 3,834,940; disk faults and overloads 3,948,905; `upgrade` from fa83151 1,613,134 and from 0.1.0 1,967,785; `lifecycle` 1,240,947; power cuts 3,518,767; the slow network 2,325,938; `purge` |
+| a693e70 | Every fault 6,617,081; with TLS 3,823,930; disk faults and overloads 4,210,456; three upgrades; `lifecycle`; `purge`; `syncs`; 9 power cuts and 2 full disks 2,652,754; nodes 4 ms from the clients 2,494,668; a clock that was wrong 26 times, by 4 s to 9 days, 1,277,461 |
 | c32388b, since reverted | Six short runs that between them had every fault 7,466,128; `lifecycle` 1,148,013; `upgrade` from fa83151 1,823,352; 5 power cuts 1,706,876 |
 
 Seven runs were stopped within ten minutes of their start, because a fix had landed: four at 0e985a3 and three at 99f1d7c. Their records were not checked.
@@ -230,3 +231,11 @@ replacement allowed as many unsent puts as the client itself had counted, and wa
 
 **The benchmark's rebuild** now sets the lost folder aside instead of deleting it on the survivors' disk. The node starts as empty, and the data,
 load and limits are the same, so the store has as much to do. Figures from before and after that change can't be compared.
+
+### What ran on which commit
+
+docs/fault-tests.md has the runs at f7c66df. There, 30,000 simulator seeds from 90,000,000 passed too, and 30,000 from 91,000,000 with `--membership`.
+The whole set had also held at b94bfaf with other seeds, and was repeated because the shards' redirects then changed. Shorter runs held at 38f399f and ff1d1df.
+
+That change was not prompted by this check, which would have missed both of its causes. Its clients pause between redirects, and they avoid a leaving
+node because they are told of it, which a stock client is not.
