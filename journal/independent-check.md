@@ -237,5 +237,5 @@ load and limits are the same, so the store has as much to do. Figures from befor
 docs/fault-tests.md has the runs at f7c66df. There, 30,000 simulator seeds from 90,000,000 passed too, and 30,000 from 91,000,000 with `--membership`.
 The whole set had also held at b94bfaf with other seeds, and was repeated because the shards' redirects then changed. Shorter runs held at 38f399f and ff1d1df.
 
-That change was not prompted by this check, which would have missed both of its causes. Its clients pause between redirects, and they avoid a leaving
-node because they are told of it, which a stock client is not.
+This check had missed both reasons for that change: two ports sent a client back and forth during moves (6d35043), and a leaving node kept its
+clients until it exited (f7c66df). Its own clients pause between redirects, and are told which node is leaving. Stock clients are not, and `compat/` tests those.
