@@ -53,4 +53,13 @@ The windows of the faults had a p99 of 5.1 to 6.9 ms. The likely cause is that a
 the nodes were whole again, and were not traced.
 
 Shallower pipelines (480 connections, 4 commands each) did not cure it. In the short forms at 4a66b16 the worst p99 was 5.1, 7.0 and 7.6 ms, with 18 of 19, 9 of 13 and 7 of 12
-windows met. So **the objective is missed** through a gateway. [Performance](../docs/performance.md) has the present figures.
+windows met.
+
+## Another machine
+
+We were about to try fewer syncs as a cure. The control run, on another host, had a calm p99 of 1.1 ms with no change at all, and [the interval made no difference](disk-calls.md#the-commit-interval) there.
+That disk read in 0.06 ms, and an operation cost the nodes 44 µs against 74. The same build then held `pause` and `storm` at full length, with a worst p99 of 3.0.
+
+Two hours later that host was busy, its disk took 0.1 to 0.3 ms, and the calm p99 was 3 ms, with one window of 7. So the miss is mostly the machine's, and a gateway magnifies it: it has
+no slack where the Java client has some. What remained in the windows of a freeze was ours, and became [a cure of its own](replica-away.md#cure-5-a-waiting-read-starts-the-commit).
+[Performance](../docs/performance.md) has the present figures.
