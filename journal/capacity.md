@@ -258,3 +258,16 @@ Three nodes of different builds served one load together, so that the host's noi
 | Huge pages for slabs | −8%, −1%, −4%, −3% |
 
 None was kept. Huge pages still carry the risk of a stall on the loop. The codec is under 4% of a loop, so it was left alone.
+
+## Stalls near the limit
+
+The long holds of f7c66df missed on p999 (21 to 28 ms), mostly with p99 well under 5, where those of 99f1d7c had a p999 of 7 to 13. The code, the VM and the client's threads (four, against six) had all changed.
+To test the first, 6009581 and f7c66df took turns on one more VM, with `bench side-by-side --form short --cores 0-19 --threads 4 --rate 508000`:
+
+| Commit | Windows met, each run | Worst p99 / p999, ms |
+|---|---|---|
+| 6009581 | 3 of 7 (cut off by a time limit), 5 of 8, 6 of 8 | 16 / 43, 6.8 / 27, 9.5 / 28 |
+| f7c66df | 6 of 8, 2 of 8, 8 of 8 | 5.6 / 23, failed requests, 3.6 / 6.2 |
+
+So the older code stalls too, and runs differ by more than the commits do. But the worst run was the new code's: 57,233 reads and 30,853 writes failed, apparently in one window, and the cause is unknown.
+No answer was wrong in the five runs that ended. The VM's cores hardly waited for their host. Four client loops have little slack at this rate, so six should be tried next.
