@@ -9,6 +9,7 @@
 
   <modules>
     <module>core</module>
+    <module>linux</module>
     <module>protocol</module>
     <module>testkit</module>
     <module>engine</module>
@@ -27,12 +28,15 @@
   </modules>
 
   <properties>
+    <!-- The Java client and the modules under it lower the first to 21. -->
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A module that bin/steadytail runs sets this to false, and gets target/lib. -->
     <skip.lib>true</skip.lib>
     <!-- MicroRaft catches its own assertion errors, so with them a seed would not replay outside a test. -->
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -da:io.microraft... -Xmx3g</argLine>
+    <javac.lint>-Xlint:options</javac.lint>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
@@ -41,6 +45,11 @@
       <dependency>
         <groupId>io.steadytail</groupId>
         <artifactId>steadytail-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.steadytail</groupId>
+        <artifactId>steadytail-linux</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -288,6 +297,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>${javac.lint}</arg>
                     <arg>${errorprone} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.steadytail -XepOpt:NullAway:JSpecifyMode=true</arg>
                   </compilerArgs>
                 </configuration>

@@ -9,6 +9,10 @@
   <artifactId>steadytail-client</artifactId>
   <description>The coordinator and the Java client.</description>
 
+  <properties>
+    <maven.compiler.release>21</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.steadytail</groupId>

@@ -9,6 +9,14 @@
   <artifactId>steadytail-core</artifactId>
   <description>Versions, limits, and the seams for time, disk and pacing.</description>
 
+  <!-- For Java 21, but not by its release, which would hide java.lang.foreign. JavaClientIT checks the calls. -->
+  <properties>
+    <maven.compiler.release/>
+    <maven.compiler.source>21</maven.compiler.source>
+    <maven.compiler.target>21</maven.compiler.target>
+    <javac.lint>-Xlint:-options</javac.lint>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -9,6 +9,10 @@
   <artifactId>steadytail-protocol</artifactId>
   <description>The placement map, the client messages and the network seam.</description>
 
+  <properties>
+    <maven.compiler.release>21</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.steadytail</groupId>

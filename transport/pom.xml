@@ -9,7 +9,15 @@
   <artifactId>steadytail-transport</artifactId>
   <description>Event loops and connections on Netty.</description>
 
+  <properties>
+    <maven.compiler.release>21</maven.compiler.release>
+  </properties>
+
   <dependencies>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-linux</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-protocol</artifactId>

@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 
 /** A snapshot of every {@link Count}. */
 public record CoordinatorStats(Map<Count, Long> asMap) {
-  public static final CoordinatorStats ZERO = of(_ -> 0);
+  public static final CoordinatorStats ZERO = of(ignored -> 0);
 
   public static CoordinatorStats of(ToLongFunction<Count> counts) {
     Map<Count, Long> map = new EnumMap<>(Count.class);

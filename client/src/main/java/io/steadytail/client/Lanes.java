@@ -163,7 +163,7 @@ final class Lanes {
                   + " ms");
         }
       }
-    } catch (InterruptedException _) {
+    } catch (InterruptedException ignored) {
       Thread.currentThread().interrupt();
       throw new RefusedException("interrupted while connecting");
     }

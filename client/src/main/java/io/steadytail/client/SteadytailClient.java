@@ -108,7 +108,7 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   public CompletableFuture<@Nullable Void> putAsync(byte[] key, byte[] value, Expiry expiry) {
-    var promise = new Promise<Boolean, @Nullable Void>(_ -> null);
+    var promise = new Promise<Boolean, @Nullable Void>(ignored -> null);
     operations.put(key, value, Objects.requireNonNull(expiry), deadline(), promise);
     return promise.future;
   }

@@ -22,7 +22,7 @@ public abstract sealed class SteadytailException extends RuntimeException
 
   /** Takes the stack of the thread that is about to throw it. */
   SteadytailException traceHere() {
-    var _ = super.fillInStackTrace();
+    var unused = super.fillInStackTrace();
     return this;
   }
 

@@ -1,10 +1,12 @@
 package io.steadytail.transport;
 
-import static io.steadytail.transport.PacketVector.PACKETS;
-import static io.steadytail.transport.PacketVector.PACKET_BYTES;
+import static io.steadytail.linux.PacketVector.PACKETS;
+import static io.steadytail.linux.PacketVector.PACKET_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.steadytail.linux.PacketVector;
+import io.steadytail.linux.RawAddress;
 import io.steadytail.protocol.net.Message;
 import java.util.ArrayList;
 import java.util.List;

@@ -154,7 +154,7 @@ final class DialledLink implements Link {
     }
     attempt = new Attempt(channel);
     channel.pipeline().addLast(attempt);
-    channel.closeFuture().addListener(_ -> loop.execute(this::lost));
+    channel.closeFuture().addListener(ignored -> loop.execute(this::lost));
     loop.eventLoop().register(channel);
     channel
         .connect(address)

@@ -82,7 +82,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   private void startTls(ChannelHandlerContext context, Tls tls) {
     encrypted = true;
     var handler = tls.accept(context.alloc());
-    handler.handshakeFuture().addListener(_ -> stopDeadline());
+    handler.handshakeFuture().addListener(ignored -> stopDeadline());
     channel.pipeline().addFirst(handler);
     channel.pipeline().fireChannelRead(takeHeld());
   }
@@ -166,7 +166,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     channel
         .deregister()
         .addListener(
-            _ -> {
+            ignored -> {
               // The events that deregistering has queued must run before another thread owns it.
               listener.loop().execute(() -> register(target, install));
             });

@@ -1,6 +1,8 @@
 package io.steadytail.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.linux.PacketVector;
+import io.steadytail.linux.RawAddress;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
 import java.net.InetAddress;
@@ -177,7 +179,7 @@ final class Flow {
         in.writerIndex(Math.min(next, end));
         message = codecs.decode(in.readUnsignedByte(), in);
         in.setIndex(next, end);
-      } catch (RuntimeException _) {
+      } catch (RuntimeException ignored) {
         return; // Nobody can be told: without TLS it may be anybody's noise.
       }
       listener.onDatagram(message);

@@ -96,7 +96,7 @@ final class FrameOutput {
     if (!written.isDone()) {
       unsentBytes += bytes;
       written.addListener(
-          _ -> {
+          ignored -> {
             unsentBytes -= bytes;
             onSent.run();
           });

@@ -57,7 +57,7 @@ final class Headcount {
     }
     leave(channel);
     admitted.incrementAndGet();
-    channel.closeFuture().addListener(_ -> admitted.decrementAndGet());
+    channel.closeFuture().addListener(ignored -> admitted.decrementAndGet());
     return true;
   }
 }

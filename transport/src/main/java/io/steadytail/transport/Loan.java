@@ -1,8 +1,5 @@
 package io.steadytail.transport;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandle;
@@ -12,12 +9,8 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.FileDescriptor;
 import io.steadytail.core.Loop;
+import io.steadytail.linux.TimerSetting;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -30,25 +23,12 @@ import org.jspecify.annotations.Nullable;
  * to wait, and takes back before it handles anything. To Netty a borrower is any other thread.
  */
 final class Loan implements EpollIoHandle {
-  private static final long SECOND = 1_000_000_000;
-
-  // struct itimerspec: an interval, which stays zero, and then the first expiry.
-  private static final long SETTING_BYTES = 32;
-  private static final long SECONDS = 16;
-  private static final long NANOS = 24;
-
-  private static final MethodHandle SET_TIME =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("timerfd_settime"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
-
   private final ReentrantLock lock = new ReentrantLock();
 
   /** Netty's timers can't be set without waking its thread, so a borrower has one of its own. */
   private final FileDescriptor timer = Native.newTimerFd();
 
-  private final MemorySegment setting = Arena.ofAuto().allocate(SETTING_BYTES, Long.BYTES);
+  private final TimerSetting setting = new TimerSetting();
   private @Nullable Runnable timed;
   private long dueNanos;
   private boolean started;
@@ -58,7 +38,8 @@ final class Loan implements EpollIoHandle {
     takeBack();
     started = true;
     var registered = loop.register(this);
-    Future<?> _ = registered.addListener(_ -> registered.getNow().submit(EpollIoOps.EPOLLIN));
+    Future<?> unused =
+        registered.addListener(ignored -> registered.getNow().submit(EpollIoOps.EPOLLIN));
   }
 
   /** The loop's thread is about to wait. */
@@ -100,11 +81,11 @@ final class Loan implements EpollIoHandle {
     }
     timed = task;
     dueNanos = System.nanoTime() + delayNanos;
-    set(Math.max(1, delayNanos));
+    setting.set(timer.intValue(), Math.max(1, delayNanos));
     return () -> {
       if (task.equals(timed)) {
         timed = null;
-        set(0);
+        setting.set(timer.intValue(), 0);
       }
     };
   }
@@ -125,7 +106,7 @@ final class Loan implements EpollIoHandle {
     Runnable task = timed;
     if (task != null && System.nanoTime() - dueNanos >= 0) {
       timed = null;
-      set(0);
+      setting.set(timer.intValue(), 0);
       task.run();
     }
   }
@@ -134,17 +115,6 @@ final class Loan implements EpollIoHandle {
   public void close() throws IOException {
     timed = null;
     timer.close();
-  }
-
-  /** Zero stops the timer. Either way it is no longer readable. */
-  private void set(long delayNanos) {
-    setting.set(JAVA_LONG, SECONDS, delayNanos / SECOND);
-    setting.set(JAVA_LONG, NANOS, delayNanos % SECOND);
-    try {
-      int _ = (int) SET_TIME.invokeExact(timer.intValue(), 0, setting.address(), 0L);
-    } catch (Throwable cause) {
-      throw new AssertionError("a downcall throws nothing", cause);
-    }
   }
 
   private final class Guarded implements EpollIoHandle {

@@ -6,6 +6,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
+import io.steadytail.linux.ShortSlices;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -37,7 +38,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long lentNanos = System.nanoTime() - BURST_NANOS;
   private @Nullable Datagrams datagrams;
   private long turn;
-  private Gate gate = _ -> true;
+  private Gate gate = ignored -> true;
 
   /** May hold a turn's flushes over, and must then see to it that another turn comes. */
   interface Gate {
@@ -53,7 +54,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.onFatal = onFatal;
     this.loan = loan;
     turns = new Turns(threadName);
-    turns.execute(ShortSlices::request); // Netty starts the thread at its first task.
+    // Netty starts the thread at its first task, and ships epoll for the processors that this
+    // knows.
+    turns.execute(Epoll.isAvailable() ? ShortSlices::request : () -> {});
     if (loan != null) {
       turns.execute(() -> loan.start(turns));
     }

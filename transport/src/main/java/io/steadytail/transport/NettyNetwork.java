@@ -74,7 +74,7 @@ public final class NettyNetwork implements Network {
       return stream(to, receiver);
     }
     var node = new Endpoint(to.host(), to.port(), Trunk.LANE, to.node());
-    Link link = trunks.computeIfAbsent(node, _ -> new Trunk(this, node)).attach(to, receiver);
+    Link link = trunks.computeIfAbsent(node, ignored -> new Trunk(this, node)).attach(to, receiver);
     return link == null ? stream(to, receiver) : link;
   }
 

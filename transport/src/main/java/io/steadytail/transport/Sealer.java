@@ -4,10 +4,9 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
-import javax.crypto.KDF;
+import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ final class Sealer {
 
   private final ByteBuffer nonce = ByteBuffer.allocate(12);
   private final Cipher cipher;
-  private final KDF kdf;
+  private final Mac hmac;
 
   /** The keys of one direction of one flow. They all derive from the session's secret. */
   static final class Keys {
@@ -35,7 +34,7 @@ final class Sealer {
     private long generation;
 
     Keys(byte[] secret, int lane, boolean toNode) {
-      this.secret = new SecretKeySpec(secret, "Generic");
+      this.secret = new SecretKeySpec(secret, "HmacSHA256");
       this.lane = lane;
       this.toNode = toNode;
     }
@@ -44,9 +43,9 @@ final class Sealer {
   Sealer() {
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
-      kdf = KDF.getInstance("HKDF-SHA256");
+      hmac = Mac.getInstance("HmacSHA256");
     } catch (GeneralSecurityException cause) {
-      throw new IllegalStateException("this JDK lacks AES-GCM or HKDF", cause);
+      throw new IllegalStateException("this JDK lacks AES-GCM or HMAC", cause);
     }
   }
 
@@ -70,7 +69,7 @@ final class Sealer {
       cipher.updateAAD(in, 0, header);
       System.arraycopy(in, 0, out, 0, header);
       return header + cipher.doFinal(in, header, length - header, out, header);
-    } catch (AEADBadTagException _) {
+    } catch (AEADBadTagException ignored) {
       return -1;
     } catch (GeneralSecurityException cause) {
       throw new IllegalStateException("the cipher failed", cause);
@@ -82,7 +81,10 @@ final class Sealer {
     if (keys.key == null || keys.generation != generation) {
       ByteBuffer use = ByteBuffer.allocate(13).putInt(keys.lane).putLong(generation);
       use.put((byte) (keys.toNode ? 1 : 0));
-      keys.key = kdf.deriveKey("AES", HKDFParameterSpec.expandOnly(keys.secret, use.array(), 16));
+      // HKDF-Expand's first block (RFC 5869). Java 21 has no class for it.
+      hmac.init(keys.secret);
+      hmac.update(use.array());
+      keys.key = new SecretKeySpec(hmac.doFinal(new byte[] {1}), 0, 16, "AES");
       keys.generation = generation;
     }
     return keys.key;

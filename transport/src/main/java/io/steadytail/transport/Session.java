@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.steadytail.linux.PacketVector;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Receiver;

@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import io.steadytail.linux.PacketVector;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;

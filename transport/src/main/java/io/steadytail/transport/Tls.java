@@ -116,7 +116,7 @@ public final class Tls {
       return new LdapName(certificate.getSubjectX500Principal().getName())
           .getRdns().stream()
               .anyMatch(part -> part.getType().equals("OU") && NODE_UNIT.equals(part.getValue()));
-    } catch (SSLPeerUnverifiedException | InvalidNameException _) {
+    } catch (SSLPeerUnverifiedException | InvalidNameException ignored) {
       return false;
     }
   }

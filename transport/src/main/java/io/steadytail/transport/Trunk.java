@@ -74,7 +74,7 @@ final class Trunk implements Receiver {
   /** The round trip that the kernel has lately seen on the trunk, once for each shard. */
   LongStream roundTripsNanos() {
     long nanos = link.recentRoundTripNanos();
-    return shards.values().stream().mapToLong(_ -> nanos);
+    return shards.values().stream().mapToLong(ignored -> nanos);
   }
 
   void open(int lane) {

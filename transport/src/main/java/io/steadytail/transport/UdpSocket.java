@@ -1,9 +1,5 @@
 package io.steadytail.transport;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
-
 import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
@@ -13,11 +9,9 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import io.netty.util.collection.LongObjectHashMap;
+import io.steadytail.linux.ReusePort;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -27,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class UdpSocket implements EpollIoHandle {
   /** A tenth of a second of a shard's requests. Linux grants at most {@code net.core.rmem_max}. */
   private static final int BUFFER_BYTES = 4 << 20;
-
-  private static final int SOL_SOCKET = 1;
-  private static final int SO_ATTACH_REUSEPORT_CBPF = 51;
-
-  /** Two instructions of classic BPF: load the datagram's first 16 bits, and return them. */
-  private static final long[] CHOOSE_BY_LANE = {0x28, 0x16};
 
   private final Socket socket;
   private final NettyLoop loop;
@@ -63,20 +51,17 @@ final class UdpSocket implements EpollIoHandle {
       alone.close();
     }
     List<UdpSocket> sockets = new ArrayList<>();
-    try (Arena arena = Arena.ofConfined()) {
+    try {
       for (NettyLoop loop : loops) {
         sockets.add(new UdpSocket(loop));
         sockets.getLast().socket.setReusePort(true);
         sockets.getLast().socket.bind(address);
       }
-      MemorySegment program = arena.allocate(2L * Long.BYTES, Long.BYTES);
-      program.set(JAVA_SHORT, 0, (short) CHOOSE_BY_LANE.length);
-      program.set(JAVA_LONG, Long.BYTES, arena.allocateFrom(JAVA_LONG, CHOOSE_BY_LANE).address());
-      byte[] option = program.toArray(JAVA_BYTE);
       sockets
           .getFirst()
           .socket
-          .setRawOpt(SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, ByteBuffer.wrap(option));
+          .setRawOpt(
+              ReusePort.SOL_SOCKET, ReusePort.SO_ATTACH_REUSEPORT_CBPF, ReusePort.chooseByLane());
     } catch (IOException failure) {
       sockets.forEach(UdpSocket::close);
       throw failure;
@@ -119,16 +104,16 @@ final class UdpSocket implements EpollIoHandle {
   public void close() {
     try {
       socket.close();
-    } catch (IOException _) {
+    } catch (IOException ignored) {
       // The descriptor is gone either way.
     }
   }
 
   private UdpSocket watch() {
     var registered = ((IoEventLoop) loop.eventLoop()).register(this);
-    Future<?> _ =
+    Future<?> unused =
         registered.addListener(
-            _ -> {
+            ignored -> {
               if (registered.isSuccess()) {
                 registered.getNow().submit(EpollIoOps.EPOLLIN);
               } else {

@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Limits;
+import io.steadytail.linux.PacketVector;
 import io.steadytail.transport.ShardedNode.Caller;
 import java.io.IOException;
 import java.net.DatagramPacket;

@@ -198,7 +198,7 @@ public final class Write extends Operation<Boolean> {
   /** Never zero, which would mean "never". */
   private long expiresAtMillis(long nowMillis) {
     return switch (expiry) {
-      case Expiry.Never _ -> Item.NEVER;
+      case Expiry.Never never -> Item.NEVER;
       case Expiry.At(long unixMillis) -> Math.max(1, unixMillis);
       case Expiry.After(long millis) ->
           Math.max(1, nowMillis + Math.min(millis, Long.MAX_VALUE - Math.max(0, nowMillis)));

@@ -40,7 +40,7 @@ public final class Routes {
 
   /** Starts following the map, and connects if the cluster is small. */
   public void follow() {
-    maps.subscribe(_ -> connectIfSmall());
+    maps.subscribe(ignored -> connectIfSmall());
     connectIfSmall();
   }
 
@@ -160,7 +160,8 @@ public final class Routes {
   private Peer peer(Member member, int shard) {
     return peers.computeIfAbsent(
         keyOf(member.id(), shard),
-        _ -> new Peer(member.id(), member.endpointOf(shard), loop, network, patience, counters));
+        ignored ->
+            new Peer(member.id(), member.endpointOf(shard), loop, network, patience, counters));
   }
 
   private static boolean isPresent(Member member) {

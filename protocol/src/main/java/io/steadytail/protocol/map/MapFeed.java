@@ -60,7 +60,7 @@ public final class MapFeed {
     }
     ClusterMap base = recent.get(lease.at());
     long from = base == null ? MapDelta.NOTHING : base.version();
-    link.send(deltasByBase.computeIfAbsent(from, _ -> MapDelta.between(base, map)));
+    link.send(deltasByBase.computeIfAbsent(from, ignored -> MapDelta.between(base, map)));
     return new Lease(latest(), lease.renewedAtNanos());
   }
 }

@@ -1,4 +1,4 @@
-package io.steadytail.transport;
+package io.steadytail.linux;
 
 import java.net.Inet6Address;
 import java.net.InetAddress;
@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Linux's {@code sockaddr_in} and {@code sockaddr_in6}, as bytes. */
-final class RawAddress {
-  static final int BYTES = 28;
+public final class RawAddress {
+  public static final int BYTES = 28;
 
   private static final short INET = 2;
   private static final short INET6 = 10;
@@ -18,7 +18,7 @@ final class RawAddress {
   private RawAddress() {}
 
   /** A socket of either family can send to an IPv4 one. */
-  static byte[] of(InetSocketAddress address) {
+  public static byte[] of(InetSocketAddress address) {
     ByteBuffer raw = ByteBuffer.allocate(BYTES).putShort(2, (short) address.getPort());
     raw.order(ByteOrder.nativeOrder());
     return address.getAddress() instanceof Inet6Address six
@@ -26,7 +26,7 @@ final class RawAddress {
         : raw.putShort(0, INET).put(4, address.getAddress().getAddress()).array();
   }
 
-  static boolean isOn(byte[] raw, InetAddress host) {
+  public static boolean isOn(byte[] raw, InetAddress host) {
     byte[] wanted = host.getAddress();
     if (ByteBuffer.wrap(raw).order(ByteOrder.nativeOrder()).getShort(0) == INET) {
       return Arrays.equals(raw, 4, 8, wanted, 0, wanted.length);

@@ -1,4 +1,4 @@
-package io.steadytail.transport;
+package io.steadytail.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -16,11 +15,11 @@ import java.lang.invoke.MethodHandle;
  * <p>Netty's datagram channel makes the same calls, but allocates a buffer, a packet, two addresses
  * and a promise for each datagram.
  */
-final class PacketVector {
-  static final int PACKETS = 64;
+public final class PacketVector {
+  public static final int PACKETS = 64;
 
   /** Fits a jumbo frame. */
-  static final int PACKET_BYTES = 8896;
+  public static final int PACKET_BYTES = 8896;
 
   // struct mmsghdr, and struct iovec.
   private static final long HEADER_BYTES = 64;
@@ -33,11 +32,11 @@ final class PacketVector {
   private static final int DONT_WAIT = 0x40;
 
   private static final MethodHandle RECEIVE =
-      function(
+      Libc.function(
           "recvmmsg",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG));
   private static final MethodHandle SEND =
-      function(
+      Libc.function(
           "sendmmsg", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_INT));
 
   private final Arena arena = Arena.ofAuto();
@@ -46,7 +45,7 @@ final class PacketVector {
   private final MemorySegment names = arena.allocate((long) PACKETS * RawAddress.BYTES, 64);
   private final MemorySegment bodies = arena.allocate((long) PACKETS * PACKET_BYTES, 64);
 
-  PacketVector() {
+  public PacketVector() {
     for (long i = 0; i < PACKETS; i++) {
       headers.set(JAVA_LONG, i * HEADER_BYTES, names.address() + i * RawAddress.BYTES);
       headers.set(JAVA_INT, i * HEADER_BYTES + NAME_LENGTH, RawAddress.BYTES);
@@ -58,7 +57,7 @@ final class PacketVector {
   }
 
   /** Returns how many datagrams have come. */
-  int receive(int socket) {
+  public int receive(int socket) {
     try {
       return Math.max(
           0, (int) RECEIVE.invokeExact(socket, headers.address(), PACKETS, DONT_WAIT, 0L));
@@ -68,7 +67,7 @@ final class PacketVector {
   }
 
   /** Copies out a datagram that has come and its sender's address, and returns its length. */
-  int take(int index, byte[] packet, byte[] sender) {
+  public int take(int index, byte[] packet, byte[] sender) {
     int length = headers.get(JAVA_INT, index * HEADER_BYTES + RECEIVED_LENGTH);
     MemorySegment.copy(bodies, JAVA_BYTE, (long) index * PACKET_BYTES, packet, 0, length);
     MemorySegment.copy(names, JAVA_BYTE, (long) index * RawAddress.BYTES, sender, 0, sender.length);
@@ -76,7 +75,7 @@ final class PacketVector {
     return length;
   }
 
-  void put(int index, byte[] packet, int length, byte[] receiver) {
+  public void put(int index, byte[] packet, int length, byte[] receiver) {
     MemorySegment.copy(packet, 0, bodies, JAVA_BYTE, (long) index * PACKET_BYTES, length);
     MemorySegment.copy(
         receiver, 0, names, JAVA_BYTE, (long) index * RawAddress.BYTES, receiver.length);
@@ -84,7 +83,7 @@ final class PacketVector {
   }
 
   /** Sends what was put. One that the kernel won't take is lost, as on the wire. */
-  void send(int socket, int count) {
+  public void send(int socket, int count) {
     try {
       for (int next = 0; next < count; ) {
         long at = headers.address() + next * HEADER_BYTES;
@@ -93,10 +92,5 @@ final class PacketVector {
     } catch (Throwable cause) {
       throw new AssertionError("a downcall throws nothing", cause);
     }
-  }
-
-  private static MethodHandle function(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 }

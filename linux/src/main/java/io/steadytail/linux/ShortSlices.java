@@ -1,10 +1,9 @@
-package io.steadytail.transport;
+package io.steadytail.linux;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.netty.channel.epoll.Epoll;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,7 +17,7 @@ import java.lang.invoke.MethodHandle;
  * collector, which is about 3 ms. One with shorter slices goes first, and gets no larger a share.
  * It needs no privilege. Threads that it starts inherit it, and kernels before 6.12 ignore it.
  */
-final class ShortSlices {
+public final class ShortSlices {
   private static final long SLICE_NANOS = 300_000;
 
   // The layout of struct sched_attr.
@@ -29,18 +28,16 @@ final class ShortSlices {
 
   private ShortSlices() {}
 
-  /** Applies to the calling thread. A refusal only costs latency, so it is not reported. */
-  static void request() {
-    // Netty's epoll library is shipped for Linux on these two processors only.
-    if (!Epoll.isAvailable()) {
-      return;
-    }
+  /**
+   * Applies to the calling thread, on x86-64 or AArch64. A refusal only costs latency, so it is not
+   * reported.
+   */
+  public static void request() {
     long schedSetattr = System.getProperty("os.arch").equals("aarch64") ? 274 : 314;
     long schedGetattr = schedSetattr + 1;
-    Linker linker = Linker.nativeLinker();
     MethodHandle syscall =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("syscall"),
+        Libc.function(
+            "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
     try (var arena = Arena.ofConfined()) {
@@ -48,7 +45,7 @@ final class ShortSlices {
       long failed = (long) syscall.invokeExact(schedGetattr, 0L, attributes, ATTRIBUTES_BYTES, 0L);
       if (failed == 0 && attributes.get(JAVA_INT, POLICY) == SCHED_OTHER) {
         attributes.set(JAVA_LONG, RUNTIME, SLICE_NANOS);
-        long _ = (long) syscall.invokeExact(schedSetattr, 0L, attributes, 0L, 0L);
+        long unused = (long) syscall.invokeExact(schedSetattr, 0L, attributes, 0L, 0L);
       }
     } catch (Throwable cause) {
       throw new AssertionError("a downcall throws nothing", cause);
