@@ -119,9 +119,9 @@ public final class ClientOptions {
     if (clients < 0 || threads < 0 || connections < 0) {
       throw new IllegalArgumentException("--clients, --threads and --connections must be positive");
     }
-    boolean single = via == Via.CASSANDRA || via == Via.ECHO;
+    boolean single = via == Via.CASSANDRA;
     if (single && clients > 1) {
-      throw new IllegalArgumentException("--via cassandra and echo have only one client");
+      throw new IllegalArgumentException("--via cassandra has only one client");
     }
     if (waitAof && via != Via.VALKEY) {
       throw new IllegalArgumentException("--waitaof needs --via valkey");
@@ -154,7 +154,10 @@ public final class ClientOptions {
       case JAVA -> openJava(seeds, access, coordinator());
       case REDIS, GATEWAY -> openRedis(seeds, false);
       case CLUSTER, VALKEY -> openRedis(seeds, true);
-      case ECHO -> new EchoTarget(seeds, threads());
+      case ECHO ->
+          isCrowd()
+              ? Crowd.onOwnThreads(clients, () -> new EchoTarget(seeds, 1))
+              : new EchoTarget(seeds, threads());
       case CASSANDRA ->
           new CassandraTarget(
               seeds,
@@ -213,7 +216,7 @@ public final class ClientOptions {
       return new JavaTarget(settings.withLoops(threads()));
     }
     return ownThreads
-        ? Crowd.onOwnThreads(clients, settings)
+        ? Crowd.onOwnThreads(clients, () -> new JavaTarget(settings))
         : Crowd.onSharedThreads(clients, threads(), settings);
   }
 

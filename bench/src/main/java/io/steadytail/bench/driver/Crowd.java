@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,10 @@ final class Crowd implements Target {
     return crowd;
   }
 
-  static Crowd onOwnThreads(int clients, ClientSettings settings) {
+  static Crowd onOwnThreads(int clients, Supplier<Target> client) {
     Crowd crowd = new Crowd(List.of());
     for (int i = 0; i < clients; i++) {
-      crowd.members.add(new Member(Runnable::run, new JavaTarget(settings)));
+      crowd.members.add(new Member(Runnable::run, client.get()));
     }
     return crowd;
   }
