@@ -48,7 +48,6 @@
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-testkit</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

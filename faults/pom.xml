@@ -18,6 +18,10 @@
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.steadytail</groupId>
+      <artifactId>steadytail-testkit</artifactId>
+    </dependency>
     <!-- Only so that the command is built first: it is run, never called. -->
     <dependency>
       <groupId>io.steadytail</groupId>

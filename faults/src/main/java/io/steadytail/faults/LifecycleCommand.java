@@ -5,7 +5,7 @@ import io.steadytail.faults.load.Load;
 import io.steadytail.faults.local.Lifecycle;
 import io.steadytail.faults.local.LocalCluster;
 import io.steadytail.faults.local.Operator;
-import io.steadytail.faults.local.Shell;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.util.Random;
 import java.util.Set;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 final class LifecycleCommand extends LocalRun implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return run(Shell.home(), Set.of());
+    return run(Shell.HOME, Set.of());
   }
 
   @Override

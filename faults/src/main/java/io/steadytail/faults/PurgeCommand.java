@@ -11,7 +11,7 @@ import io.steadytail.faults.history.Recorder;
 import io.steadytail.faults.local.LocalCluster;
 import io.steadytail.faults.local.Operator;
 import io.steadytail.faults.local.Server;
-import io.steadytail.faults.local.Shell;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,7 @@ final class PurgeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LocalCluster cluster = where.create(Shell.home(), Set.of());
+    try (LocalCluster cluster = where.create(Shell.HOME, Set.of());
         var recorder = new Recorder(where.record())) {
       cluster.found(3);
       new Operator(cluster, recorder).awaitHealthy();

@@ -5,10 +5,11 @@ import static java.util.stream.Collectors.toSet;
 import io.steadytail.faults.history.Recorder;
 import io.steadytail.faults.load.Load;
 import io.steadytail.faults.local.Fault;
+import io.steadytail.faults.local.Launcher;
 import io.steadytail.faults.local.LocalCluster;
 import io.steadytail.faults.local.Need;
 import io.steadytail.faults.local.Nemesis;
-import io.steadytail.faults.local.Shell;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,11 +51,11 @@ final class RunCommand extends LocalRun implements Callable<Integer> {
     Set<Need> needs = faults.stream().flatMap(fault -> fault.need().stream()).collect(toSet());
     if (!(needs.contains(Need.NETWORK) || needs.contains(Need.DISKS))
         || System.getenv(IN_NAMESPACES) != null) {
-      return run(Shell.home(), needs);
+      return run(Shell.HOME, needs);
     }
-    List<String> again = new ArrayList<>(Shell.steadytail("faults"));
+    List<String> again = new ArrayList<>(Launcher.steadytail("faults"));
     again.addAll(Objects.requireNonNull(spec).root().commandLine().getParseResult().originalArgs());
-    var builder = new ProcessBuilder(Shell.inNamespaces(again)).inheritIO();
+    var builder = new ProcessBuilder(Launcher.inNamespaces(again)).inheritIO();
     builder.environment().put(IN_NAMESPACES, "yes");
     Process inner = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(inner::destroy));

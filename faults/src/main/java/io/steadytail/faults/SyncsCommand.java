@@ -9,7 +9,7 @@ import io.steadytail.faults.history.Recorder;
 import io.steadytail.faults.local.LocalCluster;
 import io.steadytail.faults.local.Operator;
 import io.steadytail.faults.local.Server;
-import io.steadytail.faults.local.Shell;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -44,7 +44,7 @@ final class SyncsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LocalCluster cluster = where.create(Shell.home(), Set.of());
+    try (LocalCluster cluster = where.create(Shell.HOME, Set.of());
         var recorder = new Recorder(where.record())) {
       cluster.found(3);
       new Operator(cluster, recorder).awaitHealthy();

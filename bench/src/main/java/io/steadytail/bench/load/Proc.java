@@ -21,6 +21,15 @@ public final class Proc {
 
   private Proc() {}
 
+  /** What follows the label on a line of one of the kernel's "label: value" files. */
+  public static String field(Path file, String label) throws IOException {
+    return Files.readAllLines(file).stream()
+        .filter(line -> line.startsWith(label + ":"))
+        .map(line -> line.substring(label.length() + 1).strip())
+        .findFirst()
+        .orElseThrow(() -> new IOException(file + " has no " + label));
+  }
+
   /** By the id of each thread. */
   public static Map<String, Run> runs(List<ProcessHandle> processes) {
     Map<String, Run> runs = new HashMap<>();

@@ -3,6 +3,7 @@ package io.steadytail.bench.rig;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import io.steadytail.bench.load.Sweep;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -21,11 +22,11 @@ import java.util.stream.IntStream;
 /** Three Cassandra nodes on a rig. The script {@code bench/cassandra/node} holds their tuning. */
 public final class CassandraNodes {
   private final Rig rig;
-  private final String script = Rig.home().resolve("bench/cassandra/node").toString();
+  private final String script = Shell.HOME.resolve("bench/cassandra/node").toString();
 
   public CassandraNodes(Rig rig) throws IOException, InterruptedException {
     this.rig = rig;
-    Shell.run(List.of(script, "fetch"));
+    Shell.call(List.of(script, "fetch"));
     for (int node = 0; node < rig.layout().nodes(); node++) {
       start(node);
     }

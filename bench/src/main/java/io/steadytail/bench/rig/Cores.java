@@ -1,5 +1,6 @@
 package io.steadytail.bench.rig;
 
+import io.steadytail.bench.load.Proc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,7 +26,7 @@ record Cores(List<Integer> all, int perNode, int forGateway, int forGenerator) {
   }
 
   static String allowed() throws IOException {
-    return Shell.field(Path.of("/proc/self/status"), "Cpus_allowed_list");
+    return Proc.field(Path.of("/proc/self/status"), "Cpus_allowed_list");
   }
 
   String ofNode(int node) {

@@ -1,5 +1,6 @@
 package io.steadytail.bench.rig;
 
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,8 @@ public final class Lan {
   private final List<Process> holders = new ArrayList<>();
 
   Lan(Children children, int nodes) throws IOException, InterruptedException {
-    Shell.run("ip link add switch address " + mac(SWITCH) + " up type bridge");
-    Shell.run("ip address add " + host(SWITCH) + "/24 dev switch");
+    Shell.callLine("ip link add switch address " + mac(SWITCH) + " up type bridge");
+    Shell.callLine("ip address add " + host(SWITCH) + "/24 dev switch");
     for (int node = 0; node < nodes; node++) {
       Process holder =
           children.start(new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; exec cat"));
@@ -39,24 +40,24 @@ public final class Lan {
 
   /** Silently loses all of a node's packets, or stops doing so. */
   public void blackHole(int node, boolean on) throws IOException, InterruptedException {
-    Shell.run("ip link set port" + node + (on ? " nomaster" : " master switch"));
+    Shell.callLine("ip link set port" + node + (on ? " nomaster" : " master switch"));
   }
 
   private void plugIn(int node, int nodes) throws IOException, InterruptedException {
     String inside = String.join(" ", enter(node)) + " ";
-    Shell.run(
+    Shell.callLine(
         "ip link add port%d master switch up type veth peer name eth0 address %s netns %d"
             .formatted(node, mac(node), holders.get(node).pid()));
-    Shell.run("tc qdisc add dev port" + node + CAP);
-    Shell.run(inside + "tc qdisc add dev eth0" + CAP);
-    Shell.run(inside + "ip address add " + host(node) + "/24 dev eth0");
-    Shell.run(inside + "ip link set eth0 up");
-    Shell.run(inside + "ip link set lo up");
+    Shell.callLine("tc qdisc add dev port" + node + CAP);
+    Shell.callLine(inside + "tc qdisc add dev eth0" + CAP);
+    Shell.callLine(inside + "ip address add " + host(node) + "/24 dev eth0");
+    Shell.callLine(inside + "ip link set eth0 up");
+    Shell.callLine(inside + "ip link set lo up");
     // With fixed neighbours, a failed address lookup can't reveal a black hole.
-    Shell.run(neighbour(node, "switch"));
-    Shell.run(inside + neighbour(SWITCH, "eth0"));
+    Shell.callLine(neighbour(node, "switch"));
+    Shell.callLine(inside + neighbour(SWITCH, "eth0"));
     for (int other = 0; other < nodes; other++) {
-      Shell.run(inside + neighbour(other, "eth0"));
+      Shell.callLine(inside + neighbour(other, "eth0"));
     }
   }
 

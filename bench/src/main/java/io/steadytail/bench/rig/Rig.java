@@ -1,5 +1,8 @@
 package io.steadytail.bench.rig;
 
+import io.steadytail.bench.load.Proc;
+import io.steadytail.testkit.process.DiskCap;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * or the end of this process, removes the processes, the cgroups and the data.
  */
 public final class Rig implements AutoCloseable {
+  private static final long DISK_BYTES_PER_SECOND = 60L << 20;
+  private static final long DISK_OPERATIONS_PER_SECOND = 10_000;
+
   private final RigOptions options;
   private final Layout layout;
   private final Cores cores;
@@ -26,7 +32,7 @@ public final class Rig implements AutoCloseable {
   private final Children children = new Children();
   private final Map<Integer, Process> running = new ConcurrentHashMap<>();
   private final List<ProcessHandle> sidecars = new CopyOnWriteArrayList<>();
-  private @Nullable DiskCaps diskCaps;
+  private final List<DiskCap> diskCaps = new CopyOnWriteArrayList<>();
   private @Nullable Lan lan;
 
   public Rig(RigOptions options, Layout layout, String runName)
@@ -38,24 +44,20 @@ public final class Rig implements AutoCloseable {
     data = Files.createTempDirectory(Files.createDirectories(options.dir), "data").toAbsolutePath();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     if (Relaunch.hasOwnNetwork(layout)) {
-      Shell.run("ip link set lo up");
+      Shell.callLine("ip link set lo up");
     }
     if (layout.capped()) {
-      diskCaps = new DiskCaps(data);
       for (int node = 0; node < layout.slots(); node++) {
-        diskCaps.add();
+        diskCaps.add(
+            new DiskCap("steadytail-bench-" + ProcessHandle.current().pid() + "-" + node, data));
+        capDisk(node, 1);
       }
       lan = new Lan(children, layout.slots());
     }
   }
 
-  /** The checkout whose launcher starts the nodes. */
-  static Path home() {
-    return Path.of(System.getProperty("steadytail.home", ".")).toAbsolutePath();
-  }
-
   public static String launcher() {
-    return home().resolve("bin/steadytail").toString();
+    return Shell.STEADYTAIL.toString();
   }
 
   public Layout layout() {
@@ -66,8 +68,13 @@ public final class Rig implements AutoCloseable {
     return data;
   }
 
-  public DiskCaps diskCaps() {
-    return Objects.requireNonNull(diskCaps, "this rig has no caps");
+  /** Sets a node's caps, in each direction, to a share of the usual ones. */
+  public void capDisk(int node, double share) throws IOException {
+    diskCaps
+        .get(node)
+        .set(
+            Math.round(DISK_OPERATIONS_PER_SECOND * share),
+            Math.round(DISK_BYTES_PER_SECOND * share));
   }
 
   public Lan lan() {
@@ -90,7 +97,7 @@ public final class Rig implements AutoCloseable {
       throws IOException, InterruptedException {
     List<String> words = new ArrayList<>();
     if (layout.capped()) {
-      words.addAll(diskCaps().enter(node));
+      words.addAll(diskCaps.get(node).enter());
       words.addAll(lan().enter(node));
     }
     words.addAll(List.of("taskset", "-c", cores.ofNode(node)));
@@ -109,7 +116,7 @@ public final class Rig implements AutoCloseable {
   String runTool(List<String> command) throws IOException, InterruptedException {
     List<String> words = new ArrayList<>(List.of("nice", "-n", "10"));
     words.addAll(command);
-    return Shell.run(words);
+    return Shell.call(words);
   }
 
   public Optional<ProcessHandle> process(int node) {
@@ -125,13 +132,13 @@ public final class Rig implements AutoCloseable {
   }
 
   public static long residentBytes(ProcessHandle process) throws IOException {
-    String kib = Shell.field(Path.of("/proc/" + process.pid() + "/status"), "VmRSS");
+    String kib = Proc.field(Path.of("/proc/" + process.pid() + "/status"), "VmRSS");
     return 1024 * Long.parseLong(kib.replace(" kB", ""));
   }
 
   /** What the process has sent to the disk, by the kernel's count. */
   public static long writtenBytes(ProcessHandle process) throws IOException {
-    return Long.parseLong(Shell.field(Path.of("/proc/" + process.pid() + "/io"), "write_bytes"));
+    return Long.parseLong(Proc.field(Path.of("/proc/" + process.pid() + "/io"), "write_bytes"));
   }
 
   /** Fails if a node has ended without being told to. */
@@ -170,17 +177,17 @@ public final class Rig implements AutoCloseable {
 
   public void freeze(int node, boolean on) throws IOException, InterruptedException {
     String pid = Long.toString(process(node).orElseThrow().pid());
-    Shell.run(List.of("sh", "-c", "kill " + (on ? "-STOP " : "-CONT ") + pid));
+    Shell.call(List.of("sh", "-c", "kill " + (on ? "-STOP " : "-CONT ") + pid));
   }
 
   @Override
   public synchronized void close() {
     children.close();
     try {
-      if (diskCaps != null) {
-        diskCaps.close();
+      for (DiskCap cap : diskCaps) {
+        cap.close();
       }
-      Shell.run(List.of("rm", "-rf", data.toString()));
+      Shell.call(List.of("rm", "-rf", data.toString()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

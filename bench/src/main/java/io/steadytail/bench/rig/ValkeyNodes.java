@@ -1,6 +1,7 @@
 package io.steadytail.bench.rig;
 
 import io.steadytail.bench.load.Sweep;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,7 +25,7 @@ public final class ValkeyNodes {
     if (rig.layout().nodes() != 3 || rig.layout().capped()) {
       throw new IllegalArgumentException("Valkey runs only on the Side-by-side rig");
     }
-    Shell.run("valkey-server --version");
+    Shell.callLine("valkey-server --version");
     for (int node = 0; node < rig.layout().nodes(); node++) {
       start(node);
     }
@@ -79,7 +80,7 @@ public final class ValkeyNodes {
   private List<String> command(String verb, String... arguments) {
     List<String> words = new ArrayList<>(List.of("env"));
     rig.options().settings.forEach((k, v) -> words.add(k.toUpperCase(Locale.ROOT) + "=" + v));
-    words.add(Rig.home().resolve("bench/valkey/node").toString());
+    words.add(Shell.HOME.resolve("bench/valkey/node").toString());
     words.addAll(List.of(verb, "" + rig.options().port));
     words.addAll(List.of(arguments));
     return words;

@@ -22,10 +22,10 @@ final class Brownout implements Scenario {
       throw new IllegalArgumentException("brownout counts hedges, so it needs --via java");
     }
     stage.calm();
-    stage.rig.diskCaps().set(VICTIM, CUT);
+    stage.rig.capDisk(VICTIM, CUT);
     stage.mark("one disk at a tenth");
     stage.pass(stage.time(120, 40, 5));
-    stage.rig.diskCaps().set(VICTIM, 1);
+    stage.rig.capDisk(VICTIM, 1);
     stage.mark("restored");
     int recovered = stage.pass(stage.time(60, 20, 2));
     long failed = stage.between(0, recovered).failedReads();
@@ -90,7 +90,7 @@ final class Brownout implements Scenario {
 
   private static void setAll(Stage stage, double share) throws IOException {
     for (int node = 0; node < stage.nodeCount(); node++) {
-      stage.rig.diskCaps().set(node, share);
+      stage.rig.capDisk(node, share);
     }
   }
 }

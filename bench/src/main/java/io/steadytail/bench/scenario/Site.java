@@ -108,7 +108,7 @@ final class Site implements AutoCloseable {
 
   private void setCaps(double share) throws IOException {
     for (int node = 0; rig.layout().capped() && node < rig.layout().nodes(); node++) {
-      rig.diskCaps().set(node, share);
+      rig.capDisk(node, share);
     }
   }
 

@@ -2,6 +2,7 @@ package io.steadytail.faults.local;
 
 import io.steadytail.faults.history.Note;
 import io.steadytail.faults.load.Bursts;
+import io.steadytail.testkit.process.DiskCap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,9 +41,12 @@ final class BadDisks {
         .note(
             Note.Kind.FAULT,
             "SLOW " + nodes + " at " + operationsPerSecond + " operations a second");
-    try (var caps = new DiskCaps()) {
-      caps.add(nodes, operationsPerSecond, CAPPED_BYTES_PER_SECOND);
+    List<DiskCap> caps = new ArrayList<>();
+    try {
+      cap(nodes, operationsPerSecond, caps);
       rewriteAndRead(Duration.ofSeconds(8));
+    } finally {
+      lift(caps);
     }
   }
 
@@ -51,11 +55,30 @@ final class BadDisks {
     List<Server> nodes = outages.cluster().members();
     Duration length = Duration.ofSeconds(50);
     Thread churn = Thread.startVirtualThread(() -> bursts.churn(length));
-    try (var caps = new DiskCaps()) {
-      caps.add(nodes, 10_000, CAPPED_BYTES_PER_SECOND);
+    List<DiskCap> caps = new ArrayList<>();
+    try {
+      cap(nodes, 10_000, caps);
       new SheddingWatch(outages.recorder()).watch(nodes, length);
+    } finally {
+      lift(caps);
     }
     churn.join();
+  }
+
+  /** Each cap is added to {@code caps} as soon as it exists, so that a failure leaves none. */
+  private static void cap(List<Server> nodes, int operationsPerSecond, List<DiskCap> caps)
+      throws IOException, InterruptedException {
+    for (Server node : nodes) {
+      caps.add(new DiskCap("steadytail-faults-" + node.pid(), node.folder()));
+      caps.getLast().set(operationsPerSecond, CAPPED_BYTES_PER_SECOND);
+      caps.getLast().hold(ProcessHandle.of(node.pid()).orElseThrow());
+    }
+  }
+
+  private static void lift(List<DiskCap> caps) throws IOException {
+    for (DiskCap cap : caps) {
+      cap.close();
+    }
   }
 
   /** Only a read that takes its value from the rebuilt node can show a wrong copy there. */

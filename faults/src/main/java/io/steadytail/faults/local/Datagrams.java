@@ -2,6 +2,7 @@ package io.steadytail.faults.local;
 
 import io.steadytail.faults.history.Note;
 import io.steadytail.faults.load.Bursts;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,7 @@ record Datagrams(Outages outages, Bursts bursts) {
   void mangle() throws IOException, InterruptedException {
     int loss = List.of(1, 5, 20, 50).get(outages.random().nextInt(4));
     outages.recorder().note(Note.Kind.FAULT, "MANGLE with " + loss + "% lost");
-    Shell.run("sh", "-c", DELAY_LINE);
+    Shell.call("sh", "-c", DELAY_LINE);
     Firewall.treatDatagrams(
         List.of(
             Firewall.chance(30) + " counter dup to 127.0.0.1 device lo",
@@ -33,7 +34,7 @@ record Datagrams(Outages outages, Bursts bursts) {
     outages.kill();
     swarm.join();
     end();
-    Shell.run("tc", "qdisc", "del", "dev", "lo", "root");
+    Shell.call("tc", "qdisc", "del", "dev", "lo", "root");
   }
 
   /** All are lost, or those of one direction, or the large ones. Requests must stop failing. */

@@ -2,6 +2,7 @@ package io.steadytail.faults.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class Firewall {
         IntStream.rangeClosed(firstPort, lastPort)
             .mapToObj(port -> port + " : " + port)
             .collect(joining(", ", "ct mark set meta skgid map { ", " }"));
-    Shell.run(
+    Shell.call(
         "nft",
         """
         add table ip faults
@@ -61,7 +62,7 @@ public final class Firewall {
 
   /** Replaces the cut in force with the one planned. */
   void apply() throws IOException, InterruptedException {
-    Shell.run("nft", "flush chain ip faults in\n" + String.join("", rules));
+    Shell.call("nft", "flush chain ip faults in\n" + String.join("", rules));
     rules.clear();
   }
 
@@ -69,7 +70,7 @@ public final class Firewall {
   static void redirect(List<Server> wanted, Server reached)
       throws IOException, InterruptedException {
     for (Server node : wanted) {
-      Shell.run(
+      Shell.call(
           "nft",
           "add rule ip faults redirects meta l4proto { tcp, udp } th dport %d redirect to :%d"
               .formatted(node.port(), reached.port()));
@@ -77,12 +78,12 @@ public final class Firewall {
   }
 
   static void endRedirects() throws IOException, InterruptedException {
-    Shell.run("nft", "flush chain ip faults redirects");
+    Shell.call("nft", "flush chain ip faults redirects");
   }
 
   /** Replaces the rules that every datagram passes. */
   static void treatDatagrams(List<String> treatments) throws IOException, InterruptedException {
-    Shell.run(
+    Shell.call(
         "nft",
         treatments.stream()
             .map(rule -> "add rule ip faults datagrams meta l4proto udp " + rule + "\n")
@@ -95,7 +96,7 @@ public final class Firewall {
 
   static long packetsHit(String chain) throws IOException, InterruptedException {
     return Pattern.compile("packets (\\d+)")
-        .matcher(Shell.run("nft", "list chain ip faults " + chain))
+        .matcher(Shell.call("nft", "list chain ip faults " + chain))
         .results()
         .mapToLong(match -> Long.parseLong(match.group(1)))
         .sum();

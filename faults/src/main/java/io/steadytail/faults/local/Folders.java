@@ -1,5 +1,6 @@
 package io.steadytail.faults.local;
 
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -15,17 +16,17 @@ final class Folders {
   private Folders() {}
 
   static void delete(Path folder) throws IOException, InterruptedException {
-    Shell.run("rm", "-rf", folder.toString());
+    Shell.call("rm", "-rf", folder.toString());
   }
 
   static void copy(Path from, Path to) throws IOException, InterruptedException {
     delete(to);
-    Shell.run("cp", "-a", from.toString(), to.toString());
+    Shell.call("cp", "-a", from.toString(), to.toString());
   }
 
   static void replace(Path folder, Path copy) throws IOException, InterruptedException {
     delete(folder);
-    Shell.run("mv", copy.toString(), folder.toString());
+    Shell.call("mv", copy.toString(), folder.toString());
   }
 
   /** Damages any one file, and says how. */

@@ -1,6 +1,7 @@
 package io.steadytail.faults.local;
 
 import io.steadytail.faults.load.SignIn;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,11 +48,11 @@ public final class LocalCluster implements AutoCloseable {
     this.dir = dir;
     this.firstPort = firstPort;
     this.settings = new LinkedHashMap<>(settings);
-    if (build.equals(Shell.home())) { // An older build may not know the setting.
+    if (build.equals(Shell.HOME)) { // An older build may not know the setting.
       this.settings.putIfAbsent(SHARD_PORT_STEP, "100");
     }
     this.needs = needs;
-    sameWire = build.equals(Shell.home());
+    sameWire = build.equals(Shell.HOME);
     gateway = new Server("gateway", -1, firstPort + GATEWAY_OFFSET, dir, build);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
@@ -61,9 +62,9 @@ public final class LocalCluster implements AutoCloseable {
       Firewall.install(firstPort, gateway.port());
     }
     if (tls) {
-      Shell.run(Shell.steadytail("certs", "--out", path("certs"), "node=127.0.0.1"));
-      Shell.run(
-          Shell.steadytail(
+      Shell.call(Launcher.steadytail("certs", "--out", path("certs"), "node=127.0.0.1"));
+      Shell.call(
+          Launcher.steadytail(
               "user",
               USER,
               "admin",
@@ -110,7 +111,7 @@ public final class LocalCluster implements AutoCloseable {
         server == gateway
             ? gatewayArguments()
             : List.of("server", "--config", configure(server, further).toString());
-    List<String> command = Shell.steadytail(server.build(), arguments);
+    List<String> command = Launcher.steadytail(server.build(), arguments);
     everStarted.add(server);
     if (needs.contains(Need.CLOCKS) && server != gateway) {
       command = WrongClocks.withOwnClock(server, command);
@@ -140,7 +141,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<String> gatewayArguments() {
     var words = new ArrayList<>(connecting("gateway", "--port=" + gateway.port(), "--threads=2"));
-    if (tls && gateway.build().equals(Shell.home())) { // An older build asks for no sign-in.
+    if (tls && gateway.build().equals(Shell.HOME)) { // An older build asks for no sign-in.
       words.add("--allow-anonymous");
     }
     return words;
@@ -213,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   String admin(String... arguments) throws IOException, InterruptedException {
-    return Shell.run(Shell.steadytail(build, connecting(arguments)));
+    return Shell.call(Launcher.steadytail(build, connecting(arguments)));
   }
 
   private List<String> connecting(String... arguments) {

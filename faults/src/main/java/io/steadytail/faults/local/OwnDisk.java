@@ -1,5 +1,6 @@
 package io.steadytail.faults.local;
 
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,13 +16,13 @@ record OwnDisk(Server node) {
 
   void mount() throws IOException, InterruptedException {
     String image = node.file("image").toString();
-    Shell.run("mkfs.ext4", "-q", "-m0", "-N20000", "-Jsize=16", image, SIZE);
-    Shell.run("mount", "-oloop,discard", image, Files.createDirectory(root()).toString());
+    Shell.call("mkfs.ext4", "-q", "-m0", "-N20000", "-Jsize=16", image, SIZE);
+    Shell.call("mount", "-oloop,discard", image, Files.createDirectory(root()).toString());
   }
 
   /** Takes every free byte, which ext4 leaves with the file although the call fails. */
   void fill() throws IOException, InterruptedException {
-    Shell.run("sh", "-c", "! fallocate -l $0 \"$1\"", SIZE, filler().toString());
+    Shell.call("sh", "-c", "! fallocate -l $0 \"$1\"", SIZE, filler().toString());
   }
 
   void free() throws IOException {

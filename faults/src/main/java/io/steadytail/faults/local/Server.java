@@ -1,5 +1,6 @@
 package io.steadytail.faults.local;
 
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
@@ -73,7 +74,8 @@ public final class Server {
   public long bytesOnDisk() throws IOException, InterruptedException {
     // du complains, and goes on, if a file is removed under it.
     return Long.parseLong(
-        Shell.run("sh", "-c", "du -sB1 \"$0\" 2>/dev/null | cut -f1", folder().toString()).strip());
+        Shell.call("sh", "-c", "du -sB1 \"$0\" 2>/dev/null | cut -f1", folder().toString())
+            .strip());
   }
 
   Path build() {
@@ -140,23 +142,23 @@ public final class Server {
 
   void signal(String signal) throws IOException, InterruptedException {
     if (isRunning()) {
-      Shell.run("sh", "-c", "kill -" + signal + " " + pid());
+      Shell.call("sh", "-c", "kill -" + signal + " " + pid());
     }
   }
 
   /** Makes every write to a file fail, or lifts that. */
   void forbidWrites(boolean forbid) throws IOException, InterruptedException {
-    Shell.run("prlimit", "--pid", "" + pid(), "--fsize=" + (forbid ? "0:" : "unlimited:"));
+    Shell.call("prlimit", "--pid", "" + pid(), "--fsize=" + (forbid ? "0:" : "unlimited:"));
   }
 
   /** The cores that it may use, as a list for {@link #confine}. */
   String cores() throws IOException, InterruptedException {
-    return Shell.run("taskset", "-cp", "" + pid()).replaceAll(".*: ", "").strip();
+    return Shell.call("taskset", "-cp", "" + pid()).replaceAll(".*: ", "").strip();
   }
 
   void confine(String cores) throws IOException, InterruptedException {
     // It fails for a thread that has just ended, and is then repeated.
-    Shell.run("sh", "-c", "taskset -acp $0 $1 || taskset -acp $0 $1", cores, "" + pid());
+    Shell.call("sh", "-c", "taskset -acp $0 $1 || taskset -acp $0 $1", cores, "" + pid());
   }
 
   /** Sends SIGKILL, or SIGTERM, without waiting. */

@@ -3,6 +3,7 @@ package io.steadytail.faults.local;
 import io.steadytail.faults.history.Note;
 import io.steadytail.faults.history.Recorder;
 import io.steadytail.faults.load.Load;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -28,7 +29,7 @@ public record Upgrade(
     recorder.note(Note.Kind.FAULT, "MIXED with " + early + " on the new build");
     operator.stop(List.of(early), true);
     cluster.unpublish(early);
-    early.useBuild(Shell.home());
+    early.useBuild(Shell.HOME);
     cluster.start(early);
     Thread.sleep(SEALING_MILLIS);
     operator.awaitQuiet(early + " was upgraded alone");
@@ -37,7 +38,7 @@ public record Upgrade(
     recorder.note(Note.Kind.FAULT, "UPGRADE");
     operator.stop(cluster.members(), false);
     recorder.note(Note.Kind.UPGRADED, "no node of the older build runs");
-    cluster.useBuild(Shell.home());
+    cluster.useBuild(Shell.HOME);
     operator.start(cluster.members());
     operator.awaitHealthy();
     operator.stop(List.of(cluster.gateway()), false);
