@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store;
-import io.steadytail.replica.peer.Body;
-import io.steadytail.replica.peer.PeerMessage.Exchange;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,23 +39,6 @@ class RebuildTest {
     rebuild();
     assertThat(rig.a.store.stats().valueDiskReads() + rig.b.store.stats().valueDiskReads())
         .isLessThan(KEYS / 3);
-  }
-
-  @Test
-  void aSourceOfAnEarlierReleaseIsAskedForFewKeysAtATime() {
-    List<Exchange> refused = new ArrayList<>();
-    // Such a source treats a larger fetch just as it treats a hello.
-    rig.received =
-        message ->
-            message instanceof Exchange call
-                    && call.body() instanceof Body.Fetch fetch
-                    && fetch.keys().size() > Body.Fetch.FEW_KEYS
-                    && refused.add(call)
-                ? new Exchange(
-                    call.from(), call.partition(), call.call(), call.standing(), new Body.Hello())
-                : message;
-    rebuild();
-    assertThat(refused).hasSizeBetween(1, 24);
   }
 
   private void rebuild() {

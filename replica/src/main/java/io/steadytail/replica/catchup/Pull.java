@@ -13,7 +13,6 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
-import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayDeque;
@@ -35,6 +34,8 @@ final class Pull {
   private static final int FETCH_BYTES = 64 << 10;
 
   /** Only values so small that the calls would cost more than they do come many at a time. */
+  private static final int MANY_KEYS = 32;
+
   private static final int MANY_KEYS_BYTES = 16 << 10;
 
   private static final long BUSY_RETRY_NANOS = 2_000_000;
@@ -131,11 +132,9 @@ final class Pull {
     List<Item> tombstones = new ArrayList<>();
     List<Entry> values = new ArrayList<>();
     long bytes = 0;
-    Peer peer = partition.peer(source);
-    int mostKeys = peer == null ? Body.Fetch.FEW_KEYS : peer.keysPerFetch();
     while (!page.left().isEmpty()
-        && values.size() < mostKeys
-        && bytes < (values.size() < Body.Fetch.FEW_KEYS ? FETCH_BYTES : MANY_KEYS_BYTES)) {
+        && values.size() < Body.Fetch.MAX_KEYS
+        && bytes < (values.size() < MANY_KEYS ? FETCH_BYTES : MANY_KEYS_BYTES)) {
       Entry entry = page.left().remove();
       if (!lacks(entry)) {
         continue;
@@ -175,10 +174,6 @@ final class Pull {
         new Body.Fetch(values.stream().map(Entry::key).toList(), work),
         answer -> {
           if (answer == null || !(answer.body() instanceof Body.Items fetched)) {
-            Peer peer = answer == null ? null : partition.peer(source);
-            if (peer != null) {
-              peer.noteRefusedManyKeys();
-            }
             done.accept(null);
             return;
           }

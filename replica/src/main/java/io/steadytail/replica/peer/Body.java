@@ -35,9 +35,6 @@ public sealed interface Body {
   /** Asks for the current items of some keys. */
   record Fetch(List<byte[]> keys, Work work) implements Body {
     public static final int MAX_KEYS = 128;
-
-    /** The most that a node of an earlier release serves. It answers more with {@link Noted}. */
-    public static final int FEW_KEYS = 32;
   }
 
   /** Asks which versions of some keys the receiver holds. */

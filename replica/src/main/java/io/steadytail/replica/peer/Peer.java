@@ -47,7 +47,6 @@ public final class Peer implements Receiver {
   private @Nullable Pong pong;
   private @Nullable Position head;
   private long headNanos;
-  private boolean refusedManyKeys;
 
   private record Call(long deadlineNanos, Consumer<@Nullable PeerMessage> done) {}
 
@@ -119,15 +118,6 @@ public final class Peer implements Receiver {
     return position.equals(head) && loop.nowNanos() - headNanos < nanos;
   }
 
-  /** Until the link is made again, since the peer may then have been upgraded. */
-  public void noteRefusedManyKeys() {
-    refusedManyKeys = true;
-  }
-
-  public int keysPerFetch() {
-    return refusedManyKeys ? Body.Fetch.FEW_KEYS : Body.Fetch.MAX_KEYS;
-  }
-
   public boolean tell(Message message) {
     return link.send(message);
   }
@@ -161,7 +151,6 @@ public final class Peer implements Receiver {
 
   @Override
   public void onUp(Link up) {
-    refusedManyKeys = false;
     up.send(new Ping(self, loop.nowNanos()));
   }
 
