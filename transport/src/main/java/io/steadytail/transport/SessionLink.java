@@ -35,7 +35,7 @@ final class SessionLink implements Link, Flow.Listener {
   /** A shard that does not listen yet says no, and the client asks again. */
   void open() {
     UdpSocket socket = network.socket();
-    if (flow == null && socket != null) {
+    if (flow == null && socket != null && session.pass.allowsDatagrams()) {
       flow = new Flow(network, socket, session.pass, lane, session.client, true, this);
     }
     Receiver listener = network.listener();

@@ -16,7 +16,12 @@ sealed interface TrunkMessage extends Message {
    * @param secret the source of the datagrams' keys, or empty without TLS
    * @param datagramBytes the most that one may have, or zero if the node takes none
    */
-  record Pass(long session, byte[] secret, int datagramBytes) implements TrunkMessage {}
+  record Pass(long session, byte[] secret, int datagramBytes) implements TrunkMessage {
+    /** The client chooses its segments' size, and a tiny one leaves no room past the header. */
+    boolean allowsDatagrams() {
+      return datagramBytes > 2 * Flow.HEADER_BYTES;
+    }
+  }
 
   /** From the client, a wish to use a lane. From the node, whether it may. */
   record Lane(int lane, boolean open) implements TrunkMessage {}
