@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.steadytail.core.Item;
 import io.steadytail.core.Loop;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Link;
@@ -36,6 +39,7 @@ final class ScriptedReplica implements Receiver {
   long floor;
   boolean sealed;
   boolean dropsHedges;
+  boolean losesAnswers;
   long diskReads;
   long missesLeftOut;
   long nowMillis = 5_000;
@@ -53,6 +57,7 @@ final class ScriptedReplica implements Receiver {
   private final IntFunction<ScriptedReplica> peers;
   private final LoadMeter meter;
   private final Map<String, Item> items = new HashMap<>();
+  private final Map<List<Long>, Seen> receipts = new HashMap<>();
 
   ScriptedReplica(Loop loop, IntFunction<ScriptedReplica> peers) {
     this.loop = loop;
@@ -110,6 +115,9 @@ final class ScriptedReplica implements Receiver {
           link.send(new Reply.Declined(settle.id(), reason));
       case Request.Scan scan when reason != null ->
           link.send(new Reply.Declined(scan.id(), reason));
+      case Request.Change change when reason != null ->
+          link.send(new Reply.Declined(change.id(), reason));
+      case Request.Change change -> after(syncNanos.getAsLong(), () -> propose(link, change));
       case Request.Read read -> {
         boolean wanted = read.want() == Want.VALUE;
         long wait = wanted && !caches.test(read.key()) ? diskNanos.getAsLong() : 0;
@@ -159,6 +167,30 @@ final class ScriptedReplica implements Receiver {
       case Request.Scan scan -> link.send(list(scan));
       case Request.Latency _ -> {}
     }
+  }
+
+  /** Stands for a whole round, which nothing disturbs. Node 1 keeps the receipts of all. */
+  private void propose(Link link, Request.Change change) {
+    Seen seen =
+        peers
+            .apply(1)
+            .receipts
+            .computeIfAbsent(List.of(change.coordinator(), change.number()), _ -> apply(change));
+    if (!losesAnswers) {
+      link.send(new Reply.Changed(change.id(), seen));
+    }
+  }
+
+  private Seen apply(Request.Change change) {
+    Item base = item(change.key());
+    Version from = base.version();
+    Content found = Content.of(base.value(), base.expiresAtMillis());
+    Content result = Commands.apply(change.commands(), found, nowMillis).result();
+    Version next = new Version(from.counter(), from.writer(), from.step() + 2);
+    for (int node = 1; node <= 3; node++) {
+      peers.apply(node).store(new Item(base.key(), next, result.expiresAtMillis(), result.value()));
+    }
+    return Seen.of(change.commands(), found, nowMillis, from.equals(change.mark())).forReceipt();
   }
 
   private void storeThen(Item item, Runnable then) {

@@ -5,5 +5,8 @@ public final class Limits {
   public static final int MAX_KEY_BYTES = 1024;
   public static final int MAX_VALUE_BYTES = 4 << 20;
 
+  /** Of a value that a conditional write finds or leaves. It is stored again with the receipts. */
+  public static final int MAX_CHANGED_VALUE_BYTES = 1 << 20;
+
   private Limits() {}
 }

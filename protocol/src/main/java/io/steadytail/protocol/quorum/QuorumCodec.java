@@ -1,15 +1,18 @@
 package io.steadytail.protocol.quorum;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.protocol.change.ChangeWire;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Wire;
+import io.steadytail.protocol.quorum.Reply.Changed;
 import io.steadytail.protocol.quorum.Reply.Declined;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Reply.Keys;
 import io.steadytail.protocol.quorum.Reply.Listed;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Reply.Stored;
+import io.steadytail.protocol.quorum.Request.Change;
 import io.steadytail.protocol.quorum.Request.Latency;
 import io.steadytail.protocol.quorum.Request.Read;
 import io.steadytail.protocol.quorum.Request.Scan;
@@ -26,10 +29,12 @@ public final class QuorumCodec implements Codec {
   private static final int WRITE = 3;
   private static final int SCAN = 4;
   private static final int LATENCY = 5;
+  private static final int CHANGE = 6;
   private static final int HELD = 16;
   private static final int STORED = 17;
   private static final int KEYS = 18;
   private static final int DECLINED = 19;
+  private static final int CHANGED = 20;
 
   // A read's want, hedge and background share one byte.
   private static final int WANT_MASK = 0x3f;
@@ -51,7 +56,7 @@ public final class QuorumCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return (type >= READ && type <= LATENCY) || (type >= HELD && type <= DECLINED);
+    return (type >= READ && type <= CHANGE) || (type >= HELD && type <= CHANGED);
   }
 
   @Override
@@ -71,6 +76,9 @@ public final class QuorumCodec implements Codec {
         Wire.writeVersion(out, settle.version());
         out.writeInt(settle.holder());
       }
+      case Change change -> writeChange(out.writeByte(CHANGE), change);
+      case Changed changed ->
+          ChangeWire.writeSeen(out.writeByte(CHANGED).writeLong(changed.id()), changed.seen());
       case Scan scan -> {
         out.writeByte(SCAN).writeLong(scan.id()).writeInt(scan.partition());
         out.writeLong(scan.fromPlace()).writeInt(scan.limit());
@@ -94,6 +102,8 @@ public final class QuorumCodec implements Codec {
       case SETTLE ->
           new Settle(in.readLong(), Wire.readKey(in), Wire.readVersion(in), in.readInt());
       case WRITE -> new Write(in.readLong(), Wire.readItem(in), in.readInt(), in.readBoolean());
+      case CHANGE -> readChange(in);
+      case CHANGED -> new Changed(in.readLong(), ChangeWire.readSeen(in));
       case SCAN -> readScan(in);
       case LATENCY -> new Latency(notNegative(in.readInt(), "latency"));
       case HELD -> readHeld(in);
@@ -129,6 +139,26 @@ public final class QuorumCodec implements Codec {
         (flags & BACKGROUND) != 0,
         notNegative(in.readInt(), "budget"),
         notNegative(in.readInt(), "wait for the disk"));
+  }
+
+  private static void writeChange(ByteBuf out, Change change) {
+    Wire.writeKey(out.writeLong(change.id()), change.key());
+    out.writeLong(change.coordinator()).writeLong(change.number());
+    Wire.writeVersion(out, change.mark());
+    ChangeWire.writeCommands(out.writeInt(change.era()), change.commands());
+    out.writeInt(change.budgetMicros());
+  }
+
+  private static Change readChange(ByteBuf in) {
+    return new Change(
+        in.readLong(),
+        Wire.readKey(in),
+        in.readLong(),
+        in.readLong(),
+        Wire.readVersion(in),
+        in.readInt(),
+        ChangeWire.readCommands(in),
+        notNegative(in.readInt(), "budget"));
   }
 
   private static Scan readScan(ByteBuf in) {

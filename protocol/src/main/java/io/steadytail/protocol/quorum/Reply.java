@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Unhurried;
@@ -42,6 +43,19 @@ public sealed interface Reply extends Message {
   /** The replica durably holds the written version, or a newer one. */
   record Stored(long id, Stamp stamp) implements Reply, Stamped, Unhurried {}
 
+  /** The request has been applied, once, and two replicas durably hold its result or a newer. */
+  record Changed(long id, Seen seen) implements Reply, Bulky {
+    @Override
+    public byte @Nullable [] value() {
+      return seen.content().value();
+    }
+
+    @Override
+    public Changed withValue(byte[] whole) {
+      return new Changed(id, seen.withValue(whole));
+    }
+  }
+
   /** Every key, tombstones included, from the place asked for up to {@code nextPlace}. */
   record Keys(long id, Stamp stamp, List<Listed> keys, long nextPlace) implements Reply, Stamped {
     public static final long END = 1L << 48;
@@ -68,7 +82,7 @@ public sealed interface Reply extends Message {
     BUSY,
     DISK_FULL,
     INDEX_FULL,
-    /** The write is based on replies from too long ago (R7). Retrying it can't help. */
+    /** The write is based on replies from too long ago (R7, C6). Retrying it can't help. */
     OLD_ERA,
     /** The version is implausibly far above the key's. */
     BAD_VERSION,

@@ -2,8 +2,11 @@ package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** From a coordinator to the shard that holds a key. The reply repeats the id. */
@@ -70,6 +73,42 @@ public sealed interface Request extends Message {
     public Write withValue(byte[] whole) {
       return new Write(
           id, new Item(item.key(), item.version(), item.expiresAtMillis(), whole), era, prompt);
+    }
+  }
+
+  /**
+   * A conditional write, for this replica to propose (C3). Answered by {@link Reply.Changed}.
+   *
+   * @param coordinator new at each start
+   * @param number rises with each of that coordinator's requests. A repeat keeps it
+   * @param mark the version that the coordinator read first
+   * @param era the lowest among that read's replies
+   * @param commands applied together, in order. The value that the last one puts may travel apart
+   * @param budgetMicros how long the coordinator will still wait
+   */
+  record Change(
+      long id,
+      byte[] key,
+      long coordinator,
+      long number,
+      Version mark,
+      int era,
+      List<Command> commands,
+      int budgetMicros)
+      implements Request, Bulky {
+    @Override
+    public byte @Nullable [] value() {
+      return commands.getLast() instanceof Command.Put put ? put.value() : null;
+    }
+
+    @Override
+    public Change withValue(byte[] whole) {
+      if (!(commands.getLast() instanceof Command.Put put)) {
+        throw new IllegalArgumentException("a value came for commands that take none");
+      }
+      List<Command> all = new ArrayList<>(commands.subList(0, commands.size() - 1));
+      all.add(new Command.Put(whole, put.life(), put.when(), put.expected(), put.returnsOld()));
+      return new Change(id, key, coordinator, number, mark, era, all, budgetMicros);
     }
   }
 

@@ -52,6 +52,7 @@ public final class Desk implements Inbox.Server {
     switch (request) {
       case Request.Read _, Request.Write _, Request.Settle _, Request.Scan _ ->
           inbox.add(link, request);
+      case Request.Change change -> Holdups.decline(link, change.id(), Reply.Reason.ABSTAINS);
       case Request.Latency latency -> shard.pacer().reportClientLatency(latency.micros());
     }
   }

@@ -1,0 +1,128 @@
+package io.steadytail.protocol.change;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.core.Limits;
+import io.steadytail.protocol.change.Command.Add;
+import io.steadytail.protocol.change.Command.AddDecimal;
+import io.steadytail.protocol.change.Command.Append;
+import io.steadytail.protocol.change.Command.Delete;
+import io.steadytail.protocol.change.Command.Expire;
+import io.steadytail.protocol.change.Command.Look;
+import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.net.Wire;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** The bytes of commands and of {@link Seen}. The latter are also stored, in receipts. */
+public final class ChangeWire {
+  private static final int LOOK = 0;
+  private static final int PUT = 1;
+  private static final int DELETE = 2;
+  private static final int EXPIRE = 3;
+  private static final int ADD = 4;
+  private static final int ADD_DECIMAL = 5;
+  private static final int APPEND = 6;
+
+  private static final When[] WHENS = When.values();
+  private static final Life.Kind[] LIVES = Life.Kind.values();
+
+  private ChangeWire() {}
+
+  public static void writeCommands(ByteBuf out, List<Command> commands) {
+    Wire.writeList(out, commands, ChangeWire::write);
+  }
+
+  public static List<Command> readCommands(ByteBuf in) {
+    List<Command> commands = Wire.readList(in, ChangeWire::read);
+    if (commands.isEmpty() || !Commands.fit(commands)) {
+      throw new IllegalArgumentException("a request can't hold these commands");
+    }
+    return commands;
+  }
+
+  public static void writeSeen(ByteBuf out, Seen seen) {
+    Content content = seen.content();
+    Wire.writeValue(out, content.value());
+    out.writeInt(content.valueBytes()).writeLong(content.expiresAtMillis());
+    out.writeLong(seen.nowMillis()).writeBoolean(seen.asRead());
+  }
+
+  public static Seen readSeen(ByteBuf in) {
+    var content = new Content(Wire.readValue(in), in.readInt(), in.readLong());
+    if (content.valueBytes() < -1 || content.valueBytes() > Limits.MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException("impossible length " + content.valueBytes());
+    }
+    return new Seen(content, in.readLong(), in.readBoolean());
+  }
+
+  private static void write(ByteBuf out, Command command) {
+    switch (command) {
+      case Look look -> out.writeByte(LOOK).writeBoolean(look.readsValue());
+      case Put put -> {
+        Wire.writeValue(out.writeByte(PUT), put.value());
+        writeLife(out, put.life());
+        Wire.writeValue(out.writeByte(put.when().ordinal()), put.expected());
+        out.writeBoolean(put.returnsOld());
+      }
+      case Delete delete -> {
+        Wire.writeValue(out.writeByte(DELETE), delete.expected());
+        out.writeBoolean(delete.returnsOld());
+      }
+      case Expire expire -> {
+        writeLife(out.writeByte(EXPIRE), expire.life());
+        out.writeByte(expire.conditions()).writeBoolean(expire.returnsOld());
+      }
+      case Add add -> out.writeByte(ADD).writeLong(add.amount());
+      case AddDecimal add ->
+          Wire.writeValue(out.writeByte(ADD_DECIMAL), add.amount().toString().getBytes(ISO_8859_1));
+      case Append append -> Wire.writeValue(out.writeByte(APPEND), append.suffix());
+    }
+  }
+
+  private static Command read(ByteBuf in) {
+    int type = in.readUnsignedByte();
+    return switch (type) {
+      case LOOK -> new Look(in.readBoolean());
+      case PUT ->
+          new Put(
+              readOperand(in),
+              readLife(in),
+              WHENS[in.readUnsignedByte()],
+              Wire.readValue(in),
+              in.readBoolean());
+      case DELETE -> new Delete(Wire.readValue(in), in.readBoolean());
+      case EXPIRE -> new Expire(readLife(in), in.readUnsignedByte(), in.readBoolean());
+      case ADD -> new Add(in.readLong());
+      case ADD_DECIMAL -> new AddDecimal(readDecimal(in));
+      case APPEND -> new Append(readOperand(in));
+      default -> throw new IllegalArgumentException("unknown command " + type);
+    };
+  }
+
+  private static void writeLife(ByteBuf out, Life life) {
+    out.writeByte(life.kind().ordinal()).writeLong(life.millis());
+  }
+
+  private static Life readLife(ByteBuf in) {
+    return new Life(LIVES[in.readUnsignedByte()], in.readLong());
+  }
+
+  private static BigDecimal readDecimal(ByteBuf in) {
+    BigDecimal number = Numbers.decimal(readOperand(in));
+    if (number == null) {
+      throw new IllegalArgumentException("an amount is no number in range");
+    }
+    return number;
+  }
+
+  private static byte[] readOperand(ByteBuf in) {
+    byte[] bytes = Wire.readValue(in);
+    if (bytes == null) {
+      throw new IllegalArgumentException("a command lacks its operand");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,134 @@
+package io.steadytail.protocol.change;
+
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a conditional write. {@link Commands#apply} gives each its meaning. */
+public sealed interface Command {
+  /** Whether its effect or its caller needs the bytes of the value that it finds. */
+  boolean readsValue();
+
+  /** The size of its operands. */
+  default int bytes() {
+    return 0;
+  }
+
+  /** How much of a request's {@link Commands#MAX_WEIGHT} it takes. */
+  default int weight() {
+    return 1;
+  }
+
+  /** Whether it may take room, which a full node refuses. */
+  default boolean mayGrow() {
+    return true;
+  }
+
+  /** When a value is set. */
+  enum When {
+    ALWAYS,
+    ABSENT,
+    PRESENT
+  }
+
+  /** Changes nothing. */
+  record Look(boolean readsValue) implements Command {
+    @Override
+    public boolean mayGrow() {
+      return false;
+    }
+  }
+
+  /**
+   * Replaces the value.
+   *
+   * @param expected if not null, the value that the key must have
+   * @param returnsOld whether the caller wants the value that it found
+   */
+  record Put(byte[] value, Life life, When when, byte @Nullable [] expected, boolean returnsOld)
+      implements Command {
+    @Override
+    public boolean readsValue() {
+      return returnsOld || expected != null;
+    }
+
+    @Override
+    public int bytes() {
+      return value.length + (expected == null ? 0 : expected.length);
+    }
+  }
+
+  /** Removes the key, if it has the {@code expected} value or none is given. */
+  record Delete(byte @Nullable [] expected, boolean returnsOld) implements Command {
+    @Override
+    public boolean readsValue() {
+      return returnsOld || expected != null;
+    }
+
+    @Override
+    public int bytes() {
+      return expected == null ? 0 : expected.length;
+    }
+
+    @Override
+    public boolean mayGrow() {
+      return false;
+    }
+  }
+
+  /**
+   * Gives a key that exists another expiry.
+   *
+   * @param conditions the sum of those below that must hold. No expiry counts as the latest
+   */
+  record Expire(Life life, int conditions, boolean returnsOld) implements Command {
+    public static final int IF_ENDLESS = 1;
+    public static final int IF_EXPIRING = 2;
+    public static final int IF_LATER = 4;
+    public static final int IF_SOONER = 8;
+
+    @Override
+    public boolean readsValue() {
+      return returnsOld;
+    }
+  }
+
+  /** Adds to a signed 64-bit integer in decimal digits. An absent key counts as zero. */
+  record Add(long amount) implements Command {
+    @Override
+    public boolean readsValue() {
+      return true;
+    }
+  }
+
+  /** The same for a number with a fraction, within the range of {@link Numbers#decimal}. */
+  record AddDecimal(BigDecimal amount) implements Command {
+    @Override
+    public boolean readsValue() {
+      return true;
+    }
+
+    @Override
+    public int bytes() {
+      return amount.precision();
+    }
+  }
+
+  /** Adds bytes at the end. An absent key counts as empty. */
+  record Append(byte[] suffix) implements Command {
+    @Override
+    public boolean readsValue() {
+      return false;
+    }
+
+    @Override
+    public int bytes() {
+      return suffix.length;
+    }
+
+    /** Each one copies the whole value, on a replica's loop. */
+    @Override
+    public int weight() {
+      return 32;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.steadytail.protocol.change;
+
+import io.steadytail.core.Limits;
+import io.steadytail.protocol.change.Answer.Status;
+import io.steadytail.protocol.change.Command.Add;
+import io.steadytail.protocol.change.Command.AddDecimal;
+import io.steadytail.protocol.change.Command.Append;
+import io.steadytail.protocol.change.Command.Delete;
+import io.steadytail.protocol.change.Command.Expire;
+import io.steadytail.protocol.change.Command.Look;
+import io.steadytail.protocol.change.Command.Put;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What commands do to a key. It is a pure function: the proposer runs it for the result, and the
+ * coordinator runs it again, on what the proposer {@link Seen saw}, for the answers.
+ */
+public final class Commands {
+  /** Of the commands in one request. Most weigh one. */
+  public static final int MAX_WEIGHT = 1024;
+
+  /** Of the operands in one request. */
+  public static final int MAX_BYTES = Limits.MAX_VALUE_BYTES;
+
+  /**
+   * The outcome of a list of commands.
+   *
+   * @param result the very same object as the base, unless some command is done
+   */
+  public record Applied(List<Answer> answers, Content result) {
+    public boolean changes() {
+      return answers.stream().anyMatch(Answer::isDone);
+    }
+  }
+
+  private Commands() {}
+
+  public static boolean readValue(List<Command> commands) {
+    return commands.stream().anyMatch(Command::readsValue);
+  }
+
+  public static int weight(List<Command> commands) {
+    return commands.stream().mapToInt(Command::weight).sum();
+  }
+
+  /** Whether one request can hold them. */
+  public static boolean fit(List<Command> commands) {
+    return weight(commands) <= MAX_WEIGHT && bytes(commands) <= MAX_BYTES;
+  }
+
+  public static long bytes(List<Command> commands) {
+    long bytes = 0;
+    for (Command command : commands) {
+      bytes += command.bytes();
+    }
+    return bytes;
+  }
+
+  /**
+   * Runs commands in order, all at one instant. One that fails changes nothing, and the rest go on.
+   *
+   * @param base counts as live whatever its expiry, since only C8 says when a key has expired
+   */
+  public static Applied apply(List<Command> commands, Content base, long nowMillis) {
+    List<Answer> answers = new ArrayList<>(commands.size());
+    Content content = base;
+    for (Command command : commands) {
+      Answer answer = new Step(content, nowMillis).run(command);
+      answers.add(answer);
+      content = answer.after();
+    }
+    return new Applied(answers, content);
+  }
+
+  private record Step(Content before, long now) {
+    Answer run(Command command) {
+      return switch (command) {
+        case Look unused -> not(Status.SKIPPED);
+        case Put put ->
+            allows(put) ? live(Content.of(put.value(), 0), put.life()) : not(Status.SKIPPED);
+        case Delete delete ->
+            before.exists() && has(delete.expected()) ? done(Content.ABSENT) : not(Status.SKIPPED);
+        case Expire expire -> allows(expire) ? live(before, expire.life()) : not(Status.SKIPPED);
+        case Add add -> add(add.amount());
+        case AddDecimal add -> add(add.amount());
+        case Append append -> append(append.suffix());
+      };
+    }
+
+    private boolean allows(Put put) {
+      return has(put.expected())
+          && switch (put.when()) {
+            case ALWAYS -> true;
+            case ABSENT -> !before.exists();
+            case PRESENT -> before.exists();
+          };
+    }
+
+    private boolean allows(Expire expire) {
+      long at = expire.life().expiresAtMillis(before.expiresAtMillis(), now);
+      // Less one, "never" is the greatest unsigned number.
+      int order = Long.compareUnsigned(at - 1, before.expiresAtMillis() - 1);
+      int met =
+          (before.expires() ? Expire.IF_EXPIRING : Expire.IF_ENDLESS)
+              | (order > 0 ? Expire.IF_LATER : 0)
+              | (order < 0 ? Expire.IF_SOONER : 0);
+      return before.exists() && (expire.conditions() & ~met) == 0;
+    }
+
+    private boolean has(byte @Nullable [] expected) {
+      return expected == null || (before.exists() && Arrays.equals(value(), expected));
+    }
+
+    private Answer add(long amount) {
+      Long old = before.exists() ? Numbers.integer(value()) : Long.valueOf(0);
+      if (old == null) {
+        return not(Status.NOT_AN_INTEGER);
+      }
+      try {
+        return rewrite(Numbers.bytes(Math.addExact(old, amount)));
+      } catch (ArithmeticException e) {
+        return not(Status.OVERFLOW);
+      }
+    }
+
+    private Answer add(BigDecimal amount) {
+      BigDecimal old = before.exists() ? Numbers.decimal(value()) : BigDecimal.ZERO;
+      if (old == null) {
+        return not(Status.NOT_A_NUMBER);
+      }
+      BigDecimal sum = old.add(amount);
+      return Numbers.isInRange(sum) ? rewrite(Numbers.bytes(sum)) : not(Status.OVERFLOW);
+    }
+
+    private Answer append(byte[] suffix) {
+      if (!before.exists()) {
+        return rewrite(suffix);
+      }
+      int bytes = before.valueBytes() + suffix.length;
+      if (before.value() == null || bytes > Limits.MAX_CHANGED_VALUE_BYTES) {
+        return done(new Content(null, bytes, before.expiresAtMillis()));
+      }
+      byte[] joined = Arrays.copyOf(before.value(), bytes);
+      System.arraycopy(suffix, 0, joined, before.valueBytes(), suffix.length);
+      return rewrite(joined);
+    }
+
+    /** A new expiry that has passed already removes the key. */
+    private Answer live(Content content, Life life) {
+      long at = life.expiresAtMillis(before.expiresAtMillis(), now);
+      var after = new Content(content.value(), content.valueBytes(), at);
+      boolean over = life.kind() != Life.Kind.KEEP && after.expires() && at <= now;
+      return done(over ? Content.ABSENT : after);
+    }
+
+    private byte[] value() {
+      return Objects.requireNonNull(before.value(), "a command that reads the value is given it");
+    }
+
+    private Answer rewrite(byte[] value) {
+      return done(Content.of(value, before.expiresAtMillis()));
+    }
+
+    private Answer done(Content after) {
+      return Math.max(before.valueBytes(), after.valueBytes()) > Limits.MAX_CHANGED_VALUE_BYTES
+          ? not(Status.TOO_LARGE)
+          : new Answer(Status.DONE, before, after, now);
+    }
+
+    private Answer not(Status status) {
+      return new Answer(status, before, before, now);
+    }
+  }
+}

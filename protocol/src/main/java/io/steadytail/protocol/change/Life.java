@@ -1,0 +1,36 @@
+package io.steadytail.protocol.change;
+
+import io.steadytail.core.Item;
+
+/** The expiry that a command gives a key. */
+public record Life(Kind kind, long millis) {
+  public static final Life KEEP = new Life(Kind.KEEP, 0);
+  public static final Life ENDLESS = new Life(Kind.ENDLESS, 0);
+
+  /** What {@code millis} means. */
+  public enum Kind {
+    KEEP,
+    ENDLESS,
+    AFTER,
+    AT
+  }
+
+  public static Life after(long millis) {
+    return new Life(Kind.AFTER, millis);
+  }
+
+  public static Life at(long unixMillis) {
+    return new Life(Kind.AT, unixMillis);
+  }
+
+  /** A time is never zero, which would mean "never". */
+  public long expiresAtMillis(long keptMillis, long nowMillis) {
+    long now = Math.max(0, nowMillis);
+    return switch (kind) {
+      case KEEP -> keptMillis;
+      case ENDLESS -> Item.NEVER;
+      case AFTER -> Math.max(1, now + Math.min(millis, Long.MAX_VALUE - now));
+      case AT -> Math.max(1, millis);
+    };
+  }
+}
