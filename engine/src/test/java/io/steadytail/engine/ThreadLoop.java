@@ -13,14 +13,14 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A loop on a real thread, for tests on real files. */
-final class ThreadLoop implements Loop, AutoCloseable {
+public final class ThreadLoop implements Loop, AutoCloseable {
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   private final SplittableRandom random = new SplittableRandom();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   /** Starts an operation on the loop, and waits for its completion. */
-  <T> T await(Consumer<Completion<T>> operation) {
+  public <T> T await(Consumer<Completion<T>> operation) {
     var result = new CompletableFuture<T>();
     var completion =
         new Completion<T>() {
@@ -39,7 +39,7 @@ final class ThreadLoop implements Loop, AutoCloseable {
     return result.join();
   }
 
-  <T> T call(Supplier<T> task) {
+  public <T> T call(Supplier<T> task) {
     return await(done -> done.succeeded(task.get()));
   }
 

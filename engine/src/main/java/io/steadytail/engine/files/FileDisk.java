@@ -158,7 +158,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private void startRing(Readiness readiness) {
     try {
-      ring = new Ring(loop, readiness);
+      ring = new Ring(loop, new Linux(), readiness);
     } catch (IOException refusal) {
       LOG.info("No io_uring, so threads read {}: {}", folder, refusal.getMessage());
     }

@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 
 /** The system calls that the JDK doesn't offer, for Linux on x86-64 and ARM64. */
-final class Linux {
+class Linux {
   static final int EINTR = 4;
   static final int EAGAIN = 11;
 

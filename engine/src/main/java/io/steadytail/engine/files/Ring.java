@@ -33,7 +33,7 @@ final class Ring {
   /** Holding the buffer keeps the collector from freeing it under the kernel. */
   private record Request(MemorySegment buffer, Completion<Integer> done, Runnable declined) {}
 
-  private final Linux linux = new Linux();
+  private final Linux linux;
   private final @Nullable Request[] inFlight = new Request[ENTRIES];
   private final int[] freeSlots = new int[ENTRIES];
   private final Loop loop;
@@ -54,7 +54,8 @@ final class Ring {
   private boolean closed;
 
   /** Call it, and every method, on the loop. */
-  Ring(Loop loop, Readiness readiness) throws IOException {
+  Ring(Loop loop, Linux linux, Readiness readiness) throws IOException {
+    this.linux = linux;
     this.loop = loop;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment parameters = arena.allocate(120, Long.BYTES);
