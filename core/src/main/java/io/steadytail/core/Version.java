@@ -9,7 +9,7 @@ package io.steadytail.core;
  * @param writer breaks ties; a coordinator never uses one twice
  * @param step odd for the tombstone that expiry leaves; even steps are kept for read-modify-write
  */
-public record Version(long counter, long writer, int step) implements Comparable<Version> {
+public record Version(long counter, long writer, long step) implements Comparable<Version> {
   /** Ranks below every written version. */
   public static final Version ABSENT = new Version(0, 0, 0);
 
@@ -40,6 +40,6 @@ public record Version(long counter, long writer, int step) implements Comparable
     }
     return writer != other.writer
         ? Long.compare(writer, other.writer)
-        : Integer.compare(step, other.step);
+        : Long.compare(step, other.step);
   }
 }

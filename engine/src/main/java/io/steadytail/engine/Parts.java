@@ -77,9 +77,9 @@ final class Parts {
   EngineStats stats() {
     var counters = device.counters;
     return new EngineStats(
-        index.tally.values(),
-        index.tally.tombstones(),
-        index.tally.liveBytes(),
+        index.tally.values() - index.hidden.values(),
+        index.tally.tombstones() - index.hidden.tombstones(),
+        index.tally.liveBytes() - index.hidden.liveBytes(),
         segments.sizeBytes() + space.blankBytes() + runs.sizeBytes() + catalog.files.sizeBytes(),
         cleaner.excessBytes(),
         runs.tailBytes(),

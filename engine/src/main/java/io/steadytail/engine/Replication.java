@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What keeps a {@link Store} equal to its peers: its history, copies, purges and states. */
@@ -104,11 +107,37 @@ public final class Replication {
    * how many. A crash may bring one back, but never anything that it covered (R7).
    */
   public int purgeTombstones(int partition, long upToSequence, int limit) {
-    var removals = new ArrayList<Change>();
-    index.walkTombstones(
+    return purgeTombstones(partition, upToSequence, limit, _ -> true);
+  }
+
+  /**
+   * The same, for those that pass a test. The test may look keys up, but not list or change any.
+   */
+  public int purgeTombstones(int partition, long upToSequence, int limit, Predicate<Entry> may) {
+    return remove(
+        partition, limit, may, visitor -> index.walkTombstones(partition, upToSequence, visitor));
+  }
+
+  /** The same for values too, which suits {@link Records}. */
+  public int purge(int partition, long upToSequence, int limit, Predicate<Entry> may) {
+    return remove(
         partition,
-        upToSequence,
-        ref -> removals.size() < limit && removals.add(writes.removal(partition, ref)));
+        limit,
+        may,
+        visitor ->
+            index.walk(
+                partition, 0, ref -> entries.sequence(ref) <= upToSequence && visitor.test(ref)));
+  }
+
+  private int remove(int partition, int limit, Predicate<Entry> may, Consumer<IntPredicate> walk) {
+    var removals = new ArrayList<Change>();
+    walk.accept(
+        ref -> {
+          if (removals.size() < limit && may.test(entries.entry(ref, entries.key(ref)))) {
+            removals.add(writes.removal(partition, ref));
+          }
+          return removals.size() < limit;
+        });
     removals.forEach(writes::remove);
     return removals.size();
   }
@@ -120,7 +149,7 @@ public final class Replication {
     return !parts.supply.isShort();
   }
 
-  /** Removes all of a partition's items, accepted ones included, but not its state. */
+  /** Removes all of a partition's items and records, accepted ones too, but not its state. */
   public void drop(int partition) {
     writes.drop(partition);
     upkeep.sweepDropped();

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Changes become durable in the order of the calls: a crash keeps a prefix of them. Lookups show
  * an item only once it is durable (R2), but stop showing a removed one at once.
+ *
+ * <p>Wherever a partition is named, it may be a hidden one: see {@link Records}.
  */
 public interface Store {
   @Nullable Entry get(int partition, byte[] key);

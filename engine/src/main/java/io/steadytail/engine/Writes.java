@@ -8,7 +8,6 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
 import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Change;
-import io.steadytail.engine.format.ChangeCodec;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
@@ -54,7 +53,7 @@ final class Writes {
     Invariant.check(
         key.length <= Limits.MAX_KEY_BYTES
             && valueBytes <= Limits.MAX_VALUE_BYTES
-            && partition < ChangeCodec.MAX_PARTITIONS,
+            && partition < Records.END,
         "items are within the limits");
     long hash = KeyOrder.hash(key);
     Change.Put earlier = pending.get(partition, hash, key);
@@ -102,6 +101,7 @@ final class Writes {
 
   void drop(int partition) {
     pending.drop(partition, lastSequence);
+    pending.drop(Records.of(partition), lastSequence);
     remove(new Change.Drop(partition));
   }
 

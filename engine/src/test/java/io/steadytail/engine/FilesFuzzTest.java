@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Without {@code JAZZER_FUZZ=1}, only the seeds run. */
 class FilesFuzzTest {
+  private static final int PARTITIONS = 4;
   private static final int EDIT_BYTES = 4;
   private static final int LABEL_BLOCK_BYTES = 4096;
   private static final SimDisk.Snapshot SOUND = soundFolder();
@@ -57,7 +58,7 @@ class FilesFuzzTest {
       assertThat(refusal).hasMessageFindingMatch("format version|another cluster");
       return;
     }
-    for (int partition = 0; partition < Workload.PARTITIONS; partition++) {
+    for (int partition = 0; partition < PARTITIONS; partition++) {
       for (Entry entry : rig.scanAll(partition, 50)) {
         rig.store.readValue(
             partition,
@@ -111,10 +112,10 @@ class FilesFuzzTest {
   private static SimDisk.Snapshot soundFolder() {
     var rig = new StoreRig(5).open();
     for (int i = 0; i < 330; i++) {
-      rig.put(i % Workload.PARTITIONS, "k" + i % (1 + i / 8), i % 5 == 0 ? null : bytes("v" + i));
+      rig.put(i % PARTITIONS, "k" + i % (1 + i / 8), i % 5 == 0 ? null : bytes("v" + i));
       if (i % 3 == 0) {
-        rig.store.replication().putState(i % Workload.PARTITIONS, bytes("s" + i));
-        rig.store.replication().purgeTombstones(i % Workload.PARTITIONS, i - 9, 1);
+        rig.store.replication().putState(i % PARTITIONS, bytes("s" + i));
+        rig.store.replication().purgeTombstones(i % PARTITIONS, i - 9, 1);
         rig.sync();
       }
     }

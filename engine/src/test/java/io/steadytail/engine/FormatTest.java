@@ -1,6 +1,7 @@
 package io.steadytail.engine;
 
 import static io.steadytail.engine.StoreRig.bytes;
+import static io.steadytail.engine.StoreRig.text;
 import static io.steadytail.engine.StoreRig.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,15 +30,21 @@ class FormatTest {
 
   private static final int WRITES = 130;
 
+  /** The first is in a run and the second in the log. */
+  private static final List<Item> RECORDS =
+      List.of(
+          new Item(bytes("rider:1"), new Version(1, 2, 1L << 40), Item.NEVER, bytes("rider:1")),
+          new Item(bytes("rider:2"), new Version(3, 4, Long.MAX_VALUE), 5, bytes("rider:2")));
+
   /** Not the seed that wrote the folders, which would draw the same stamps again. */
   private final StoreRig rig = new StoreRig(5);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void aCheckedInFolderOpensWithEverythingInItAndKeepsItInUse(int format) throws IOException {
     rig.disk.rollBack(new SimDisk.Snapshot(read(format)));
     rig.open();
-    checkContents();
+    checkContents(format);
     for (int i = 0; i < 300; i++) {
       rig.putAhead(3, List.of(rig.item("new" + i % 9, value(i, 300 + i))));
       rig.sync();
@@ -46,10 +54,10 @@ class FormatTest {
     }
     assertThat(rig.store.stats().cleanedBytes()).isPositive();
     rig.powerCycle();
-    checkContents();
+    checkContents(format);
   }
 
-  private void checkContents() {
+  private void checkContents(int format) {
     assertThat(rig.store.integrity().hasLostKeys()).isFalse();
     var newest = new TreeMap<String, Item>();
     for (int i = 1; i <= WRITES; i++) {
@@ -61,6 +69,12 @@ class FormatTest {
           assertThat(Model.describes(rig.store.get(700, item.key()), item)).isTrue();
           assertThat(rig.read(700, key)).isEqualTo(item.value());
         });
+    assertThat(rig.scanAll(Records.of(700), 10))
+        .hasSize(format < 3 ? 0 : RECORDS.size())
+        .allMatch(entry -> RECORDS.stream().anyMatch(record -> Model.describes(entry, record)))
+        .allMatch(
+            entry -> Arrays.equals(rig.read(Records.of(700), text(entry.key())), entry.key()));
+    assertThat(rig.scanAll(Records.of(2), 10)).as("dropped with its partition").isEmpty();
     assertThat(rig.scanAll(1, 10)).as("purged").isEmpty();
     assertThat(rig.scanAll(2, 10)).as("dropped").isEmpty();
     assertThat(rig.store.replication().recoveredStates()).containsOnlyKeys(700);
@@ -75,10 +89,23 @@ class FormatTest {
     Map<String, byte[]> files = read(1);
     var label = ByteBuffer.wrap(files.get("manifest-a")).order(ByteOrder.LITTLE_ENDIAN);
     var crc = new CRC32C();
-    crc.update(label.putInt(0, 3).slice(0, 508));
+    crc.update(label.putInt(0, 4).slice(0, 508));
     label.putInt(508, (int) crc.getValue());
     rig.disk.rollBack(new SimDisk.Snapshot(files));
-    assertThatThrownBy(rig::open).hasMessageContaining("manifest-a has format version 3");
+    assertThatThrownBy(rig::open).hasMessageContaining("manifest-a has format version 4");
+  }
+
+  /** An older release goes by the labels, as the test above does, and would misread records. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anOlderFolderIsRelabelledBeforeItTakesAChange(int format) throws IOException {
+    rig.disk.rollBack(new SimDisk.Snapshot(read(format)));
+    rig.open().kill();
+    rig.disk.powerLoss();
+    for (String name : List.of("manifest-a", "manifest-b")) {
+      var label = ByteBuffer.wrap(rig.disk.snapshot().files().get(name));
+      assertThat(label.order(ByteOrder.LITTLE_ENDIAN).getInt()).isEqualTo(3);
+    }
   }
 
   /** Writes such a folder in the present format, for when there is a new version. */
@@ -86,6 +113,8 @@ class FormatTest {
     var rig = new StoreRig(4).open();
     rig.put(1, "purged", bytes("old"));
     rig.put(2, "dropped", bytes("old"));
+    rig.put(Records.of(2), "dropped", bytes("old"));
+    rig.store.put(Records.of(700), RECORDS.getFirst(), Work.FOREGROUND);
     rig.store.replication().putState(2, bytes("removed"));
     for (int i = 1; i <= WRITES - 10; i++) {
       rig.store.put(700, item(i), Work.FOREGROUND);
@@ -97,6 +126,7 @@ class FormatTest {
     rig.sync();
     rig.store.replication().purgeTombstones(1, Long.MAX_VALUE, 1);
     rig.store.replication().drop(2);
+    rig.store.put(Records.of(700), RECORDS.getLast(), Work.FOREGROUND);
     rig.store.replication().putState(2, null);
     rig.store.replication().putState(700, bytes("state"));
     rig.sync();

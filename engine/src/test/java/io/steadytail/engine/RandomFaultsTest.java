@@ -11,17 +11,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Seeded runs against a model. {@code -Dengine.seeds=N} runs more of them. */
-@ParameterizedClass(name = "writing ahead: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass
+@EnumSource(Workload.Kind.class)
 class RandomFaultsTest {
   private static final int SEEDS = Integer.getInteger("engine.seeds", 100);
   private static final long FIRST_SEED = Long.getLong("engine.firstSeed", 0);
   private static final int ROUNDS = 8;
 
-  @Parameter boolean writesAhead;
+  @Parameter Workload.Kind kind;
 
   @Test
   void crashKeepsAPrefixThatHoldsEveryDurableChange() {
@@ -154,7 +154,7 @@ class RandomFaultsTest {
     for (String name : work.model.accepted.items().keySet()) {
       if (work.rig.reportedDamage.contains(name)) {
         Item item = work.model.accepted.items().get(name);
-        int partition = name.charAt(0) - '0';
+        int partition = Integer.parseInt(name.substring(0, name.indexOf('/')));
         assertThat(work.rig.store.put(partition, item, Work.REPAIR)).isEqualTo(Store.Put.ACCEPTED);
         work.rig.sync();
         work.inSequenceOrder = false;
@@ -169,7 +169,7 @@ class RandomFaultsTest {
         .forEach(
             seed -> {
               try {
-                var work = new Workload(seed, writesAhead);
+                var work = new Workload(seed, kind);
                 for (int i = 0; i < ROUNDS; i++) {
                   round.accept(work);
                 }

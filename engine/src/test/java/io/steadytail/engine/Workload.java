@@ -18,7 +18,13 @@ import java.util.TreeMap;
 
 /** Random calls to a store, each checked against a {@link Model}. The seed also picks their mix. */
 final class Workload {
-  static final int PARTITIONS = 4;
+  /** What it does besides plain calls. */
+  enum Kind {
+    PLAIN,
+    WRITES_AHEAD,
+    /** Half of its partitions are hidden, and its steps may need all 64 bits. */
+    RECORDS
+  }
 
   final StoreRig rig;
   final Model model = new Model();
@@ -33,6 +39,8 @@ final class Workload {
   private final int maxValueBytes;
   private final int burst;
   private final boolean writesAhead;
+  private final boolean longSteps;
+  private final List<Integer> partitions;
   private long counter;
 
   /** The store that the waiting calls of writeAhead went to, since a crash ends them. */
@@ -40,8 +48,10 @@ final class Workload {
 
   private int waitingAhead;
 
-  Workload(long seed, boolean writesAhead) {
-    this.writesAhead = writesAhead;
+  Workload(long seed, Kind kind) {
+    writesAhead = kind == Kind.WRITES_AHEAD;
+    longSteps = kind == Kind.RECORDS;
+    partitions = longSteps ? List.of(0, 1, Records.of(0), Records.of(1)) : List.of(0, 1, 2, 3);
     inSequenceOrder = !writesAhead;
     rig = new StoreRig(seed).open();
     random = new SplittableRandom(seed);
@@ -54,7 +64,7 @@ final class Workload {
 
   void run(int calls) {
     for (int i = 0; i < calls; i++) {
-      int partition = random.nextInt(PARTITIONS);
+      int partition = partitions.get(random.nextInt(partitions.size()));
       int number = random.nextInt(1 + random.nextInt(keys));
       String key = "k" + number + (number % 50 == 7 ? "x".repeat(1000) : "");
       int dice = random.nextInt(1000);
@@ -72,7 +82,12 @@ final class Workload {
         forget(partition, key);
       } else {
         rig.store.replication().drop(partition);
-        model.changed(rig.store, contents -> contents.partition(partition).clear());
+        model.changed(
+            rig.store,
+            contents -> {
+              contents.partition(partition).clear();
+              contents.partition(Records.of(partition)).clear();
+            });
       }
       if (random.nextInt(burst) == 0) {
         long micros = random.nextInt(random.nextInt(200) == 0 ? 3_000_000 : 1500);
@@ -83,7 +98,7 @@ final class Workload {
 
   Map<String, Entry> entries() {
     var entries = new TreeMap<String, Entry>();
-    for (int partition = 0; partition < PARTITIONS; partition++) {
+    for (int partition : partitions) {
       for (Entry entry : rig.scanAll(partition, 1 + random.nextInt(40))) {
         assertThat(entries.put(partition + "/" + text(entry.key()), entry)).isNull();
       }
@@ -96,7 +111,15 @@ final class Workload {
     rig.await(() -> aheadIn != rig.store || waitingAhead == 0);
     rig.sync();
     assertThat(model.accepted.matches(entries(), model.accepted.states())).isTrue();
-    for (int partition = 0; partition < PARTITIONS; partition++) {
+    EngineStats stats = rig.store.stats();
+    assertThat(stats.values() + stats.tombstones())
+        .as("counts leave records out")
+        .isEqualTo(
+            partitions.stream()
+                .filter(partition -> !Records.isRecords(partition))
+                .mapToLong(partition -> model.accepted.partition(partition).size())
+                .sum());
+    for (int partition : partitions) {
       List<Item> items = List.copyOf(model.accepted.partition(partition).values());
       for (Item item : items) {
         checkValue(item, rig.read(partition, text(item.key())));
@@ -164,7 +187,9 @@ final class Workload {
     int length = random.nextInt(random.nextInt(300) == 0 ? 40_000 : maxValueBytes);
     byte[] value = random.nextInt(5) == 0 ? null : StoreRig.value(counter, length);
     long expiry = value != null && random.nextInt(4) == 0 ? 1 + random.nextInt(1000) : Item.NEVER;
-    var version = new Version(++counter, random.nextLong(), random.nextInt(8) / 7);
+    long writer = random.nextLong();
+    long step = longSteps ? random.nextLong() >> random.nextInt(64) : random.nextInt(8) / 7;
+    var version = new Version(++counter, writer, step);
     return new Item(bytes(key), version, expiry, value);
   }
 

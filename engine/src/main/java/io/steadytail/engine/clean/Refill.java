@@ -2,6 +2,7 @@ package io.steadytail.engine.clean;
 
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
@@ -87,6 +88,7 @@ public final class Refill {
   private boolean isWanted(StoredValue value) {
     int ref = Window.refIfLive(index, value);
     return ref != Index.NONE
+        && !Records.isRecords(value.partition())
         && !index.cached.holds(ref)
         && wanted.test(value.partition(), index.entries.key(ref));
   }

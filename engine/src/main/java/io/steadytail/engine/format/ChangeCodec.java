@@ -4,6 +4,7 @@ import static io.steadytail.engine.format.MalformedException.require;
 
 import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.format.Change.Drop;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Change.LossAcknowledged;
@@ -18,7 +19,6 @@ import java.util.List;
 
 /** Turns changes into little-endian bytes, and back. */
 public final class ChangeCodec {
-  public static final int MAX_PARTITIONS = 1 << 14;
   public static final int MAX_STATE_BYTES = 3 << 10;
   public static final long MAX_SEQUENCE = (1L << 48) - 1;
 
@@ -102,7 +102,7 @@ public final class ChangeCodec {
   private static Change read(ByteBuffer in, long base) throws MalformedException {
     byte type = in.get();
     int partition = (int) readNumber(in);
-    require(type == STATE || (partition >= 0 && partition < MAX_PARTITIONS), "partition");
+    require(type == STATE || (partition >= 0 && partition < Records.END), "partition");
     return switch (type) {
       case PUT, INDEXED -> readEntry(type, partition, in, base);
       case REMOVE ->
@@ -121,7 +121,7 @@ public final class ChangeCodec {
     writeBytes(entry.key(), out);
     writeNumber(entry.version().counter(), out);
     out.putLong(entry.version().writer());
-    writeNumber(Integer.toUnsignedLong(entry.version().step()), out);
+    writeNumber(entry.version().step(), out);
     writeNumber(entry.expiresAtMillis(), out);
     writeNumber(entry.valueBytes() + 1L, out);
   }
@@ -130,7 +130,7 @@ public final class ChangeCodec {
       throws MalformedException {
     long sequence = readUpTo(in, MAX_SEQUENCE);
     byte[] key = readBytes(in, Limits.MAX_KEY_BYTES);
-    var version = new Version(readNumber(in), in.getLong(), (int) readNumber(in));
+    var version = new Version(readNumber(in), in.getLong(), readNumber(in));
     long expiresAtMillis = readNumber(in);
     int valueBytes = (int) readUpTo(in, Limits.MAX_VALUE_BYTES + 1) - 1;
     long location = 0;

@@ -7,6 +7,7 @@ import io.steadytail.core.Version;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Location;
 import java.lang.invoke.MethodHandles;
@@ -17,8 +18,8 @@ import java.nio.ByteOrder;
  * Reads and writes index entries in place. A ref is good only until the index next changes.
  *
  * <p>An entry is 32 bytes and the key, 8 more with an expiry, and 20 more if it is <i>wide</i>: its
- * counter, step or value's length is unusually large. Those choices, the key's length and the low
- * bit of the step are its <i>shape</i>, which its page knows.
+ * counter, step or value's length is unusually large. Those choices, the key's length, the low bit
+ * of the step and whether it is a hidden record are its <i>shape</i>, which its page knows.
  */
 public final class Entries {
   private static final VarHandle LONGS =
@@ -57,7 +58,8 @@ public final class Entries {
   private static final int EXPIRES = 1;
   private static final int ODD_STEP = 2;
   private static final int WIDE = 4;
-  private static final int SHAPE_BITS = 3;
+  private static final int HIDDEN = 8;
+  private static final int SHAPE_BITS = 4;
 
   final ValueCache cache;
   final Shelves shelves;
@@ -96,6 +98,7 @@ public final class Entries {
             || version.step() >>> 1 != 0
             || entry.valueBytes() >= Character.MAX_VALUE;
     return entry.key().length << SHAPE_BITS
+        | (Records.isRecords(entry.partition()) ? HIDDEN : 0)
         | (wide ? WIDE : 0)
         | ((version.step() & 1) != 0 ? ODD_STEP : 0)
         | (entry.expiresAtMillis() != Item.NEVER ? EXPIRES : 0);
@@ -116,7 +119,7 @@ public final class Entries {
     slabs.putLong(
         at + HEAD,
         entry.sequence() << LOW_BITS
-            | (long) entry.partition() << FLAG_BITS
+            | (long) Records.owner(entry.partition()) << FLAG_BITS
             | (missed ? MISSED : 0));
     slabs.putLong(at + WRITER, version.writer());
     slabs.putLong(at + NARROW, version.counter() << LOW_BITS | (char) (entry.valueBytes() + 1));
@@ -145,7 +148,8 @@ public final class Entries {
   }
 
   public int partition(int ref) {
-    return (char) longAt(ref, HEAD) >>> FLAG_BITS;
+    int owner = (char) longAt(ref, HEAD) >>> FLAG_BITS;
+    return (shelves.shapeOf(ref) & HIDDEN) == 0 ? owner : Records.of(owner);
   }
 
   public int segment(int ref) {
@@ -165,7 +169,7 @@ public final class Entries {
   }
 
   public Version version(int ref) {
-    return new Version(counter(ref), longAt(ref, WRITER), (int) step(ref));
+    return new Version(counter(ref), longAt(ref, WRITER), step(ref));
   }
 
   public byte[] key(int ref) {

@@ -4,6 +4,7 @@ import io.steadytail.core.Invariant;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Lookups;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Change.Indexed;
@@ -35,6 +36,9 @@ public final class Index {
   public final CachedValues cached;
   public final Tally tally = new Tally();
 
+  /** The part of {@link #tally} that is {@link Records}. */
+  public final Tally hidden = new Tally();
+
   private final ArrayDeque<PartitionIndex> dropped = new ArrayDeque<>();
   private final Pages pages;
   private final Block block;
@@ -42,6 +46,8 @@ public final class Index {
   private final Prefetch prefetch;
   private final Usage usage;
   private final long budgetBytes;
+
+  /** By {@link #slotOf}. */
   private @Nullable PartitionIndex[] partitions = new PartitionIndex[0];
 
   public Index(EngineSettings settings, Usage usage) {
@@ -148,8 +154,11 @@ public final class Index {
   public void drop(int partition) {
     PartitionIndex in = at(partition);
     if (in != null) {
-      partitions[partition] = null;
+      partitions[slotOf(partition)] = null;
       tally.subtract(in.tally);
+      if (Records.isRecords(partition)) {
+        hidden.subtract(in.tally);
+      }
       in.order.free();
       dropped.addFirst(in);
       sweepDropped(DROPPED_AT_ONCE);
@@ -168,12 +177,12 @@ public final class Index {
 
   /** The first partition with entries from this one onward, or {@link #NONE}. */
   public int nextPartition(int from) {
-    for (int partition = from; partition < partitions.length; partition++) {
-      if (partitions[partition] != null) {
+    for (int partition = from; slotOf(partition) < partitions.length; partition++) {
+      if (partitions[slotOf(partition)] != null) {
         return partition;
       }
     }
-    return NONE;
+    return Records.isRecords(from) ? NONE : nextPartition(Records.FIRST);
   }
 
   /** Visits the entries past a sequence number, oldest first. False if the visitor stopped it. */
@@ -259,6 +268,9 @@ public final class Index {
     int valueBytes = entries.valueBytes(ref);
     in.tally.count(sign, keyBytes, valueBytes);
     tally.count(sign, keyBytes, valueBytes);
+    if (Records.isRecords(in.partition)) {
+      hidden.count(sign, keyBytes, valueBytes);
+    }
     in.fingerprint += sign * entries.fingerprint(ref, hash);
     countUsage(sign, ref);
   }
@@ -316,17 +328,24 @@ public final class Index {
   }
 
   private @Nullable PartitionIndex at(int partition) {
-    return partition < partitions.length ? partitions[partition] : null;
+    int slot = slotOf(partition);
+    return slot < partitions.length ? partitions[slot] : null;
+  }
+
+  /** A hidden partition lies beside its owner, so that few partitions need only a short array. */
+  private static int slotOf(int partition) {
+    return Records.owner(partition) << 1 | (Records.isRecords(partition) ? 1 : 0);
   }
 
   private PartitionIndex atOrNew(int partition) {
     PartitionIndex in = at(partition);
     if (in == null) {
-      if (partition >= partitions.length) {
-        partitions = Arrays.copyOf(partitions, Math.max(partition + 1, 2 * partitions.length));
+      int slot = slotOf(partition);
+      if (slot >= partitions.length) {
+        partitions = Arrays.copyOf(partitions, Math.min(2 * (slot + 1), Records.END));
       }
       in = new PartitionIndex(partition, pages, entries, block);
-      partitions[partition] = in;
+      partitions[slot] = in;
     }
     return in;
   }

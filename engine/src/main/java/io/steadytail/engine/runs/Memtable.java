@@ -3,6 +3,7 @@ package io.steadytail.engine.runs;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Lookups.Use;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.format.Caching;
 import io.steadytail.engine.format.Catalog;
 import io.steadytail.engine.format.Change;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ public final class Memtable {
   private final NavigableMap<Integer, State> changedStates = new TreeMap<>();
 
   /** By partition. Cleaning adds to it for each value that it moves. */
-  private final List<List<Change>> edits = new ArrayList<>();
+  private final Int2ObjectHashMap<List<Change>> edits = new Int2ObjectHashMap<>();
 
   private final Lookups lookups = new Lookups();
   private int editCount;
@@ -87,6 +89,7 @@ public final class Memtable {
       }
       case Drop drop -> {
         index.drop(drop.partition());
+        index.drop(Records.of(drop.partition()));
         record(change);
       }
       case State state -> {
@@ -125,11 +128,8 @@ public final class Memtable {
     changedStates.values().forEach(this::record);
     changedStates.clear();
     var taken = new TreeMap<Integer, List<Change>>();
-    for (int partition = 0; partition < edits.size(); partition++) {
-      if (!edits.get(partition).isEmpty()) {
-        taken.put(partition, edits.set(partition, new ArrayList<>()));
-      }
-    }
+    edits.forEachInt(taken::put);
+    edits.clear();
     editCount = 0;
     return taken;
   }
@@ -139,10 +139,7 @@ public final class Memtable {
   }
 
   private void record(Change change) {
-    while (edits.size() <= change.partition()) {
-      edits.add(new ArrayList<>());
-    }
-    edits.get(change.partition()).add(change);
+    edits.computeIfAbsent(change.partition(), (int _) -> new ArrayList<>()).add(change);
     editCount++;
   }
 }

@@ -18,6 +18,9 @@ public final class Wire {
   /** Room for the fields that follow a value. */
   private static final int TRAILER_BYTES = 256;
 
+  /** Most steps are 0 or 1 and take a byte. This byte says that eight more hold the step. */
+  private static final int LONG_STEP = 255;
+
   private Wire() {}
 
   public static void writeKey(ByteBuf out, byte[] key) {
@@ -53,11 +56,20 @@ public final class Wire {
   }
 
   public static void writeVersion(ByteBuf out, Version version) {
-    out.writeLong(version.counter()).writeLong(version.writer()).writeInt(version.step());
+    out.writeLong(version.counter()).writeLong(version.writer());
+    long step = version.step();
+    if (step >= 0 && step < LONG_STEP) {
+      out.writeByte((int) step);
+    } else {
+      out.writeByte(LONG_STEP).writeLong(step);
+    }
   }
 
   public static Version readVersion(ByteBuf in) {
-    return new Version(in.readLong(), in.readLong(), in.readInt());
+    long counter = in.readLong();
+    long writer = in.readLong();
+    int step = in.readUnsignedByte();
+    return new Version(counter, writer, step == LONG_STEP ? in.readLong() : step);
   }
 
   public static void writeItem(ByteBuf out, Item item) {

@@ -48,6 +48,9 @@ class QuorumCodecTest {
       messages.add(new Request.Read(10, KEY, want, true, false, 500));
       messages.add(new Request.Read(11, KEY, want, false, true, 500));
     }
+    for (long step : new long[] {0, 254, 255, 256, 1L << 32, Long.MAX_VALUE, -1}) {
+      messages.add(new Request.Settle(1, KEY, new Version(7, -3, step), 9));
+    }
     for (Reply.Reason reason : Reply.Reason.values()) {
       messages.add(new Reply.Declined(12, reason));
     }
