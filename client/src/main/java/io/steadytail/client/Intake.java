@@ -160,6 +160,7 @@ final class Intake {
       return false;
     }
     gathering.countCall(call.blocks());
+    loop.expectOutcomeWithin(call.deadlineNanos() - call.madeNanos());
     loop.guarded(call.start());
     return true;
   }

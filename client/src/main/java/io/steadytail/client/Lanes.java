@@ -11,10 +11,12 @@ import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.NettyNetwork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,8 @@ final class Lanes {
   private final MapFollower follower;
   private final CountDownLatch awaitingMap;
   private final AtomicBoolean suspicious = new AtomicBoolean();
+  private volatile @Nullable ClusterMap map;
+  private volatile CoordinatorStats uncounted = CoordinatorStats.ZERO;
   private volatile KeyLanes deal = new KeyLanes(1, 1, 1);
 
   private Lanes(ClientSettings settings) {
@@ -71,6 +75,21 @@ final class Lanes {
     return lanes;
   }
 
+  ClusterMap map() {
+    return Objects.requireNonNull(map);
+  }
+
+  CoordinatorStats stats() {
+    return lanes.stream()
+        .map(lane -> lane.coordinator().stats())
+        .reduce(CoordinatorStats.ZERO, CoordinatorStats::plus)
+        .minus(uncounted);
+  }
+
+  void countFromNow() {
+    uncounted = uncounted.plus(stats());
+  }
+
   /** For calls on many keys. Those that one thread makes together go to one lane. */
   Lane next(long deadlineNanos) {
     return lanes.get(
@@ -96,7 +115,7 @@ final class Lanes {
 
   void close() {
     lanes.forEach(Lane::close);
-    if (!inLoop()) {
+    if (lanes.stream().noneMatch(lane -> lane.loop().needsThisThread())) {
       lanes.forEach(
           lane ->
               lane.loop()
@@ -107,6 +126,7 @@ final class Lanes {
   }
 
   private void share(ClusterMap map) {
+    this.map = map;
     deal = KeyLanes.of(lanes.size(), map);
     for (int i = 0; i < lanes.size(); i++) {
       LocalMap local = maps.get(i);

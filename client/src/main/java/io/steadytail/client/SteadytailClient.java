@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * RefusedException} or a {@link ForbiddenException} if it was not applied, and with an {@link
  * UncertainException} if it may have been.
  *
- * <p>Futures complete on the client's threads, so what is chained to them must not block. An array
- * must not change until its operation has ended.
+ * <p>Futures complete on the client's threads. What is chained to them should not block: other
+ * calls then wait for up to 100 ms, or two fifths of the shortest timeout in use. An array must not
+ * change until its operation has ended.
  */
 public final class SteadytailClient implements AutoCloseable {
   private final HandOff operations;
@@ -32,14 +33,19 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   /**
-   * Returns once the cluster's map has arrived.
+   * Returns once it has the cluster's map, and has read from the nodes that are up.
    *
    * @throws RefusedException if no seed answers, or they turn the client down
    */
   public static SteadytailClient connect(ClientSettings settings) {
     try {
-      return new SteadytailClient(
-          new HandOff(Lanes.connect(settings), false, false), settings.timeout().toNanos());
+      long deadlineNanos = System.nanoTime() + settings.connectTimeout().toNanos();
+      Lanes lanes = Lanes.connect(settings);
+      var client =
+          new SteadytailClient(new HandOff(lanes, false, false), settings.timeout().toNanos());
+      Rehearsal.run(client, lanes.map(), deadlineNanos);
+      lanes.countFromNow();
+      return client;
     } catch (SteadytailException failure) {
       throw failure.traceHere();
     }
@@ -155,9 +161,7 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   public CoordinatorStats stats() {
-    return lanes().stream()
-        .map(lane -> lane.coordinator().stats())
-        .reduce(CoordinatorStats.ZERO, CoordinatorStats::plus);
+    return operations.lanes().stats();
   }
 
   /** Fails the operations in progress, and closes the client with all its views. */

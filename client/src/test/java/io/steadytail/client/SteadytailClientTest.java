@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -218,6 +219,107 @@ class SteadytailClientTest {
         CompletableFuture.supplyAsync(
             () -> client.get(KEY), client.lanes().getFirst().loop()::execute);
     assertThatThrownBy(nested::join).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void connectHasReadFromTheReplicasAndDoesNotCountIt() {
+    onLoop(
+        () -> assertThat(replicas).filteredOn(each -> !each.heard.isEmpty()).hasSizeGreaterThan(1));
+    assertThat(client.stats().get(Count.READS)).isZero();
+  }
+
+  @Test
+  void connectReturnsAlthoughNoKeyCanBeRead() {
+    decline(_ -> Reason.CATCHING_UP);
+    try (var other = SteadytailClient.connect(settings.withConnectTimeout(Duration.ofSeconds(5)))) {
+      decline(_ -> null);
+      assertThat(other.get(KEY)).isNull();
+    }
+  }
+
+  @Test
+  void otherCallsSucceedAndTimeOutWhileCallbacksBlock() {
+    for (int round = 0; round < 2; round++) {
+      var release = new CompletableFuture<Void>();
+      var first = blockedCallback(release::join);
+      var second = blockedCallback(release::join);
+      byte[] value = bytes("round " + round);
+      client.put(KEY, value);
+      assertThat(client.getAsync(KEY).join()).isEqualTo(value);
+      decline(_ -> Reason.CATCHING_UP);
+      assertThatThrownBy(client.withTimeout(Duration.ofMillis(50)).getAsync(KEY)::join)
+          .hasCauseInstanceOf(RefusedException.class);
+      decline(_ -> null);
+      assertThat(first).isNotDone();
+      release.complete(null);
+      first.join();
+      second.join();
+    }
+  }
+
+  @Test
+  void aCallbackMayMakeABlockingCallOrCloseTheClient() {
+    blockedCallback(() -> client.put(KEY, KEY)).join();
+    assertThat(client.get(KEY)).isEqualTo(KEY);
+    try (var other = SteadytailClient.connect(settings)) {
+      other.getAsync(KEY).thenRun(other::close).join();
+      assertThatThrownBy(() -> other.get(KEY)).hasMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void closingEndsOtherCallsWhileACallbackBlocks() {
+    var release = new CompletableFuture<Void>();
+    var blocked = blockedCallback(release::join);
+    decline(_ -> Reason.CATCHING_UP);
+    var waiting = client.getAsync(KEY);
+    var closed = CompletableFuture.runAsync(client::close, Thread::startVirtualThread);
+    assertThatThrownBy(waiting::join).hasMessageContaining("closed");
+    release.complete(null);
+    blocked.join();
+    closed.join();
+    assertThat(client.lanes()).allMatch(lane -> lane.loop().eventLoop().isTerminated());
+  }
+
+  /** The loop passes between its thread and the stand-in, with calls of every kind under way. */
+  @Test
+  void answersStayRightWhileCallbacksKeepStalling() {
+    client.withTimeout(Duration.ofMillis(10)).getAsync(KEY).exceptionally(_ -> null).join();
+    IntStream.range(0, 4)
+        .mapToObj(
+            writer ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      byte[] key = bytes("writer " + writer);
+                      for (int i = 0; i < 300; i++) {
+                        byte[] value = bytes("value " + i);
+                        client
+                            .putAsync(key, value)
+                            .thenRun(() -> LockSupport.parkNanos(6_000_000))
+                            .join();
+                        assertThat(client.get(key)).isEqualTo(value);
+                      }
+                    },
+                    Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** Returns once the body has begun, as the callback of a read of {@link Rig#KEY}. */
+  private CompletableFuture<Void> blockedCallback(Runnable body) {
+    var begun = new CompletableFuture<Void>();
+    decline(_ -> Reason.CATCHING_UP);
+    var ended =
+        client
+            .getAsync(KEY)
+            .thenRun(
+                () -> {
+                  begun.complete(null);
+                  body.run();
+                });
+    decline(_ -> null);
+    begun.join();
+    return ended;
   }
 
   @Test

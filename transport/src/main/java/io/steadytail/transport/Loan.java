@@ -91,8 +91,8 @@ final class Loan implements EpollIoHandle {
   }
 
   /** A socket's handle that takes the loop back first. */
-  IoHandle guard(IoHandle socket) {
-    return new Guarded((EpollIoHandle) socket);
+  IoHandle guard(IoHandle socket, Runnable takeBack) {
+    return new Guarded((EpollIoHandle) socket, takeBack);
   }
 
   @Override
@@ -117,10 +117,12 @@ final class Loan implements EpollIoHandle {
     timer.close();
   }
 
-  private final class Guarded implements EpollIoHandle {
+  private static final class Guarded implements EpollIoHandle {
     private final EpollIoHandle socket;
+    private final Runnable takeBack;
 
-    Guarded(EpollIoHandle socket) {
+    Guarded(EpollIoHandle socket, Runnable takeBack) {
+      this.takeBack = takeBack;
       this.socket = socket;
     }
 
@@ -131,7 +133,7 @@ final class Loan implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      takeBack();
+      takeBack.run();
       socket.handle(registration, event);
     }
 

@@ -57,6 +57,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     // Netty starts the thread at its first task, and ships epoll for the processors that this
     // knows.
     turns.execute(Epoll.isAvailable() ? ShortSlices::request : () -> {});
+    turns.addShutdownHook(turns.callbacks::end);
     if (loan != null) {
       turns.execute(() -> loan.start(turns));
     }
@@ -93,10 +94,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
       return () -> {};
     }
     Runnable safely = () -> guarded(task);
-    Timer own =
-        loan != null && !turns.inEventLoop() && loan.isHeldHere()
-            ? loan.trySchedule(delayNanos, safely)
-            : null;
+    Timer own = loan != null && isBorrowedHere() ? loan.trySchedule(delayNanos, safely) : null;
     if (own != null) {
       return own;
     }
@@ -156,7 +154,32 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   public boolean inLoop() {
-    return turns.inEventLoop() || (loan != null && loan.isHeldHere());
+    return turns.inEventLoop() || isBorrowedHere();
+  }
+
+  /** Whether the loop could not end while this thread waited for it. */
+  public boolean needsThisThread() {
+    return inLoop() || turns.isOwnThread();
+  }
+
+  /**
+   * Runs an application's code, which may block, before this turn's flush. It does not run {@link
+   * #inLoop in the loop}. Call it on the loop.
+   */
+  public void callBack(Runnable callback) {
+    turns.callbacks.add(callback);
+    if (!turns.inEventLoop()) {
+      execute(() -> {});
+    }
+  }
+
+  /** A caller's timeout, which a callback that blocks must not use up. Call it on the loop. */
+  public void expectOutcomeWithin(long timeoutNanos) {
+    turns.callbacks.expect(timeoutNanos);
+  }
+
+  private boolean isBorrowedHere() {
+    return loan != null && loan.isHeldHere() && !turns.isOwnThread();
   }
 
   public BufferBudget buffers() {
@@ -172,8 +195,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void close() {
     var ended = turns.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-    if (!inLoop()) {
+    if (!needsThisThread()) {
       ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+
+  /** While a stand-in turns the loop, its own thread has the loan's lock, so nobody borrows. */
+  private void endLoan() {
+    if (loan != null && !turns.callbacks.isStoodInFor()) {
+      loan.takeBack();
     }
   }
 
@@ -202,15 +232,40 @@ public final class NettyLoop implements Loop, AutoCloseable {
    * Keeps tasks out of Netty's own queue, which runs them for up to a second without looking at a
    * socket, and only logs what they throw.
    */
-  private final class Turns extends SingleThreadIoEventLoop {
+  private final class Turns extends SingleThreadIoEventLoop implements Callbacks.Turning {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
+    private final Callbacks callbacks = new Callbacks(this);
 
     Turns(String name) {
       super(
           null,
           new DefaultThreadFactory(name, true),
-          Sockets.ioHandlers(loan == null ? socket -> socket : loan::guard));
+          Sockets.ioHandlers(
+              loan == null
+                  ? socket -> socket
+                  : socket -> loan.guard(socket, NettyLoop.this::endLoan)));
+    }
+
+    @Override
+    public boolean inEventLoop(Thread thread) {
+      return callbacks.holds(thread, super.inEventLoop(thread));
+    }
+
+    boolean isOwnThread() {
+      return super.inEventLoop(Thread.currentThread());
+    }
+
+    @Override
+    public boolean turn() {
+      runIo();
+      runAllTasks(TASK_QUANTUM_NANOS);
+      return !isShuttingDown();
+    }
+
+    @Override
+    public void guarded(Runnable task) {
+      NettyLoop.this.guarded(task);
     }
 
     void defer(Runnable task) {
@@ -218,7 +273,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
       wake();
     }
 
-    void wake() {
+    @Override
+    public void wake() {
       wakeup(inEventLoop());
     }
 
@@ -228,15 +284,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
         loan.offer();
       }
       int ready = super.runIo();
-      if (loan != null) {
-        loan.takeBack();
-      }
+      endLoan();
       return ready;
     }
 
     @Override
     protected boolean hasTasks() {
-      return !tasks.isEmpty() || super.hasTasks();
+      return !tasks.isEmpty() || callbacks.areDue() || super.hasTasks();
     }
 
     @Override
@@ -244,6 +298,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
       super.afterRunningAllTasks();
       if (!tasks.isEmpty()) {
         runTasks();
+      }
+      if (callbacks.areDue()) {
+        callbacks.runDue();
+        runTasks(); // The calls that they made leave with this flush.
       }
       if (!flushes.isEmpty() && (isShuttingDown() || gate.opens(packetsDue()))) {
         turn++;
