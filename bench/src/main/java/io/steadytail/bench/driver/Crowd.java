@@ -98,6 +98,11 @@ final class Crowd implements Target {
   }
 
   @Override
+  public boolean keepsData() {
+    return members.getFirst().client().keepsData();
+  }
+
+  @Override
   public void close() {
     members.forEach(member -> member.thread().execute(member.client()::close));
     loops.forEach(NettyLoop::close);
