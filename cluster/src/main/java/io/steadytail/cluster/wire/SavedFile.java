@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class SavedFile<T> {
   private static final Logger LOG = LoggerFactory.getLogger(SavedFile.class);
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 1 had fields that its releases insist on, and that are now ignored. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int HEADER_BYTES = 12;
   private static final int MAX_BYTES = 16 << 20;
   private static final int MAX_WAITING = 1024;
@@ -103,9 +106,10 @@ public final class SavedFile<T> {
     int length = in.limit() < HEADER_BYTES ? -1 : in.getInt(8);
     if (length < 0 || length > in.limit() - HEADER_BYTES || in.getInt(0) != checksum(in, length)) {
       damaged("its checksum is wrong", done);
-    } else if (in.getInt(4) != FORMAT_VERSION) {
+    } else if (in.getInt(4) < 1 || in.getInt(4) > FORMAT_VERSION) {
       throw new IllegalStateException(
-          "the control file '" + name + "' has the unknown format version " + in.getInt(4));
+          "the control file '%s' has format version %d, and this release reads versions 1 to %d"
+              .formatted(name, in.getInt(4), FORMAT_VERSION));
     } else {
       byte[] json = new byte[length];
       in.get(HEADER_BYTES, json);
