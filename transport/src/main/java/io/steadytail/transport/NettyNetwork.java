@@ -40,6 +40,7 @@ public final class NettyNetwork implements Network {
   private final Set<DialledLink> dialled = new LinkedHashSet<>();
 
   private final Map<Endpoint, Trunk> trunks = new LinkedHashMap<>();
+  private final Soundings soundings = new Soundings();
   private final HandOver handOver;
 
   private volatile @Nullable Receiver listener;
@@ -136,17 +137,13 @@ public final class NettyNetwork implements Network {
     return loop;
   }
 
-  boolean isGathered() {
-    return gathering != null;
-  }
-
   /** One for each link that is in use. */
   long[] roundTripsNanos() {
     return LongStream.concat(
             dialled.stream()
                 .filter(link -> !link.isTrunk())
                 .mapToLong(DialledLink::recentRoundTripNanos),
-            trunks.values().stream().flatMapToLong(Trunk::roundTripsNanos))
+            soundings.roundTripsNanos())
         .filter(nanos -> nanos > 0)
         .toArray();
   }
@@ -244,8 +241,11 @@ public final class NettyNetwork implements Network {
   private void tick() {
     dialled.forEach(DialledLink::tick);
     trunks.values().forEach(Trunk::tick);
-    if (gathering != null && ++ticks % TICKS_PER_SAMPLE == 0) {
-      gathering.onRoundTrips(roundTripsNanos());
+    if (gathering != null) {
+      soundings.tick(trunks.values());
+      if (++ticks % TICKS_PER_SAMPLE == 0) {
+        gathering.onRoundTrips(roundTripsNanos());
+      }
     }
     loop.schedule(DialledLink.TICK_NANOS, this::tick);
   }

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,26 +18,26 @@ import org.jspecify.annotations.Nullable;
  * each end, and its life is that of the {@link ShardLink}s on it. It hands out their {@link Flow}s,
  * and carries what those can't.
  */
-final class Trunk implements Receiver {
+final class Trunk implements Receiver, Soundings.Path {
   /** The lane that a trunk's hello names. */
   static final int LANE = -2;
-
-  /** From here on, a client that gathers its requests needs to know the round trip. */
-  private static final int BUSY_DATAGRAMS_PER_TICK = 50;
 
   private final NettyNetwork network;
   private final Endpoint to;
   private final DialledLink link;
+  private final long rank;
   private final Map<Integer, ShardLink> shards = new LinkedHashMap<>();
   private final Map<Integer, Flow> flows = new HashMap<>();
   private @Nullable Pass pass;
   private PathCheck path = new PathCheck();
   private int probes;
   private int datagramsInTick;
+  private int datagramsInLastTick;
 
   Trunk(NettyNetwork network, Endpoint to) {
     this.network = network;
     this.to = to;
+    rank = network.loop().random().nextLong();
     link = network.stream(to, this);
   }
 
@@ -71,10 +70,29 @@ final class Trunk implements Receiver {
     path.onSent();
   }
 
-  /** The round trip that the kernel has lately seen on the trunk, once for each shard. */
-  LongStream roundTripsNanos() {
-    long nanos = link.recentRoundTripNanos();
-    return shards.values().stream().mapToLong(ignored -> nanos);
+  @Override
+  public long rank() {
+    return rank;
+  }
+
+  @Override
+  public int datagramsInLastTick() {
+    return datagramsInLastTick;
+  }
+
+  @Override
+  public int links() {
+    return shards.size();
+  }
+
+  @Override
+  public void ping() {
+    link.ping();
+  }
+
+  @Override
+  public long recentRoundTripNanos() {
+    return link.recentRoundTripNanos();
   }
 
   void open(int lane) {
@@ -87,9 +105,7 @@ final class Trunk implements Receiver {
 
   void tick() {
     shards.values().forEach(ShardLink::tick);
-    if (datagramsInTick >= BUSY_DATAGRAMS_PER_TICK && network.isGathered()) {
-      link.ping();
-    }
+    datagramsInLastTick = datagramsInTick;
     datagramsInTick = 0;
     if (!flows.isEmpty() && path.tick()) {
       // Each shard has its turn, so that one that is stalled is not blamed on the path.
