@@ -4,6 +4,7 @@ import io.steadytail.core.Invariant;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.partition.Doubt;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Peer;
@@ -36,6 +37,9 @@ final class Holding {
 
     /** Whether the node is removed, and an operator has accepted the loss. */
     boolean isGivenUp(int node);
+
+    /** Every node that is not removed. */
+    List<Integer> cluster();
   }
 
   private final int id;
@@ -46,11 +50,13 @@ final class Holding {
   private boolean keepsCopy;
   private Placement mapped;
   private long changedAtNanos;
+  private int changes;
   private boolean disputed;
 
   /** The last node to show other members, until it has been asked. */
   private int stranger = Member.NONE;
 
+  private Map<Integer, Moved> lastAnswers = Map.of();
   private int savesInFlight;
   private boolean aboutToAsk;
   private boolean hasNews;
@@ -63,7 +69,7 @@ final class Holding {
     this.register = register;
     noteChange();
     if (namesSelf(state.placement)) {
-      replica = register.open(id, state);
+      open();
     } else {
       state.markDamaged();
       keepsCopy = Holdings.hasItems(shard.store(), id);
@@ -83,14 +89,12 @@ final class Holding {
   void onMap(Placement next) {
     mapped = next;
     noteChange();
-    if (replica != null
-        && !tenure().isRatified()
-        && !tenure().hasMembersOf(next)
-        && !replica.partition.isWhole()) {
+    if (replica != null && !tenure().isRatified() && !tenure().hasMembersOf(next)) {
       become(Tenure.hearsay(next));
     } else {
       offer(next);
     }
+    doubtMembers();
     if (!isSettled()) {
       ask();
     }
@@ -123,9 +127,11 @@ final class Holding {
     }
   }
 
-  /** The state must be saved. */
+  /** The state must be saved. A node that has only hearsay passes on none but its own map's. */
   Moved answer(long call) {
-    return new Moved(id, call, tenure(), replica != null && replica.catchUp.isDone());
+    Tenure own = tenure();
+    Tenure told = own.isRatified() || own.hasMembersOf(mapped) ? own : Tenure.hearsay(mapped);
+    return new Moved(id, call, told, replica != null && replica.catchUp.isDone());
   }
 
   void whenSaved(Runnable task) {
@@ -172,6 +178,7 @@ final class Holding {
 
   boolean isSettled() {
     return stranger == Member.NONE
+        && !state.doubt.wantsCanvass()
         && (replica == null
             ? !keepsCopy && !namesSelf(mapped)
             : tenure().isRatified() && !state.pledged && state.placement.equals(mapped));
@@ -206,6 +213,10 @@ final class Holding {
     Set<Integer> nodes = new TreeSet<>(state.placement.holders());
     nodes.addAll(mapped.members());
     nodes.add(stranger);
+    Set<Integer> involved = Set.copyOf(nodes);
+    if (state.doubt.wantsCanvass()) {
+      nodes.addAll(register.cluster());
+    }
     nodes.remove(shard.self());
     boolean news = hasNews;
     aboutToAsk = false;
@@ -213,7 +224,11 @@ final class Holding {
     stranger = Member.NONE;
     Tenure asking = tenure();
     int reserved = state.reserved;
+    int changesBefore = changes;
     Map<Integer, Moved> answers = new TreeMap<>();
+    Map<Integer, Moved> all = new TreeMap<>();
+    state.doubt.unheard = rivals(lastAnswers).unheard(List.copyOf(nodes));
+    lastAnswers = all;
     for (int node : nodes) {
       Peer peer = shard.peers().of(node, id);
       if (peer != null) {
@@ -223,19 +238,29 @@ final class Holding {
             answer -> {
               if (answer instanceof Moved moved
                   && tenure().equals(asking)
+                  && changes == changesBefore
                   && state.reserved == reserved) {
-                answers.put(node, moved);
-                act(succession(answers));
+                all.put(node, moved);
+                // What a bystander remembers may be older than the members that have forgotten.
+                if (involved.contains(node)
+                    || asking.isRatified()
+                    || moved.tenure().isHeldBy(node)) {
+                  answers.put(node, moved);
+                }
+                act(succession(answers), rivals(all));
               }
             });
       }
     }
-    act(succession(answers));
+    act(succession(answers), rivals(all));
   }
 
-  private void act(Succession rules) {
+  private void act(Succession rules, Rivals rivals) {
     Tenure own = tenure();
     Tenure latest = rules.latest();
+    if (latest.equals(own) && replica != null) {
+      settleDoubts(rivals, replica.catchUp.isDone());
+    }
     if (!latest.equals(own)) {
       succeed(latest);
     } else if (replica == null) {
@@ -246,8 +271,8 @@ final class Holding {
       } else if (rules.isNewcomerByMapAlone()) {
         offer(mapped);
       }
-    } else if (!own.isRatified() && replica.catchUp.isDone() && rules.isForgottenByAll()) {
-      succeed(new Tenure(own.placement(), own.placement().epoch(), false));
+    } else if (state.doubt.wantsCanvass() && rivals.mayFound(register.cluster())) {
+      succeed(rivals.founded());
     } else if (isPromotionDecided(rules)) {
       succeed(own.promoted());
     } else if (rules.mayPledge(replica.catchUp.isDone(), replica.catchUp.hasFenced())) {
@@ -263,7 +288,29 @@ final class Holding {
           tenure().equals(own)
               && !own.placement().equals(mapped)
               && shard.now() - changedAtNanos >= shard.settings().sealAfter().toNanos()
+              && !state.doubt.ofMembers
               && rules.mayDispute();
+    }
+  }
+
+  private void settleDoubts(Rivals rivals, boolean whole) {
+    Doubt doubt = state.doubt;
+    doubt.ofMembers &= !rivals.isMapRefuted(whole);
+    if (doubt.wantsCanvass() && rivals.areRuledOut(register.cluster())) {
+      doubt.noteNoRivals();
+    }
+    if (!doubt.wantsCanvass() && !doubt.ofMembers) {
+      doubt.unheard = List.of();
+    }
+  }
+
+  /** Call it whenever the map or the tenure has changed. */
+  private void doubtMembers() {
+    boolean before = state.doubt.ofMembers;
+    state.doubt.ofMembers = replica != null && !rivals(Map.of()).strangers().isEmpty();
+    state.doubt.unheard = List.of();
+    if (replica != null && state.doubt.ofMembers && !before && !replica.partition.isWhole()) {
+      replica.startOver();
     }
   }
 
@@ -286,6 +333,10 @@ final class Holding {
       become(own.promoted());
     }
     become(next);
+    if (replica != null && next.since() == own.since()) {
+      // The members that it joins may have taken writes without it.
+      replica.startOver();
+    }
     if (next.hasMembersOf(mapped)) {
       offer(mapped);
     }
@@ -313,19 +364,33 @@ final class Holding {
       state = PartitionState.decode(state.encode());
       state.markDamaged();
     }
+    if (!tenure().hasMembersOf(placement)) {
+      state.doubt.forgetCanvass();
+    }
     state.since = next.since();
     state.pledged = next.pledged();
     if (replica != null && !placement.equals(state.placement)) {
       replica.moveTo(placement);
-      return;
+    } else {
+      state.placement = placement;
+      if (replica == null && namesSelf(placement)) {
+        Invariant.check(state.bad, "a copy that was out of the partition is known bad");
+        keepsCopy = false;
+        open();
+      }
+      save();
     }
-    state.placement = placement;
-    if (replica == null && namesSelf(placement)) {
-      Invariant.check(state.bad, "a copy that was out of the partition is known bad");
-      keepsCopy = false;
-      replica = register.open(id, state);
-    }
-    save();
+    doubtMembers();
+  }
+
+  private void open() {
+    replica = register.open(id, state);
+    state.doubt.whenCanvassIsWanted(
+        () -> {
+          register.watch(id);
+          ask();
+        });
+    doubtMembers();
   }
 
   private void dropCopy() {
@@ -335,6 +400,7 @@ final class Holding {
   }
 
   private void noteChange() {
+    changes++;
     changedAtNanos = shard.now();
     disputed = false;
     register.watch(id);
@@ -342,6 +408,10 @@ final class Holding {
 
   private Succession succession(Map<Integer, Moved> answers) {
     return new Succession(shard.self(), tenure(), mapped, answers, this::isRemoved);
+  }
+
+  private Rivals rivals(Map<Integer, Moved> answers) {
+    return new Rivals(shard.self(), tenure(), mapped, answers, this::isRemoved);
   }
 
   private boolean isRemoved(int node) {

@@ -147,6 +147,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
       Replica replica = byPartition[exchange.partition()];
       if (replica != null
           && replica.partition.state.placement.holders().contains(exchange.from())
+          && !replica.partition.state.doubt.ofMembers
           && !replica.partition.contradicts(exchange.standing().placement())) {
         replica.learn(exchange.from(), exchange.standing());
         return replica;
@@ -192,6 +193,11 @@ final class Holdings implements Holding.Register, Desk.Partitions {
   @Override
   public boolean isGivenUp(int node) {
     return acceptedLosses.contains(node);
+  }
+
+  @Override
+  public List<Integer> cluster() {
+    return map.present().stream().map(Member::id).toList();
   }
 
   @Override

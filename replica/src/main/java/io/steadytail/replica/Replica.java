@@ -79,7 +79,9 @@ final class Replica {
     }
     partition.save();
     partition.spreadNews();
-    if (!partition.isWhole() || isNewcomer || (wasNewcomer && !promoted)) {
+    // Within one fence, epochs only rise.
+    boolean fell = next.epoch() <= last.epoch();
+    if (!partition.isWhole() || isNewcomer || (wasNewcomer && !promoted) || fell) {
       startOver();
     }
   }

@@ -40,11 +40,6 @@ record Succession(
     return latest;
   }
 
-  /** After an accepted loss, no holder may be left who remembers a tenure. */
-  boolean isForgottenByAll() {
-    return allOthers(placement().members(), answer -> !answer.tenure().isRatified());
-  }
-
   /**
    * @param whole whether this replica holds every value
    * @param fenced whether it has fenced since it started. If not, it may forget having gone on

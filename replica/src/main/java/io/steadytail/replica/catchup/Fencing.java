@@ -1,6 +1,7 @@
 package io.steadytail.replica.catchup;
 
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.partition.Doubt;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fence;
@@ -58,9 +59,19 @@ final class Fencing {
       stayAside();
       return;
     }
-    boolean allCanFence = silent.isEmpty() && coverage.suffice(answered);
+    Doubt doubt = partition.state.doubt;
+    List<Integer> lost = coverage.lostDisks(answered);
+    boolean needsOperator = lost.size() >= 2 && !lost.stream().allMatch(coverage::isAccepted);
+    boolean knowsMembers = partition.state.tenure().isRatified() && !doubt.ofMembers;
+    boolean allCanFence =
+        silent.isEmpty()
+            && coverage.suffice(answered)
+            && (lost.size() < 2 || doubt.allowsLoss())
+            && knowsMembers;
     for (var peer : answered.entrySet()) {
-      if (coverage.isSealed(peer.getKey(), peer.getValue()) && (!allCanFence || isOutSick())) {
+      if (knowsMembers
+          && coverage.isSealed(peer.getKey(), peer.getValue())
+          && (!allCanFence || isOutSick())) {
         Fence fence = partition.state.fence.restarted();
         partition.adopt(fence);
         done.accept(new Fenced(List.of(peer.getKey()), fence.rank(), true));
@@ -71,9 +82,10 @@ final class Fencing {
       reserveAt(List.copyOf(answered.keySet()));
       return;
     }
-    List<Integer> lost = coverage.lostDisks(answered);
-    if (lost.size() >= 2 && !lost.stream().allMatch(coverage::isAccepted)) {
+    if (needsOperator) {
       done.accept(new Waiting(Stage.WAITING_FOR_OPERATOR, lost));
+    } else if (!doubt.unheard.isEmpty()) {
+      done.accept(new Waiting(Stage.WAITING_FOR_PEERS, doubt.unheard));
     } else {
       List<Integer> notWhole =
           answered.entrySet().stream()

@@ -41,17 +41,20 @@ public final class PartitionState {
 
   public final Map<Integer, Cursor> cursors = new TreeMap<>();
 
+  /** Not saved. */
+  public final Doubt doubt = new Doubt();
+
   /** What has been saved in this life, which no later state may fall short of. */
   private Eras savedEras = Eras.FIRST;
 
-  private int savedEpoch;
-  private int savedSince = Tenure.HEARSAY;
+  private Tenure savedTenure;
 
   /** Only founders start with good disks, and only they need nobody's word for being members. */
   public PartitionState(Placement placement, boolean bad) {
     this.placement = placement;
     this.bad = bad;
     this.since = bad ? Tenure.HEARSAY : 0;
+    this.savedTenure = Tenure.hearsay(placement);
   }
 
   public Tenure tenure() {
@@ -85,6 +88,8 @@ public final class PartitionState {
   /** Ends a catch-up, which leaves the disk good and clean. */
   public void caughtUp(long fenceRank, boolean throughSeal) {
     Invariant.check(!eras.missedPurge(), "a copy that missed a purge is sifted first");
+    Invariant.check(since != Tenure.HEARSAY, "only a map's word makes no copy good");
+    doubt.forgetCanvass();
     bad = false;
     sealed |= throughSeal;
     caughtUpRank = fenceRank;
@@ -106,15 +111,15 @@ public final class PartitionState {
         "no era is ahead of admission");
     Invariant.check(eras.equals(eras.inheriting(savedEras)), "eras and the floor never fall");
     Invariant.check(
-        since > savedSince
-            || (since == savedSince
-                && (since == Tenure.HEARSAY || placement.epoch() >= savedEpoch)),
+        !savedTenure.isRatified()
+            || tenure().supersedes(savedTenure)
+            || (since == savedTenure.since()
+                && placement.epoch() >= savedTenure.placement().epoch()),
         "tenures never fall, nor epochs within one");
     Invariant.check(
         !pledged || placement.phase() == Placement.Phase.SWAPPED, "a pledge is for a handover");
-    savedSince = since;
+    savedTenure = tenure();
     savedEras = eras;
-    savedEpoch = placement.epoch();
   }
 
   /** The fence as a stamp carries it. Mixing in the placement keeps forked maps' votes apart. */

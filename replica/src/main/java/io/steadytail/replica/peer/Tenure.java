@@ -1,6 +1,7 @@
 package io.steadytail.replica.peer;
 
 import io.steadytail.protocol.map.Placement;
+import java.util.Arrays;
 
 /**
  * A placement, with the word that its members have for holding the partition (R11).
@@ -25,13 +26,22 @@ public record Tenure(Placement placement, int since, boolean pledged) {
     return placement.members().equals(other.members());
   }
 
-  /** Folders from before tenures were counted all say zero, so their epochs decide. */
+  public boolean isHeldBy(int node) {
+    return placement.holders().contains(node);
+  }
+
+  /**
+   * Of any two ratified sets of members, one supersedes the other. Folders from before tenures were
+   * counted all say zero, so their epochs decide. Otherwise only the two sides of a split cluster
+   * can tie, and then any order will do.
+   */
   public boolean supersedes(Tenure other) {
-    return since > other.since
-        || (since == 0
-            && other.since == 0
-            && !hasMembersOf(other.placement)
-            && placement.epoch() > other.placement.epoch());
+    if (since != other.since || !isRatified() || hasMembersOf(other.placement)) {
+      return since > other.since;
+    }
+    return (since == 0 && placement.epoch() != other.placement.epoch())
+        ? placement.epoch() > other.placement.epoch()
+        : Arrays.compare(ids(), other.ids()) < 0;
   }
 
   public Tenure promoted() {
@@ -45,5 +55,9 @@ public record Tenure(Placement placement, int since, boolean pledged) {
 
   public Tenure withPledge(boolean bound) {
     return new Tenure(placement, since, bound);
+  }
+
+  private int[] ids() {
+    return placement.members().stream().mapToInt(Integer::intValue).toArray();
   }
 }

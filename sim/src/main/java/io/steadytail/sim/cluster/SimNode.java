@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,6 +163,15 @@ public final class SimNode {
 
   /** Hands its replicas a changed map, which they keep until the next real one. */
   public void showReplicas(UnaryOperator<ClusterMap> change) {
+    onEachShard((replicas, map) -> replicas.onMap(change.apply(map)));
+  }
+
+  /** Passes the control lane by. */
+  public void tellReplicas(Consumer<ShardReplicas> task) {
+    onEachShard((replicas, _) -> task.accept(replicas));
+  }
+
+  private void onEachShard(BiConsumer<ShardReplicas, ClusterMap> task) {
     Node running = node;
     if (running != null) {
       for (int i = 0; i < disks.size() - 1; i++) {
@@ -172,7 +183,7 @@ public final class SimNode {
                   ShardReplicas replicas = running.replicas(shard);
                   ClusterMap map = running.maps(shard).current();
                   if (replicas != null && map != null) {
-                    replicas.onMap(change.apply(map));
+                    task.accept(replicas, map);
                   }
                 });
       }
@@ -237,6 +248,10 @@ public final class SimNode {
 
   public boolean isSealed() {
     return statuses().anyMatch(status -> status.sealed() > 0);
+  }
+
+  public int wholePartitions() {
+    return statuses().mapToInt(ShardStatus::whole).sum();
   }
 
   public int partitionsAlone() {

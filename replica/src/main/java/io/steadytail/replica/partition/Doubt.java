@@ -1,0 +1,51 @@
+package io.steadytail.replica.partition;
+
+import java.util.List;
+
+/**
+ * What a replica has yet to rule out about other nodes holding its partition (R11). Catch-up waits
+ * for it, and the replica's holding settles it. It is not saved, so each start asks anew.
+ */
+public final class Doubt {
+  /** Whether the map names later members, and nothing has shown yet that it is wrong. */
+  public boolean ofMembers;
+
+  /** Those whose answers it waits for. */
+  public List<Integer> unheard = List.of();
+
+  private Canvass canvass = Canvass.UNWANTED;
+  private Runnable onWanted = () -> {};
+
+  /** Asking every node in the cluster, which only an accepted loss is worth. */
+  private enum Canvass {
+    UNWANTED,
+    WANTED,
+    DONE
+  }
+
+  public void whenCanvassIsWanted(Runnable task) {
+    onWanted = task;
+  }
+
+  /** Whether an accepted loss may be acted on. If not, the nodes are canvassed. */
+  public boolean allowsLoss() {
+    if (canvass == Canvass.UNWANTED) {
+      canvass = Canvass.WANTED;
+      onWanted.run();
+    }
+    return canvass == Canvass.DONE;
+  }
+
+  public boolean wantsCanvass() {
+    return canvass == Canvass.WANTED;
+  }
+
+  public void noteNoRivals() {
+    canvass = Canvass.DONE;
+  }
+
+  /** A canvass covers one catch-up under one set of members. */
+  public void forgetCanvass() {
+    canvass = Canvass.UNWANTED;
+  }
+}
