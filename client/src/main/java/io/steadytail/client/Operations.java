@@ -25,11 +25,14 @@ public interface Operations {
     return false;
   }
 
-  /** Hears how an operation ended. Exactly one method is called, maybe within the call. */
+  /** Hears how an operation ended. It succeeds or fails once, maybe within the call. */
   interface Outcome<T extends @Nullable Object> {
     void succeeded(T result);
 
     void failed(Failure failure, String reason);
+
+    /** May come just before the end of a slow operation, to say what each replica did. */
+    default void waited(String account) {}
   }
 
   /** Why an operation failed. */

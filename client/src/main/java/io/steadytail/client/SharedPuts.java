@@ -98,6 +98,11 @@ final class SharedPuts {
               onPutEnded();
               outcome.failed(failure, reason);
             }
+
+            @Override
+            public void waited(String account) {
+              outcome.waited(account);
+            }
           });
     }
 

@@ -89,6 +89,11 @@ final class SharedReads {
               onReadEnded();
               outcome.failed(failure, reason);
             }
+
+            @Override
+            public void waited(String account) {
+              outcome.waited(account);
+            }
           });
     }
 

@@ -59,6 +59,11 @@ final class Sharers<T extends @Nullable Object> implements Outcome<T> {
     callers.getLast().outcome().failed(failure, reason);
   }
 
+  @Override
+  public void waited(String account) {
+    callers.subList(first, callers.size()).forEach(caller -> caller.outcome().waited(account));
+  }
+
   private List<Caller<T>> allButOwner() {
     if (timer != null) {
       timer.cancel();

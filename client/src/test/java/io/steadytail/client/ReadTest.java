@@ -36,6 +36,19 @@ class ReadTest {
         .containsExactly(Request.Want.VALUE, Request.Want.VERSION);
   }
 
+  @Test
+  void onlyASlowReadSaysWhichReplicaKeptItWaiting() {
+    var unhedged = new Rig(IN_ORDER.withHedging(CoordinatorSettings.Hedging.OFF));
+    unhedged.hold(1, 1, 1);
+    assertThat(unhedged.read().account).isNull();
+
+    unhedged.node(1).diskNanos = () -> 12 * MILLI;
+    assertThat(unhedged.read().account)
+        .containsPattern("node-1 took 12\\.\\d ms over the value")
+        .containsPattern("node-2 took 0\\.\\d ms over the version")
+        .contains("node-3 was not asked");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1,2,3,v2",

@@ -169,6 +169,7 @@ final class Rig {
     T result;
     Failure failure;
     String reason;
+    String account;
 
     @Override
     public void succeeded(T value) {
@@ -181,6 +182,11 @@ final class Rig {
       end();
       failure = kind;
       reason = why;
+    }
+
+    @Override
+    public void waited(String what) {
+      account = what;
     }
 
     T success() {

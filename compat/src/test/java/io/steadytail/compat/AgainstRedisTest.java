@@ -134,7 +134,23 @@ class AgainstRedisTest {
               "*", "?", "a*", "*c", "a?c", "[ab]", "[^a]", "[c-a]*", "a\\*c", "a[\\]]", "[a",
               "\\")) {
         assertThat(scan(ours, "p:" + pattern)).as(pattern).isEqualTo(scan(theirs, "p:" + pattern));
+        assertThat(ours.keys("p:" + pattern)).as(pattern).isEqualTo(theirs.keys("p:" + pattern));
       }
+    }
+  }
+
+  @Test
+  void aWalkOfManyPagesMeetsEachKeyOnce() throws IOException {
+    try (var ours = new RawConnection(cluster.port)) {
+      List<String> commands = new ArrayList<>(List.of("FLUSHDB"));
+      for (int i = 0; i < 6000; i += 200) {
+        var pairs = IntStream.range(i, i + 200).mapToObj(n -> (n % 5 == 0 ? "{t}" : "") + n + " v");
+        commands.add("MSET " + String.join(" ", pairs.toList()));
+      }
+      commands.addAll(List.of("DBSIZE", "KEYS 599[9]", "FLUSHDB", "DBSIZE", "GET 5999"));
+      compare(2, commands);
+      long seconds = Long.parseLong(ours.call("TIME").split("\r\n", -1)[2]);
+      assertThat(System.currentTimeMillis() / 1000 - seconds).isBetween(0L, 60L);
     }
   }
 

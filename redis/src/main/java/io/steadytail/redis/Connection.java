@@ -12,6 +12,7 @@ import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +71,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     this.session = session;
     this.ticket = admission.open(this);
     this.stalls = new StallWatch(loop, this::onStall);
-    this.pipeline = new Pipeline(loop, operations, ticket, session::speaksResp3, this::wake);
+    var client = (InetSocketAddress) channel.remoteAddress();
+    this.pipeline =
+        new Pipeline(
+            loop,
+            operations,
+            ticket,
+            session::speaksResp3,
+            this::wake,
+            slow -> session.logSlow(slow, client));
     this.intake = new Intake(session, pipeline, ticket);
   }
 
@@ -125,6 +134,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } else {
       stalls.moved(bytes.readableBytes());
       intake.add(bytes);
+      pipeline.onInput();
       reads++;
       if (refusal != null) {
         refuseInput(refusal);

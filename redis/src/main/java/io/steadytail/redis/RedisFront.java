@@ -6,6 +6,8 @@ import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.topology.Deal;
 import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.Health;
@@ -35,18 +37,21 @@ public final class RedisFront {
    * Makes a front, on any thread.
    *
    * @param selfId this node's id, or {@code Member.NONE} in a gateway
+   * @param slowLog shared by all fronts of the process
    */
   public RedisFront(
       NettyLoop loop,
       Operations operations,
       MapSource maps,
       Authenticator authenticator,
-      IntSupplier selfId) {
+      IntSupplier selfId,
+      SlowLog slowLog) {
     this.loop = loop;
     this.operations = operations;
     admission = new Admission(loop);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
+    var walks = new WalkPace(loop);
     hosts =
         deal ->
             new Host(
@@ -55,6 +60,9 @@ public final class RedisFront {
                 authenticator,
                 new TopologySource(loop, maps, selfId, operations::seemsDown, deal),
                 health,
+                maps,
+                walks,
+                slowLog,
                 connections::size);
     nodePort = hosts.apply(new DealByNode());
   }

@@ -4,16 +4,24 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations;
+import io.steadytail.client.quorum.ScanCursor;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /** A store whose operations take effect after a random delay, so that concurrent ones race. */
 final class MemoryOperations implements Operations {
+  static final int PARTITIONS = 64;
+
+  /** Stands for every scan among the {@link #failures}. */
+  static final String SCANS = "(scans)";
+
   final Map<String, byte[]> values = new ConcurrentSkipListMap<>();
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
   final Map<String, Failure> writeFailures = new ConcurrentHashMap<>();
@@ -59,8 +67,25 @@ final class MemoryOperations implements Operations {
 
   @Override
   public void scan(long cursor, int count, long deadline, Outcome<ScanPage> outcome) {
-    List<byte[]> keys = values.keySet().stream().map(key -> key.getBytes(ISO_8859_1)).toList();
-    outcome.succeeded(new ScanPage(keys, 0));
+    later(SCANS, outcome, () -> outcome.succeeded(page(ScanCursor.partitionOf(cursor), count)));
+  }
+
+  /** Whole partitions, until there are enough keys. */
+  private ScanPage page(int first, int count) {
+    Map<Integer, List<byte[]>> byPartition =
+        values.keySet().stream()
+            .map(key -> key.getBytes(ISO_8859_1))
+            .collect(Collectors.groupingBy(key -> Slots.of(key) * PARTITIONS / Slots.COUNT));
+    List<byte[]> keys = new ArrayList<>();
+    int next = first;
+    while (next < PARTITIONS && keys.size() < count) {
+      keys.addAll(byPartition.getOrDefault(next++, List.of()));
+    }
+    return new ScanPage(keys, next == PARTITIONS ? 0 : ScanCursor.startOf(next));
+  }
+
+  int running() {
+    return running;
   }
 
   private void later(String key, Outcome<?> outcome, Runnable effect) {
@@ -77,7 +102,11 @@ final class MemoryOperations implements Operations {
           effect.run();
         };
     if (held != null && key.startsWith("slow")) {
-      held.add(end);
+      held.add(
+          () -> {
+            outcome.waited("the test held it");
+            end.run();
+          });
     } else {
       loop.schedule(loop.random().nextLong(500_000), end);
     }

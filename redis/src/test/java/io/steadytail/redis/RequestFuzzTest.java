@@ -10,6 +10,8 @@ import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
 import io.steadytail.redis.topology.DealByNode;
@@ -38,6 +40,7 @@ class RequestFuzzTest {
             "*2\r\n$4\r\nECHO\r\n$5000000\r\nabc",
             "hello 3 auth u p setname n\r\nclient getname\r\nmulti\r\nget a\r\nexec\r\n",
             "scan 0 match a[^b-c\\]]*? count 5 type string\r\nconfig get [a-*\r\ninfo server\r\n",
+            "getrange a -5 9\r\nslowlog get -1\r\ntime\r\nkeys a*\r\nflushdb async\r\n",
             "cluster nodes\r\ncluster keyslot {a}b\r\ncommand info get\r\nsetex a 1 b\r\n")
         .map(text -> text.getBytes(ISO_8859_1));
   }
@@ -105,6 +108,15 @@ class RequestFuzzTest {
     var topologies =
         new TopologySource(loop, new LocalMap(), () -> 1, _ -> false, new DealByNode());
     var health = new Health(loop, new MemoryOperations(loop), new LocalMap());
-    return new Host(loop, new CommandTable(), Authenticator.OPEN, topologies, health, () -> 1);
+    return new Host(
+        loop,
+        new CommandTable(),
+        Authenticator.OPEN,
+        topologies,
+        health,
+        new LocalMap(),
+        new WalkPace(loop),
+        new SlowLog(),
+        () -> 1);
   }
 }

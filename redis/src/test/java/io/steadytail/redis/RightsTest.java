@@ -13,10 +13,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class RightsTest {
-  private static final class TwoUsers implements Authenticator {
+  private static final class Users implements Authenticator {
     private final Map<Credentials, Rights> users =
         Map.of(
             new Credentials("viewer", "v"), Rights.READ,
+            new Credentials("ops", "o"), Rights.ADMIN,
             new Credentials("default", "d"), Rights.WRITE);
 
     @Override
@@ -30,7 +31,7 @@ class RightsTest {
     }
   }
 
-  @AutoClose private final TestServer server = new TestServer(new TwoUsers());
+  @AutoClose private final TestServer server = new TestServer(new Users()).withMap();
   private final TestServer.Client client = server.connect();
 
   RightsTest() throws IOException {}
@@ -46,11 +47,18 @@ class RightsTest {
       {"SET a 1", "-NOAUTH"},
       {"AUTH d", "+OK"},
       {"SET a 1", "+OK"},
+      {"FLUSHDB", "-NOPERM"},
+      {"FLUSHALL", "-NOPERM"},
       {"HELLO 3 AUTH viewer v", "%[server,"},
       {"SET a 2", "-NOPERM"},
       {"DEL a", "-NOPERM"},
+      {"SLOWLOG RESET", "-NOPERM"},
+      {"KEYS *", "[a]"},
       {"AUTH wrong", "-WRONGPASS"},
       {"GET a", "1"},
+      {"AUTH ops o", "+OK"},
+      {"FLUSHDB", "+OK"},
+      {"DBSIZE", ":0"},
       {"RESET", "+RESET"},
       {"GET a", "-NOAUTH"}
     };

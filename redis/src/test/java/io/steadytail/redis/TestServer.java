@@ -3,7 +3,10 @@ package io.steadytail.redis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.NettyLoop;
@@ -15,8 +18,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -32,7 +38,7 @@ final class TestServer implements AutoCloseable {
   private final List<Client> clients = new ArrayList<>();
 
   TestServer(Authenticator authenticator) throws IOException {
-    front = new RedisFront(loop, store, maps, authenticator, () -> 1);
+    front = new RedisFront(loop, store, maps, authenticator, () -> 1, new SlowLog());
     listener =
         Listener.open(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -41,6 +47,17 @@ final class TestServer implements AutoCloseable {
             Map.of(),
             List.of(new Listener.Front(loop, front::install)),
             fatal::add);
+  }
+
+  TestServer withMap() {
+    var placements =
+        Collections.nCopies(MemoryOperations.PARTITIONS, Placement.stable(1, List.of(1, 2, 3)));
+    var map = new ClusterMap(new UUID(1, 1), 1, new TreeMap<>(), placements);
+    return onLoop(
+        () -> {
+          maps.offer(map);
+          return this;
+        });
   }
 
   Client connect() throws IOException {

@@ -8,6 +8,7 @@ import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Lane;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
+import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.server.cores.Cores;
 import io.steadytail.transport.Listener;
@@ -42,6 +43,7 @@ public final class GatewayCommand implements Subcommand {
     try (var client =
         Clients.connect(cluster, threads, CoordinatorSettings.defaults().withPromptWrites(true))) {
       List<RedisFront> fronts = new ArrayList<>();
+      var slowLog = new SlowLog();
       List<Listener.Front> doors = new ArrayList<>();
       List<KeyRouter.Lane> lanes =
           client.lanes().stream()
@@ -51,7 +53,8 @@ public final class GatewayCommand implements Subcommand {
       for (Lane lane : client.lanes()) {
         var router = new KeyRouter(lanes, fronts.size(), client::laneOf);
         var front =
-            new RedisFront(lane.loop(), router, lane.maps(), authenticator, () -> Member.NONE);
+            new RedisFront(
+                lane.loop(), router, lane.maps(), authenticator, () -> Member.NONE, slowLog);
         fronts.add(front);
         doors.add(new Listener.Front(lane.loop(), front::install));
       }

@@ -30,6 +30,7 @@ public final class Context {
   final ReplicaChoice choice;
   final Budget hedges;
   final Budget retries;
+  final Budget accounts;
   final Overdue overdue;
   final Alarms alarms;
 
@@ -47,6 +48,7 @@ public final class Context {
     choice = new ReplicaChoice(settings);
     hedges = Budget.forHedges(loop.nowNanos());
     retries = Budget.forRetries(loop.nowNanos());
+    accounts = Budget.forAccounts(loop.nowNanos());
     overdue = new Overdue(settings.hedging(), patience, counters, hedges, retries);
     alarms = new Alarms(loop);
   }

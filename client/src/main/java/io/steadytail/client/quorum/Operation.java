@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Operation<T extends @Nullable Object> {
   private static final long MILLI = 1_000_000;
 
+  private static final long SLOW_NANOS = 5 * MILLI;
+
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
@@ -234,6 +236,7 @@ abstract class Operation<T extends @Nullable Object> {
   }
 
   final void succeed(T result) {
+    accountIfSlow();
     finish();
     outcome.succeeded(result);
   }
@@ -268,6 +271,7 @@ abstract class Operation<T extends @Nullable Object> {
 
   final void failNow(Failure failure, String reason) {
     if (!done) {
+      accountIfSlow();
       finish();
       context.counters.add(mayHaveApplied() ? Count.UNCERTAIN : Count.REFUSED);
       outcome.failed(mayHaveApplied() ? Failure.UNCERTAIN : failure, reason);
@@ -317,6 +321,13 @@ abstract class Operation<T extends @Nullable Object> {
     return oversleptNanos > (now - startNanos) / 2
         ? "the deadline passed because this client's own loop was saturated or paused"
         : "the deadline passed: " + Diagnosis.of(current, now);
+  }
+
+  private void accountIfSlow() {
+    long now = context.loop.nowNanos();
+    if (now - startNanos >= SLOW_NANOS && !background && context.accounts.trySpend(now)) {
+      outcome.waited(Diagnosis.ofWait(current, oversleptNanos, now));
+    }
   }
 
   private void finish() {

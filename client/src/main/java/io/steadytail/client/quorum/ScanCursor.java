@@ -15,6 +15,15 @@ public final class ScanCursor {
 
   private ScanCursor() {}
 
+  /** Where a partition's keys begin. A scan from there goes on into the later partitions. */
+  public static long startOf(int partition) {
+    return partition * Keys.END;
+  }
+
+  public static int partitionOf(long cursor) {
+    return (int) (positionOf(cursor) / Keys.END);
+  }
+
   static long at(long position) {
     return position >>> DROPPED_BITS | 1;
   }

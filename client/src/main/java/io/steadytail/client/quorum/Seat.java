@@ -24,6 +24,11 @@ final class Seat implements Call.Caller {
   /** Requests since its last reply. Only silence makes the wait for the next one longer. */
   int unanswered;
 
+  /** Its slowest answer so far, and what that was to. */
+  long longestNanos;
+
+  Kind longestKind = Kind.VERSION;
+
   long restUntilNanos;
   @Nullable Reason declined;
 
@@ -67,6 +72,10 @@ final class Seat implements Call.Caller {
       call = null;
     }
     unanswered = call == null ? 0 : 1;
+    if (now - answered.sentNanos() >= longestNanos) {
+      longestNanos = now - answered.sentNanos();
+      longestKind = answered.kind();
+    }
     seats.operation.answered(seats, this, reply, now);
   }
 

@@ -37,6 +37,11 @@ public final class Budget {
     return new Budget(0.03, 64, 32, now);
   }
 
+  /** For putting slow operations into words, which must not add to an overload. */
+  public static Budget forAccounts(long now) {
+    return new Budget(0, 512, 512, now);
+  }
+
   public void earn(long now) {
     earnings++;
     refresh(now);

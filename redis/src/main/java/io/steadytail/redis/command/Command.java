@@ -41,7 +41,10 @@ record Command(String name, int arity, Keys keys, @Nullable Rights needs, Handle
   }
 
   Resp describe() {
-    String flag = needs == Rights.WRITE ? "write" : keys == Keys.NONE ? "fast" : "readonly";
+    String flag =
+        needs != null && needs.include(Rights.WRITE)
+            ? "write"
+            : keys == Keys.NONE ? "fast" : "readonly";
     return new Resp.Array(
         List.of(
             Resp.of(name),

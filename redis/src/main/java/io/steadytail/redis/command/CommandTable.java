@@ -1,5 +1,6 @@
 package io.steadytail.redis.command;
 
+import static io.steadytail.protocol.net.Rights.ADMIN;
 import static io.steadytail.protocol.net.Rights.READ;
 import static io.steadytail.protocol.net.Rights.WRITE;
 
@@ -29,6 +30,7 @@ public final class CommandTable {
   public CommandTable() {
     read("get", 2, Keys.FIRST, ReadCommands::get);
     read("mget", -2, Keys.ALL, ReadCommands::mget);
+    read("getrange", 4, Keys.FIRST, ReadCommands::range);
     read("exists", -2, Keys.ALL, ReadCommands::exists);
     read("strlen", 2, Keys.FIRST, ReadCommands::strlen);
     read("type", 2, Keys.FIRST, ReadCommands::type);
@@ -37,6 +39,10 @@ public final class CommandTable {
     read("expiretime", 2, Keys.FIRST, words -> ReadCommands.expiryTime(words, 1000));
     read("pexpiretime", 2, Keys.FIRST, words -> ReadCommands.expiryTime(words, 1));
     read("scan", -2, Keys.NONE, ReadCommands::scan);
+    add(new Command("keys", 2, Keys.NONE, READ, KeyspaceCommands::keys));
+    add(new Command("dbsize", 1, Keys.NONE, READ, (session, _) -> KeyspaceCommands.count(session)));
+    add(new Command("flushdb", -1, Keys.NONE, ADMIN, KeyspaceCommands::flush));
+    add(new Command("flushall", -1, Keys.NONE, ADMIN, KeyspaceCommands::flush));
 
     write("set", -3, Keys.FIRST, WriteCommands::set);
     write("setex", 4, Keys.FIRST, words -> WriteCommands.setExpiring(words, "ex"));
@@ -60,6 +66,8 @@ public final class CommandTable {
       local(name, 1, (_, _) -> Resp.OK);
     }
     local("info", -1, ServerCommands::info);
+    local("time", 1, (session, _) -> ServerCommands.time(session));
+    local("slowlog", -2, ServerCommands::slowLog);
     local("config", -2, (_, words) -> ServerCommands.config(words));
     add(new Command("cluster", -2, Keys.NONE, READ, ServerCommands::cluster));
     local("command", -1, (_, words) -> command(words));
@@ -72,10 +80,7 @@ public final class CommandTable {
           };
       add(new Command(name, -2, Keys.FIRST, WRITE, refuse));
     }
-    for (String name : List.of("keys", "dbsize", "randomkey", "flushall", "flushdb")) {
-      String error = "ERR " + name.toUpperCase(Locale.ROOT) + " is not supported; use SCAN";
-      local(name, -1, (_, _) -> Resp.error(error));
-    }
+    local("randomkey", 1, (_, _) -> Resp.error("ERR RANDOMKEY is not supported; use SCAN"));
     described = new Resp.Array(byName.values().stream().map(Command::describe).toList());
   }
 

@@ -1,6 +1,9 @@
 package io.steadytail.redis.command;
 
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
@@ -17,4 +20,7 @@ public record Host(
     Authenticator authenticator,
     TopologySource topologies,
     Health health,
+    MapSource maps,
+    WalkPace walks,
+    SlowLog slowLog,
     IntSupplier connections) {}

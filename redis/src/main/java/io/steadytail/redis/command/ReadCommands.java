@@ -31,6 +31,29 @@ final class ReadCommands {
     return new ReadCall(words.keys(), true, ReadCommands::valuesOf);
   }
 
+  static Call range(Arguments words) {
+    byte[][] key = {words.key(1)};
+    long first = words.integer(2);
+    long last = words.integer(3);
+    return new ReadCall(
+        key,
+        true,
+        found -> {
+          Found only = found[0];
+          byte[] value = only == null ? new byte[0] : Objects.requireNonNull(only.value());
+          return new Resp.Bulk(slice(value, first, last));
+        });
+  }
+
+  /** Both ends are included, and count from the end if negative. */
+  private static byte[] slice(byte[] value, long first, long last) {
+    long from = Math.max(0, first < 0 ? value.length + first : first);
+    long to = Math.min(value.length - 1, Math.max(0, last < 0 ? value.length + last : last));
+    return from > to || (first < 0 && first > last)
+        ? new byte[0]
+        : Arrays.copyOfRange(value, (int) from, (int) to + 1);
+  }
+
   static Call exists(Arguments words) {
     return new ReadCall(
         words.keys(),
@@ -83,7 +106,7 @@ final class ReadCommands {
     }
   }
 
-  private static Glob patternOf(byte[] pattern) {
+  static Glob patternOf(byte[] pattern) {
     if (pattern.length > Limits.MAX_KEY_BYTES) {
       throw new Rejected("ERR pattern is over the limit of 1 KiB");
     }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Topology;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ final class ServerCommands {
           Map.entry("notify-keyspace-events", ""),
           Map.entry("proto-max-bulk-len", Integer.toString(Limits.MAX_VALUE_BYTES)),
           Map.entry("save", ""),
+          Map.entry("slowlog-log-slower-than", Long.toString(SlowLog.SLOW_NANOS / 1000)),
+          Map.entry("slowlog-max-len", Integer.toString(SlowLog.LENGTH)),
           Map.entry("timeout", "0"));
 
   private static final List<String> EVERY_SECTION = List.of("all", "default", "everything");
@@ -59,6 +63,37 @@ final class ServerCommands {
             .filter(lines -> all || asked.contains(lines.getFirst().toLowerCase(Locale.ROOT)))
             .map(lines -> "# " + String.join("\r\n", lines) + "\r\n")
             .collect(Collectors.joining("\r\n")));
+  }
+
+  static Resp time(Session session) {
+    long millis = session.host.loop().wallMillis();
+    return Resp.array(
+        Resp.of(Long.toString(millis / 1000)), Resp.of(Long.toString(millis % 1000 * 1000)));
+  }
+
+  static Resp slowLog(Session session, Arguments words) {
+    SlowLog log = session.host.slowLog();
+    return switch (words.keyword(1)) {
+      case "get" -> {
+        words.expectCount(2, 3);
+        long count = words.count() == 2 ? 10 : words.integer(2);
+        if (count < -1) {
+          throw new Rejected("ERR count should be greater than or equal to -1");
+        }
+        yield log.latest(count == -1 ? SlowLog.LENGTH : count);
+      }
+      case "len" -> {
+        words.expectCount(2, 2);
+        yield Resp.of(log.length());
+      }
+      case "reset" -> {
+        words.expectCount(2, 2);
+        session.require(Rights.WRITE, "slowlog|reset");
+        log.reset();
+        yield Resp.OK;
+      }
+      default -> throw words.unknownSubcommand();
+    };
   }
 
   static Resp config(Arguments words) {

@@ -2,6 +2,7 @@ package io.steadytail.redis.command;
 
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Redirects;
 import io.steadytail.redis.topology.Topology;
@@ -52,6 +53,10 @@ public final class Session {
     }
   }
 
+  public void logSlow(SlowLog.Command command, InetSocketAddress client) {
+    host.slowLog().add(command, host.loop().wallMillis(), client, name);
+  }
+
   public boolean speaksResp3() {
     return resp3;
   }
@@ -79,15 +84,22 @@ public final class Session {
       throw Rejected.wrongCount(keyword);
     }
     Rights needed = command.needs();
-    if (needed != null && rights == null) {
-      throw new Rejected("NOAUTH Authentication required.");
-    } else if (needed != null && rights != null && !rights.include(needed)) {
-      throw new Rejected(
-          "NOPERM this user has no permissions to run the '" + keyword + "' command");
-    } else if (inTransaction && !HEARD_IN_TRANSACTION.contains(keyword)) {
+    if (needed != null) {
+      require(needed, keyword);
+    }
+    if (inTransaction && !HEARD_IN_TRANSACTION.contains(keyword)) {
       throw new Rejected("ERR Steadytail has no transactions, so nothing after MULTI is applied");
     }
-    return command.handler().plan(this, words);
+    return command.handler().plan(this, words).named(command.name());
+  }
+
+  void require(Rights needed, String command) {
+    if (rights == null) {
+      throw new Rejected("NOAUTH Authentication required.");
+    } else if (!rights.include(needed)) {
+      throw new Rejected(
+          "NOPERM this user has no permissions to run the '" + command + "' command");
+    }
   }
 
   Topology topology() {

@@ -1,6 +1,7 @@
 package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One command, from its arrival until its reply is written. */
 public abstract sealed class Call
-    permits Call.Answered, Call.Deferred, KeyByKey, ScanCall, SetCall {
+    permits Call.Answered, Call.Deferred, KeyByKey, ScanCall, SetCall, WalkCall {
   static final byte[][] NO_KEYS = {};
   private static final int[] NO_SLOTS = {};
 
@@ -42,6 +43,17 @@ public abstract sealed class Call
   /** Its answer, if an earlier {@link SetCall} has done its work. */
   @Nullable Resp foregone;
 
+  /** The command's name, and the moments of its life, for the {@link SlowLog}. */
+  String name = "";
+
+  long arrivedNanos;
+  long addedNanos;
+  long startedNanos;
+  long finishedNanos;
+
+  /** What the replicas did, if one of its operations was slow. */
+  @Nullable String account;
+
   int[] slots = NO_SLOTS;
   int blockers;
   @Nullable List<Call> followers;
@@ -62,6 +74,11 @@ public abstract sealed class Call
   /** A command that waits for something other than its keys, and may change its connection. */
   public static Call deferred(Consumer<Consumer<Resp>> task) {
     return new Deferred(task);
+  }
+
+  public final Call named(String command) {
+    name = command;
+    return this;
   }
 
   public final byte @Nullable [] firstKey() {
@@ -106,6 +123,14 @@ public abstract sealed class Call
           case UNCERTAIN -> "UNCERTAIN the write may or may not take effect: " + reason;
           case FORBIDDEN -> "NOPERM " + reason;
         });
+  }
+
+  /** Hears how one of this call's operations ended. */
+  abstract class Step<T extends @Nullable Object> implements Outcome<T> {
+    @Override
+    public final void waited(String what) {
+      account = what;
+    }
   }
 
   static final class Deferred extends Call {

@@ -38,6 +38,7 @@ public final class Pipeline {
   private final Room room;
   private final BooleanSupplier resp3;
   private final Runnable onProgress;
+  private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
   private final Consumer<Call> makeReady = this::makeReady;
@@ -48,17 +49,30 @@ public final class Pipeline {
   private int aloneCalls;
   private boolean abandoned;
 
+  /** Every command that has yet to be added had arrived by then. */
+  private long inputNanos;
+
   /** How much of the first call's large value has been taken. */
   private int slicedBytes;
 
   /** {@code onProgress} hears when {@link #run} or {@link #takeReplies} has something to do. */
   public Pipeline(
-      Loop loop, Operations operations, Room room, BooleanSupplier resp3, Runnable onProgress) {
+      Loop loop,
+      Operations operations,
+      Room room,
+      BooleanSupplier resp3,
+      Runnable onProgress,
+      Consumer<SlowLog.Command> onSlow) {
+    this.onSlow = onSlow;
     this.room = room;
     this.resp3 = resp3;
     this.loop = loop;
     this.operations = operations;
     this.onProgress = onProgress;
+  }
+
+  public void onInput() {
+    inputNanos = loop.nowNanos();
   }
 
   public boolean hasRoom() {
@@ -102,6 +116,8 @@ public final class Pipeline {
       keys++;
       return;
     }
+    call.arrivedNanos = inputNanos;
+    call.addedNanos = loop.nowNanos();
     window.add(call);
     keys += call.weight();
     aloneCalls += call.alone ? 1 : 0;
@@ -160,6 +176,7 @@ public final class Pipeline {
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
+      call.startedNanos = loop.nowNanos();
       if (call.foregone == null) {
         call.start(this);
       } else {
@@ -232,6 +249,10 @@ public final class Pipeline {
     keys -= call.weight();
     aloneCalls -= call.alone ? 1 : 0;
     heldBytes -= call.heldBytes;
+    long now = loop.nowNanos();
+    if (now - call.arrivedNanos >= SlowLog.SLOW_NANOS && call.needsReplicas()) {
+      onSlow.accept(new SlowLog.Command(call, now));
+    }
     return call;
   }
 
@@ -257,6 +278,10 @@ public final class Pipeline {
     window.clear();
     ready.forEach(this::endWork);
     ready.clear();
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   Operations operations() {
@@ -305,6 +330,7 @@ public final class Pipeline {
 
   void finish(Call call, Resp reply) {
     call.reply = reply;
+    call.finishedNanos = loop.nowNanos();
     endWork(call);
     if (call.writes) {
       recentValueBytes -= recentValueBytes / 8; // Or one large read would narrow it for ever.

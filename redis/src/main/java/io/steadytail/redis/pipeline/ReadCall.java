@@ -2,7 +2,6 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
-import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -38,7 +37,7 @@ public final class ReadCall extends KeyByKey {
   @Override
   void issue(Pipeline pipeline, int index, long deadlineNanos) {
     var outcome =
-        new Outcome<@Nullable Found>() {
+        new Step<@Nullable Found>() {
           @Override
           public void succeeded(@Nullable Found result) {
             keyEnded(pipeline, result == null || keep(pipeline, index, result));

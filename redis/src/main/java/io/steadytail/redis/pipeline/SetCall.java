@@ -3,7 +3,6 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
-import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +58,7 @@ final class SetCall extends Call {
   void start(Pipeline pipeline) {
     started = true;
     var outcome =
-        new Outcome<Boolean>() {
+        new Step<Boolean>() {
           @Override
           public void succeeded(Boolean wasThere) {
             riders.forEach(rider -> rider.call.foregone = rider.replyIfSaved);

@@ -2,7 +2,6 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
-import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ public final class WriteCall extends KeyByKey {
   @Override
   void issue(Pipeline pipeline, int index, long deadlineNanos) {
     var outcome =
-        new Outcome<Boolean>() {
+        new Step<Boolean>() {
           @Override
           public void succeeded(Boolean wasThere) {
             saved++;

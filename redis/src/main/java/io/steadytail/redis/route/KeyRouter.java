@@ -132,6 +132,7 @@ public final class KeyRouter implements Operations {
     private @Nullable T result;
     private @Nullable Failure failure;
     private String reason = "";
+    private @Nullable String account;
 
     Trip(Neighbour owner, Outcome<T> caller) {
       this.owner = owner;
@@ -153,6 +154,9 @@ public final class KeyRouter implements Operations {
         return;
       }
       away--;
+      if (account != null) {
+        caller.waited(account);
+      }
       if (failure == null) {
         deliver(result);
       } else {
@@ -175,6 +179,11 @@ public final class KeyRouter implements Operations {
       failure = how;
       reason = why;
       comeBack();
+    }
+
+    @Override
+    public final void waited(String what) {
+      account = what;
     }
 
     private void comeBack() {

@@ -6,6 +6,7 @@ import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.redis.RedisFront;
+import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.redis.topology.DealByShard;
 import io.steadytail.replica.ReplicaSettings;
@@ -82,12 +83,14 @@ public final class NodeProcess {
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
+    var slowLog = new SlowLog();
     var entrances = new ArrayList<Listener.Front>();
     for (int shard = 0; shard < shards; shard++) {
       var loop = (NettyLoop) lanes.get(shard).loop();
       var router = KeyRouter.ofShard(coordinators, shard, node.maps(shard));
       var front =
-          new RedisFront(loop, router, node.maps(shard), security.authenticator(), node::id);
+          new RedisFront(
+              loop, router, node.maps(shard), security.authenticator(), node::id, slowLog);
       fronts.add(front);
       entrances.add(new Listener.Front(loop, front::install));
     }

@@ -1,0 +1,218 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.quorum.ScanCursor;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits every key of the cluster, to list, count or delete it. It runs alone in its connection.
+ *
+ * <p>Several stretches of partitions are scanned side by side, or an empty store alone would take
+ * longer than clients wait. Invariant: a key belongs to one stretch, and a page counts only once it
+ * is done, so no key counts twice.
+ */
+public final class WalkCall extends Call {
+  private static final int PAGE_KEYS = 128;
+  private static final int ATTEMPTS = 3;
+  private static final int MAX_REPLY_BYTES = 32 << 20;
+  private static final int LISTED_KEY_BYTES = 32;
+
+  private final Purpose purpose;
+  private final Predicate<byte[]> wanted;
+  private final WalkPace pace;
+  private final ClusterMap map;
+  private final List<Resp> listed = new ArrayList<>();
+  private int listedBytes;
+  private long count;
+  private int stretches;
+  private boolean mayHaveDeleted;
+  private @Nullable Resp error;
+  private String lastReason = "";
+
+  /** What is done with the keys. */
+  public enum Purpose {
+    LIST,
+    COUNT,
+    DELETE
+  }
+
+  public WalkCall(Purpose purpose, Predicate<byte[]> wanted, WalkPace pace, ClusterMap map) {
+    super(NO_KEYS, false); // Its pace bounds its deletes, and running alone orders them.
+    this.purpose = purpose;
+    this.wanted = wanted;
+    this.pace = pace;
+    this.map = map;
+    waitsForHead = true;
+    alone = true;
+  }
+
+  @Override
+  public boolean needsReplicas() {
+    return true;
+  }
+
+  @Override
+  void start(Pipeline pipeline) {
+    int partitions = map.placements().size();
+    int all = Math.min(WalkPace.STEPS_AT_ONCE, partitions);
+    stretches = all;
+    for (int i = 0; i < all; i++) {
+      new Stretch(pipeline, i * partitions / all, (i + 1) * partitions / all).goOn();
+    }
+  }
+
+  private void list(Pipeline pipeline, List<byte[]> found) {
+    int bytes = found.stream().mapToInt(key -> LISTED_KEY_BYTES + key.length).sum();
+    if (listedBytes + bytes > MAX_REPLY_BYTES) {
+      error = Resp.error("ERR reply is over the limit of 32 MiB; use SCAN");
+    } else if (!pipeline.hold(this, bytes)) {
+      error =
+          errorFor(Failure.REFUSED, "this server is short of memory for so many keys; use SCAN");
+    } else {
+      listedBytes += bytes;
+      found.forEach(key -> listed.add(Resp.of(key)));
+    }
+  }
+
+  private void conclude(Pipeline pipeline) {
+    if (error != null) {
+      pipeline.release(this, listedBytes);
+      listed.clear();
+      String partly = "UNCERTAIN only some keys are known deleted: " + lastReason;
+      pipeline.finish(this, mayHaveDeleted ? Resp.error(partly) : error);
+      return;
+    }
+    pipeline.finish(
+        this,
+        switch (purpose) {
+          case LIST -> new Resp.Array(listed);
+          case COUNT -> Resp.of(count);
+          case DELETE -> Resp.OK;
+        });
+  }
+
+  /** The partitions before {@code end}, a page at a time. */
+  private final class Stretch implements Outcome<ScanPage> {
+    private final Pipeline pipeline;
+    private final int end;
+    private long cursor;
+    private int attempts;
+    private Runnable stepEnded = () -> {};
+
+    Stretch(Pipeline pipeline, int first, int end) {
+      this.pipeline = pipeline;
+      this.end = end;
+      cursor = ScanCursor.startOf(first);
+    }
+
+    void goOn() {
+      pace.submit(this::step);
+    }
+
+    private void step(Runnable ended) {
+      stepEnded = ended;
+      if (error != null || pipeline.isAbandoned()) {
+        endStep(true);
+      } else {
+        pipeline.operations().scan(cursor, PAGE_KEYS, pipeline.deadlineNanos(), this);
+      }
+    }
+
+    @Override
+    public void succeeded(ScanPage page) {
+      List<byte[]> found =
+          page.keys().stream().filter(key -> map.partitionOf(key) < end).filter(wanted).toList();
+      if (purpose == Purpose.DELETE && !found.isEmpty()) {
+        new Deletes(page).start(found);
+        return;
+      }
+      count += found.size();
+      if (purpose == Purpose.LIST && error == null) {
+        list(pipeline, found);
+      }
+      turn(page);
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      if (failure == Failure.FORBIDDEN || ++attempts == ATTEMPTS) {
+        giveUp(failure, reason);
+      }
+      endStep(false);
+    }
+
+    private void giveUp(Failure failure, String reason) {
+      error = errorFor(failure, reason);
+      lastReason = reason;
+    }
+
+    private void turn(ScanPage page) {
+      attempts = 0;
+      cursor = page.nextCursor();
+      endStep(cursor == 0 || ScanCursor.partitionOf(cursor) >= end);
+    }
+
+    private void endStep(boolean last) {
+      stepEnded.run();
+      if (!last) {
+        goOn();
+      } else if (--stretches == 0) {
+        conclude(pipeline);
+      }
+    }
+
+    /** One page's. If any fails, the page is listed again. */
+    private final class Deletes implements Outcome<Boolean> {
+      private final ScanPage page;
+      private int running;
+      private @Nullable Failure failure;
+      private String reason = "";
+
+      Deletes(ScanPage page) {
+        this.page = page;
+      }
+
+      void start(List<byte[]> found) {
+        running = found.size();
+        long deadlineNanos = pipeline.deadlineNanos();
+        found.forEach(key -> pipeline.operations().delete(key, deadlineNanos, this));
+      }
+
+      @Override
+      public void succeeded(Boolean existed) {
+        mayHaveDeleted = true;
+        ended();
+      }
+
+      /** A delete that may yet land could undo a write that follows the reply, so it is told of. */
+      @Override
+      public void failed(Failure how, String why) {
+        if (how == Failure.UNCERTAIN) {
+          mayHaveDeleted = true;
+          giveUp(how, why);
+        }
+        failure = how;
+        reason = why;
+        ended();
+      }
+
+      private void ended() {
+        if (--running > 0) {
+          return;
+        }
+        if (failure == null) {
+          turn(page);
+        } else {
+          Stretch.this.failed(failure, reason);
+        }
+      }
+    }
+  }
+}

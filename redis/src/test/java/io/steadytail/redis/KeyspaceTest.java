@@ -1,0 +1,70 @@
+package io.steadytail.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.transport.Authenticator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class KeyspaceTest {
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN).withMap();
+  private final TestServer.Client client = server.connect();
+
+  KeyspaceTest() throws IOException {}
+
+  @Test
+  void everyKeyCountsOnceThoughPagesRunPastTheirStretch() throws IOException {
+    fill(5000);
+    assertThat(client.call("DBSIZE")).isEqualTo(":5000");
+    assertThat(client.call("KEYS", "k49?9").replaceAll("[\\[\\]]", "").split(", ", -1))
+        .containsExactlyInAnyOrder(
+            IntStream.range(0, 10).mapToObj(i -> "k49" + i + "9").toArray(String[]::new));
+  }
+
+  @Test
+  void aFlushTakesEarlierWritesAndLeavesLaterOnes() throws IOException {
+    fill(3000);
+    assertThat(client.pipeline("SET a 1", "FLUSHDB", "SET b 1", "GET b", "KEYS *"))
+        .containsExactly("+OK", "+OK", "+OK", "1", "[b]");
+  }
+
+  @Test
+  void manyWalksAskNoMoreAtOnceThanOne() throws IOException {
+    fill(3000);
+    List<TestServer.Client> walkers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      walkers.add(server.connect());
+      walkers.getLast().send("DBSIZE\r\n");
+    }
+    for (TestServer.Client walker : walkers) {
+      assertThat(walker.reply()).isEqualTo(":3000");
+    }
+    assertThat(server.store.mostAtOnce).hasValueBetween(2, 8);
+  }
+
+  @Test
+  void aPageThatCannotBeListedIsAnErrorAndNotAShortAnswer() throws IOException {
+    fill(100);
+    server.store.failures.put(MemoryOperations.SCANS, Failure.REFUSED);
+    assertThat(client.pipeline("KEYS *", "DBSIZE", "FLUSHDB"))
+        .allMatch(reply -> reply.startsWith("-TRYAGAIN not applied"));
+    assertThat(server.store.values).hasSize(100);
+  }
+
+  @Test
+  void aFlushThatLeftAKeySaysSo() throws IOException {
+    fill(100);
+    server.store.failures.put("k7", Failure.REFUSED);
+    assertThat(client.call("FLUSHALL")).startsWith("-UNCERTAIN only some keys");
+    assertThat(server.store.values).containsKey("k7");
+  }
+
+  private void fill(int keys) {
+    IntStream.range(0, keys).forEach(i -> server.store.values.put("k" + i, new byte[1]));
+  }
+}
