@@ -42,9 +42,29 @@ The first guess was that the discard was the whole fault. Reading on found these
 A tenth of the seeds also damage runs on any number of nodes. When the operator accepts a loss, `Remains` notes every entry on every disk, and afterwards each must be there, or be replaced, or be one
 that the rule drops.
 
-It catches the first bug within 700 seeds. In a sweep with forked maps it also found a copy that is not used: a former member had kept the only intact one, while all three members were damaged or emptied.
-Pulling from a node that is no member would need its own fence and sift, so that is stated as a limit. The check had taken the members from the wrong map, and now takes them from the replicas that wait.
+It catches the first bug within 700 seeds.
 
-Membership seed 5583125 found a second unused copy. The map had forked, and only one side had removed A. B and C were then emptied, which left A's damaged disk with the only copy of an acknowledged write.
-The command took the map in which A is active. B had the other, gave A up, and became whole without its keys. Refusing the command during a fork would correct the printed cost but save no key, since
-the removal wins when the maps merge and A then stops. Saving them needs a pull from a removed node, so this too is stated as a limit. The simulator accepts a loss only once the nodes share a map, and so no longer reaches this case.
+## Copies outside the members
+
+With forked maps the check found two more lost keys. In membership seed 3638427 at 378d29c a former member had kept the only intact copy, and dropped it once the three members were whole without it.
+In 5583125 at a782a6e only one side of a fork had removed A, whose damaged disk had the last copy of a write. The command counted that disk, B gave it up, and A stopped when the maps merged.
+The first response, 7924778 and 8619194, narrowed the check and stated a limit. That left R11 broken.
+
+| Option | Verdict |
+|---|---|
+| Refuse the command during a fork | Corrects the printed cost, and saves no key |
+| A leaver pushes what the members lack before it drops its copy | Needs no operator, and covers a leaver that was down. But keys would turn up in a partition that has been serving without them, and every ordinary move would pay for a comparison |
+| Copy the kept disk into a member, and sift the mixture | Reuses `Sift`. But the member's own clean entries become doubtful, and some that may stay would go |
+| The replicas find the keepers themselves | A wiped replica knows nobody, and they can't tell how long to wait for a silent node |
+| **The command asks every node what it has, and names those nodes in its order** | Built: `Loss`, `Salvage`. The cost and the order come from one list, so what is counted is used |
+
+I had assumed that pulling from a non-member needs a fence and a sift of its own. It needs neither. Such a copy gives no promise, so it is only a bag of items, and the taker can apply the sift's rule
+alone: once it has pulled the members, it holds their items and their floor. With a good copy among them it skips a key that it lacks and that is at or below the floor. Without one it takes all.
+The kept copy's own eras are ignored, since after three wipes the members count eras from zero again.
+
+A removed node used to stop as soon as it heard. It now closes its replicas, and stays while a partition of which it has a copy lacks two whole members (`Retirement`). One that has
+stopped can be started again for the purpose. A keeper that falls silent is never given up by a timer: the partition asks for the command again, which prints the new cost.
+
+The simulator again accepts losses during forks, and `Remains` counts every running node. In 1,500 membership seeds from 3,000,000, four had values that no member held, and all were kept.
+
+One limit is left. A former member that is down when the command runs is named in the cost, and drops its copy if it returns after the members are whole.

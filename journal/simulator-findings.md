@@ -81,4 +81,4 @@ Two are open, with `--membership` at bf9a1a7:
 - **6592314.** Wipes erase every record of a partition's members, and false maps leave two sets of them. After `accept-loss` each ratifies itself with the same epoch, and `Tenure.supersedes` can't break the tie. Both had a quorum for a while.
   Ratifying only the members that the map names passes this seed and 300 others, but could strand holders, and forked maps could still tie. It needs a total order on tenures.
 
-Seed 5583125 at a782a6e lost a key to `accept-loss` during a fork, with all three disks bad. It passes now only because the simulated operator waits for one map, and the manual states the limit. A cure must pull from removed and former members.
+Seed 5583125 at a782a6e lost a key to `accept-loss` during a fork, with all three disks bad. It now [pulls from removed and former members](accept-loss.md#copies-outside-the-members).

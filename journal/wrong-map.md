@@ -77,6 +77,5 @@ recollecting, and no scenario or seed reaches it now.
 ## Not solved
 
 - Replicas take the map's word for a removal, so it counts as a lost disk, right or wrong.
-- `accept-loss` uses only the members' disks. A leaver's kept copy is dropped once they are whole again, even if it held more (membership seed 60658 at 378d29c looks like this).
 - A leaver remembers who followed it in its data folder. If that is wiped, and one old member is rolled back to before the move, and the third never heard
   of it, and none of the three reaches a present member, they can serve an old copy to a client whose map is as old. This is by reasoning: no seed has reached it.

@@ -123,7 +123,11 @@ public final class ControlLane implements Receiver {
     if (stopped) {
       return;
     }
-    if (message instanceof Control control) {
+    if (participant != null && participant.hasEnded() && !(message instanceof Control.AskCopies)) {
+      if (message instanceof Control.AskReport) {
+        link.send(new Control.Refusal("no longer in the cluster", Control.Refusal.Kind.PASSING));
+      }
+    } else if (message instanceof Control control) {
       if (link.rights().include(control.needs())) {
         onControl(link, control);
       } else {

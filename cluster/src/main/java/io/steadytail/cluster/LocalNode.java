@@ -4,7 +4,9 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -20,7 +22,10 @@ public interface LocalNode {
 
   void onMap(ClusterMap map);
 
-  void acceptLoss(Set<Integer> nodes);
+  void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
+
+  /** Hands over how many values it has of each partition of which it has anything. */
+  void copies(Consumer<SortedMap<Integer, Long>> done);
 
   /** Hands over the status of each shard that is open. */
   void inspect(Consumer<List<ShardStatus>> done);

@@ -51,6 +51,10 @@ final class Participant {
 
   void start(@Nullable Charter charter, boolean founding) {
     site.node().open(maps.current(), self, founding, condition::onStarted);
+    if (maps.identity().isRemoved()) {
+      retire();
+      return;
+    }
     seats.onMap(self.id(), maps.current());
     if (charter != null) {
       onCharter(charter);
@@ -72,6 +76,11 @@ final class Participant {
    */
   boolean isLed() {
     return ledUntilNanos - site.loop().nowNanos() > 0;
+  }
+
+  /** Whether it has left the cluster, and says only which copies it has. */
+  boolean hasEnded() {
+    return ended;
   }
 
   void stop() {
@@ -124,8 +133,10 @@ final class Participant {
         condition.drain(drain.on());
         condition.report(false, link::send);
       }
+      case Control.AskCopies _ when condition.isStarted() ->
+          site.node().copies(values -> link.send(new Control.Copies(self.id(), values)));
       case Control.AcceptLoss loss -> {
-        site.node().acceptLoss(loss.nodes());
+        site.node().acceptLoss(loss.nodes(), loss.keepers());
         condition.report(false, link::send);
       }
       default -> {}
@@ -171,9 +182,12 @@ final class Participant {
       return;
     }
     Member listed = map.member(self.id());
-    if (maps.identity().isRemoved()) {
+    if (maps.identity().isRemoved() && maps.identity().isListed()) {
+      site.node().onMap(map);
+      retire();
+    } else if (maps.identity().isRemoved()) {
       // If its id has passed to another node, the replicas must not take on that node's part.
-      if (listed == null || listed.name().equals(self.name())) {
+      if (listed == null) {
         site.node().onMap(map);
       }
       end(Doorman.removedMessage(self.name()), true);
@@ -183,6 +197,13 @@ final class Participant {
       seats.onMap(self.id(), map);
       site.node().onMap(map);
     }
+  }
+
+  private void retire() {
+    ended = true;
+    seats.stop();
+    Runnable end = () -> site.end(Doorman.removedMessage(self.name()), true);
+    new Retirement(site, maps.current(), condition::isStarted, end).check();
   }
 
   private void end(String reason, boolean removed) {

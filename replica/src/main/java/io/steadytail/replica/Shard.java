@@ -17,6 +17,7 @@ import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Peers;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,10 @@ public final class Shard implements ShardReplicas, Receiver {
   private final Set<Integer> givenUp = new TreeSet<>();
 
   private @Nullable Holdings holdings;
+  private int partitionCount;
+
+  /** Once the node is removed it takes no part, but lets others copy what it has. */
+  private boolean retired;
 
   public Shard(
       int nodeId,
@@ -81,17 +87,36 @@ public final class Shard implements ShardReplicas, Receiver {
 
   @Override
   public void onMap(ClusterMap map) {
+    partitionCount = map.placements().size();
     shard.peers().onMap(map);
-    holdings(map).onMap(map);
+    if (!retired && map.isRemoved(shard.self())) {
+      retired = true;
+      shard.peers().setOwnFitness(Fitness.LEAVING);
+      replicas().forEach(Replica::close);
+    } else if (!retired) {
+      holdings(map).onMap(map);
+    }
   }
 
   @Override
-  public void acceptLoss(Set<Integer> nodes) {
+  public void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
+    shard.peers().addKeepers(keepers);
     nodes.stream().filter(shard.peers()::isRemoved).forEach(givenUp::add);
     if (holdings != null) {
       holdings.acceptLoss(nodes);
     }
     replicas().forEach(replica -> replica.catchUp.acceptLoss(nodes));
+  }
+
+  @Override
+  public Map<Integer, Long> copies() {
+    Map<Integer, Long> values = new TreeMap<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      if (Holdings.hasItems(shard.store(), partition)) {
+        values.put(partition, shard.store().size(partition).values());
+      }
+    }
+    return values;
   }
 
   @Override
@@ -154,7 +179,11 @@ public final class Shard implements ShardReplicas, Receiver {
 
   /** Says when the shard can stop at no cost but its copies. It needs a map, and ends the votes. */
   public void leave(Runnable done) {
-    fitness.leave(done);
+    if (retired) {
+      done.run();
+    } else {
+      fitness.leave(done);
+    }
   }
 
   public List<HotKeys.HotKey> hotKeys() {
@@ -166,16 +195,25 @@ public final class Shard implements ShardReplicas, Receiver {
     if (message instanceof Request request) {
       desk.onRequest(link, request);
     } else if (message instanceof PeerMessage fromPeer
-        && holdings != null
+        && partitionCount > 0
         && link.rights().include(Rights.NODE)) {
-      onPeerMessage(link, holdings, fromPeer);
+      onPeerMessage(link, fromPeer);
     }
   }
 
-  private void onPeerMessage(Link link, Holdings held, PeerMessage message) {
+  private void onPeerMessage(Link link, PeerMessage message) {
     if (message instanceof PeerMessage.Ping ping && !shard.peers().isRemoved(ping.from())) {
       link.send(shard.peers().pong(ping));
-    } else if (message instanceof PeerMessage.Claim claim) {
+    } else if (message instanceof PeerMessage.OfKeptCopy(Exchange call)
+        && call.partition() < partitionCount) {
+      source.serveKeptCopy(link, call);
+    } else if (holdings != null && !retired) {
+      onHoldersMessage(link, holdings, message);
+    }
+  }
+
+  private void onHoldersMessage(Link link, Holdings held, PeerMessage message) {
+    if (message instanceof PeerMessage.Claim claim) {
       link.send(shard.peers().judge(claim));
     } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
       Replica replica = held.learn(call);
@@ -217,6 +255,9 @@ public final class Shard implements ShardReplicas, Receiver {
 
   /** Visits every replica once in a ping interval, a few at a time so that no read waits long. */
   private void tick(int slice, int slicesBefore) {
+    if (retired) {
+      return;
+    }
     List<Replica> replicas = replicas();
     int slices =
         slice > 0

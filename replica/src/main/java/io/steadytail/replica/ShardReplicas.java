@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Placement;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -13,11 +14,20 @@ public interface ShardReplicas {
    */
   void found(ClusterMap firstMap, Runnable durable);
 
-  /** Follows the map. Nothing is served before the first call. */
+  /**
+   * Follows the map. Nothing is served before the first call, and after a removal only copies are.
+   */
   void onMap(ClusterMap map);
 
-  /** Lets the partitions that wait now go on without whatever only these nodes held (R4). */
-  void acceptLoss(Set<Integer> nodes);
+  /**
+   * Lets the partitions that wait now go on without whatever only these nodes held (R4).
+   *
+   * @param keepers by partition, the nodes whose copies must be used, members or not (R11)
+   */
+  void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
+
+  /** How many values the store has of each partition of which it has anything. */
+  Map<Integer, Long> copies();
 
   ShardStatus status();
 

@@ -12,6 +12,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -160,7 +161,7 @@ class CatchUpTest {
 
     assertThat(rig.b.behind().stage()).isEqualTo(Stage.WAITING_FOR_OPERATOR);
     assertThat(rig.b.behind().nodes()).containsExactly(rig.a.id, rig.b.id);
-    rig.a.shard.acceptLoss(Set.of(rig.a.id, rig.b.id));
+    rig.a.shard.acceptLoss(Set.of(rig.a.id, rig.b.id), Map.of());
     rig.awaitWhole(rig.a, rig.b);
     assertThat(rig.b.value("fare")).isEqualTo("12");
   }

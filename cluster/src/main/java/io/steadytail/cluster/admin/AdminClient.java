@@ -1,6 +1,7 @@
 package io.steadytail.cluster.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toCollection;
 
 import io.steadytail.cluster.wire.Control;
@@ -16,6 +17,7 @@ import io.steadytail.protocol.net.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,6 +36,11 @@ public final class AdminClient {
 
   public AdminClient(Loop loop, Network network, List<Endpoint> seeds) {
     inquiry = new Inquiry(loop, network, seeds);
+  }
+
+  /** For a node, which has a map already. */
+  public AdminClient(Loop loop, Network network, ClusterMap map) {
+    inquiry = new Inquiry(loop, network, map);
   }
 
   /** What the network must speak. */
@@ -55,6 +62,16 @@ public final class AdminClient {
   /** The reasons not to stop a node now. */
   public CompletableFuture<List<String>> objectionsToStopping(String name) {
     return afterCensus(false, now -> completedFuture(StopCheck.objections(now, now.named(name))));
+  }
+
+  /** Whether any of these partitions lacks two whole members. It fails if no node answers. */
+  public CompletableFuture<Boolean> isAnyAtRisk(Set<Integer> partitions) {
+    return afterCensus(
+        false,
+        now ->
+            now.reports.isEmpty()
+                ? failedFuture(new IllegalStateException("no node answers"))
+                : completedFuture(partitions.stream().anyMatch(p -> now.wholeMembers(p) < 2)));
   }
 
   /** Tells a node that it is about to be stopped, or no longer is. */
@@ -90,13 +107,7 @@ public final class AdminClient {
 
   /** What {@link #acceptLoss} would cost. It changes nothing. */
   public CompletableFuture<LossCost> costOfLoss(List<String> names) {
-    return afterCensus(
-        false,
-        now ->
-            // Only an admin is answered, so that a lack of rights shows before anything is decided.
-            inquiry
-                .ask(now.map.present(), new Control.Describe(), Control.Description.class)
-                .thenApply(_ -> LossCost.of(now, heardOrRemoved(now, names))));
+    return afterCensus(false, now -> loss(now, names).thenApply(Loss::cost));
   }
 
   /** Lets waiting partitions go on without what these nodes' disks have lost. */
@@ -104,13 +115,18 @@ public final class AdminClient {
     return afterCensus(
             false,
             now ->
-                inquiry
-                    .ask(
-                        now.map.present(),
-                        new Control.AcceptLoss(heardOrRemoved(now, names)),
-                        Report.class)
+                loss(now, names)
+                    .thenCompose(loss -> inquiry.ask(now.map.present(), loss.order(), Report.class))
                     .thenCompose(_ -> inquiry.after(POLL)))
         .thenCompose(_ -> status());
+  }
+
+  /** Only an admin is answered, so a lack of rights shows before anything is decided. */
+  private CompletableFuture<Loss> loss(Census now, List<String> names) {
+    List<Member> nodes = now.map.members().values().stream().filter(n -> !n.isStandIn()).toList();
+    return inquiry
+        .ask(nodes, new Control.AskCopies(), Control.Copies.class)
+        .thenApply(copies -> new Loss(now, heardOrRemoved(now, names), copies.values()));
   }
 
   /** A moment's silence is no reason to give up a disk that may hold all that is left (R11). */

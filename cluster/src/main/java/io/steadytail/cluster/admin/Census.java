@@ -70,6 +70,12 @@ final class Census {
     return isServing(node) && !sickness(node).stopsLog() && behind(node, partition) == null;
   }
 
+  long wholeMembers(int partition) {
+    return map.placements().get(partition).members().stream()
+        .filter(node -> isWhole(node, partition))
+        .count();
+  }
+
   Trouble sickness(int node) {
     Report report = reports.get(node);
     return report == null ? Trouble.NONE : report.sickness();

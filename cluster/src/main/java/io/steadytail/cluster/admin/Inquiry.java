@@ -41,6 +41,12 @@ final class Inquiry {
     this.seeds = seeds;
   }
 
+  /** Starts from a map, and asks its members. */
+  Inquiry(Loop loop, Network network, ClusterMap map) {
+    this(loop, network, map.present().stream().map(Member::control).toList());
+    known = map;
+  }
+
   Loop loop() {
     return loop;
   }

@@ -1,11 +1,7 @@
 package io.steadytail.cluster.admin;
 
-import io.steadytail.protocol.map.Placement;
-import io.steadytail.replica.ShardStatus.Behind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * What accepting the loss of some nodes' disks would cost, in partitions.
@@ -13,8 +9,9 @@ import java.util.TreeSet;
  * @param withGoodCopy those that go on from one good copy, and what the others still hold
  * @param withBadCopies those that have only damaged or old copies left
  * @param keysInBadCopies how many keys the fullest copy of each of those holds, summed
- * @param withNothing those of which no disk holds a key
+ * @param withNothing those of which no running node holds a key
  * @param stillWaiting those that have lost two copies, and also need the nodes {@code waitingFor}
+ * @param unheard the nodes that don't say what they have, and so are not used
  */
 public record LossCost(
     int withGoodCopy,
@@ -22,52 +19,8 @@ public record LossCost(
     long keysInBadCopies,
     int withNothing,
     int stillWaiting,
-    List<String> waitingFor) {
-
-  static LossCost of(Census census, Set<Integer> accepted) {
-    int withGoodCopy = 0;
-    int withBadCopies = 0;
-    long keysInBadCopies = 0;
-    int withNothing = 0;
-    int stillWaiting = 0;
-    Set<Integer> waitingFor = new TreeSet<>();
-    List<Placement> placements = census.map.placements();
-    for (int partition = 0; partition < placements.size(); partition++) {
-      int lost = 0;
-      long mostKeys = 0;
-      List<Integer> needed = new ArrayList<>();
-      for (int node : placements.get(partition).members()) {
-        Behind copy = census.behind(node, partition);
-        boolean isLost = census.map.isRemoved(node) || (copy != null && copy.knownBad());
-        lost += isLost ? 1 : 0;
-        mostKeys = Math.max(mostKeys, copy == null ? 0 : copy.heldKeys());
-        if (isLost ? !accepted.contains(node) : !census.isServing(node)) {
-          needed.add(node);
-        }
-      }
-      if (lost < 2) {
-        continue;
-      }
-      if (!needed.isEmpty()) {
-        stillWaiting++;
-        waitingFor.addAll(needed);
-      } else if (lost == 2) {
-        withGoodCopy++;
-      } else if (mostKeys > 0) {
-        withBadCopies++;
-        keysInBadCopies += mostKeys;
-      } else {
-        withNothing++;
-      }
-    }
-    return new LossCost(
-        withGoodCopy,
-        withBadCopies,
-        keysInBadCopies,
-        withNothing,
-        stillWaiting,
-        waitingFor.stream().map(census::name).toList());
-  }
+    List<String> waitingFor,
+    List<String> unheard) {
 
   /** Whether any partition would go on. */
   public boolean endsAWait() {
@@ -78,7 +31,7 @@ public record LossCost(
   public List<String> lines() {
     List<String> lines = new ArrayList<>();
     if (withNothing > 0) {
-      lines.add(withNothing + " partitions have no key left on any disk, and start empty.");
+      lines.add(withNothing + " partitions have no key left on any running node, and start empty.");
     }
     if (withBadCopies > 0) {
       lines.add(
@@ -96,6 +49,12 @@ public record LossCost(
       lines.add(
           "%d partitions go on waiting for %s, which must be named or started."
               .formatted(stillWaiting, String.join(", ", waitingFor)));
+    }
+    if (endsAWait() && !unheard.isEmpty()) {
+      lines.add(
+          ("No answer from %s. A former or removed member may still have a copy, which is used only"
+                  + " if that node runs now.")
+              .formatted(String.join(", ", unheard)));
     }
     return lines;
   }

@@ -89,7 +89,8 @@ public final class Admission {
             startAsking();
           } else if (!saved.name().equals(self.name())) {
             refuse("this folder belongs to " + saved.name() + ", not to " + self.name(), false);
-          } else if (saved.isRemoved()) {
+          } else if (saved.isRemoved()
+              && !(saved.isListed() && saved.member().isPlacedLike(self))) {
             refuse(Doorman.removedMessage(self.name()), true);
           } else {
             admitUnlessMisplaced(saved);
@@ -197,7 +198,8 @@ public final class Admission {
 
   private void admit(Identity identity, @Nullable Charter charter, boolean founding) {
     int needed = identity.member().shards();
-    if (identity.isRemoved()) {
+    // With its own folder a removed node goes on, to see whether its copies are needed.
+    if (identity.isRemoved() && charter != null) {
       refuse(Doorman.removedMessage(self.name()), true);
     } else if (self.shards() < needed) {
       refuse(

@@ -11,8 +11,12 @@ public record Identity(int id, String name, ClusterMap map) {
   }
 
   /** A map that had forgotten the node may have given its id or its name to another. */
-  public boolean isRemoved() {
+  public boolean isListed() {
     Member member = map.member(id);
-    return member == null || map.isRemoved(id) || !member.name().equals(name);
+    return member != null && member.name().equals(name);
+  }
+
+  public boolean isRemoved() {
+    return !isListed() || map.isRemoved(id);
   }
 }

@@ -12,6 +12,7 @@ import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.Shortage;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +23,8 @@ public sealed interface Control extends Message {
   default Rights needs() {
     return switch (this) {
       case AskReport _ -> Rights.READ;
-      case Describe _, Charter _, Remove _, Drain _, AcceptLoss _, Recall _ -> Rights.ADMIN;
+      case Describe _, Charter _, Remove _, Drain _, AcceptLoss _, AskCopies _, Recall _ ->
+          Rights.ADMIN;
       default -> Rights.NODE;
     };
   }
@@ -158,6 +160,17 @@ public sealed interface Control extends Message {
   /** Says that the node is about to be stopped, or no longer is. Answered by {@link Report}. */
   record Drain(boolean on) implements Control {}
 
-  /** Answered by {@link Report}. */
-  record AcceptLoss(NavigableSet<Integer> nodes) implements Control {}
+  /**
+   * Answered by {@link Report}.
+   *
+   * @param keepers for each partition that is to go on, the nodes whose copies it must use
+   */
+  record AcceptLoss(NavigableSet<Integer> nodes, SortedMap<Integer, List<Integer>> keepers)
+      implements Control {}
+
+  /** Answered by {@link Copies}, even by a removed node. */
+  record AskCopies() implements Control {}
+
+  /** How many values a node has of each partition of which it has anything. */
+  record Copies(int node, SortedMap<Integer, Long> values) implements Control {}
 }

@@ -29,7 +29,9 @@ public final class ControlCodec implements Codec {
           Control.Remove.class,
           Control.Drain.class,
           Control.AcceptLoss.class,
-          Control.Claim.class);
+          Control.Claim.class,
+          Control.AskCopies.class,
+          Control.Copies.class);
 
   @Override
   public boolean encodes(Message message) {

@@ -41,6 +41,7 @@ public final class CatchUp {
   private final Coverage coverage;
   private final MissingKeys missing;
   private final Round round;
+  private final Salvage salvage;
 
   private Progress progress;
 
@@ -60,6 +61,7 @@ public final class CatchUp {
     this.notBeforeNanos = shard.now();
     this.behindSinceNanos = shard.now();
     this.round = new Round(partition, coverage);
+    this.salvage = new Salvage(partition, coverage);
     this.progress = firstStep(partition);
   }
 
@@ -117,8 +119,7 @@ public final class CatchUp {
           case Sifting(Fenced plan) -> new Waiting(Stage.LISTING_VERSIONS, plan.sources());
           case Listing(Fenced plan) ->
               new Waiting(Stage.LISTING_VERSIONS, round.remaining(plan.sources()));
-          case Fetching(Fenced plan, _) ->
-              new Waiting(Stage.FETCHING_VALUES, round.remaining(plan.sources()));
+          case Fetching(Fenced plan, _) -> whileFetching(plan);
         };
     Store.PartitionSize size = shard.store().size(partition.id);
     return new ShardStatus.Behind(
@@ -130,6 +131,14 @@ public final class CatchUp {
         (shard.now() - behindSinceNanos) / 1_000_000,
         state.bad,
         size.values());
+  }
+
+  private Waiting whileFetching(Fenced plan) {
+    List<Integer> left = round.remaining(plan.sources());
+    return left.isEmpty()
+            && salvage.remaining(plan, round.pulled()).stream().anyMatch(salvage::isSilent)
+        ? new Waiting(Stage.WAITING_FOR_OPERATOR, coverage.lostDisks(round.pulled()))
+        : new Waiting(Stage.FETCHING_VALUES, left);
   }
 
   private static Progress firstStep(Partition partition) {
@@ -150,6 +159,7 @@ public final class CatchUp {
     progress = next;
     partition.noteProgress(next.knowsEveryVersion(), next instanceof Whole);
     round.clear();
+    salvage.clear();
     if (!(next instanceof Fetching fetching && fetching.listed())) {
       missing.clear();
     }
@@ -288,11 +298,33 @@ public final class CatchUp {
       over.run();
       return;
     }
+    List<Integer> keepers = salvage.remaining(plan, round.pulled());
+    if (!keepers.isEmpty() && round.remaining(plan.sources()).isEmpty()) {
+      salvageFrom(keepers.getFirst(), over);
+      return;
+    }
     MissingKeys listOnly = step instanceof Listing ? missing : null;
     pullNext(
         new Round.Order(plan.sources(), Work.REPAIR, listOnly, plan.rank()),
         () -> onAllPulled(step),
         over);
+  }
+
+  private void salvageFrom(int keeper, Runnable over) {
+    BooleanSupplier wanted = thisAttempt();
+    salvage.pull(
+        keeper,
+        round.pulled(),
+        wanted,
+        taken -> {
+          if (wanted.getAsBoolean() && taken) {
+            // That may have taken long, so the members get the last word.
+            round.clear();
+          } else if (wanted.getAsBoolean()) {
+            backOff();
+          }
+          over.run();
+        });
   }
 
   private void pullNext(Round.Order order, Runnable allPulled, Runnable over) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,9 @@ final class Pull {
   private final Consumer<@Nullable Standing> done;
 
   private boolean rescanning;
+
+  /** If the source is no member: which of its entries may be taken. */
+  private @Nullable Predicate<Entry> salvageable;
 
   /** Whether a value could not be had. The cursor then stays, so that repair asks for it again. */
   private boolean skipped;
@@ -95,9 +99,27 @@ final class Pull {
     list(Position.START);
   }
 
+  /** Compares everything with a copy that the source only keeps, into which there is no cursor. */
+  void salvage(Predicate<Entry> mayTake) {
+    salvageable = mayTake;
+    list(Position.START);
+  }
+
+  boolean hasSkipped() {
+    return skipped;
+  }
+
+  private void call(Body body, Consumer<@Nullable Exchange> answered) {
+    if (salvageable == null) {
+      partition.call(source, body, answered);
+    } else {
+      partition.callKeeper(source, body, answered);
+    }
+  }
+
   private void list(Position after) {
     Body.Purpose purpose = listOnly == null ? Body.Purpose.FETCH : Body.Purpose.VOTE;
-    partition.call(source, new Body.ListChanges(after, work, purpose), this::onListing);
+    call(new Body.ListChanges(after, work, purpose), this::onListing);
   }
 
   private void onListing(@Nullable Exchange answer) {
@@ -125,6 +147,7 @@ final class Pull {
   private boolean lacks(Entry listed) {
     Version held = store.newestAccepted(partition.id, listed.key());
     return !held.isAtLeast(listed.version())
+        && (salvageable == null || salvageable.test(listed))
         && !(rescanning && listed.isTombstone() && held.equals(Version.ABSENT));
   }
 
@@ -169,8 +192,7 @@ final class Pull {
       starve();
       return;
     }
-    partition.call(
-        source,
+    call(
         new Body.Fetch(values.stream().map(Entry::key).toList(), work),
         answer -> {
           if (answer == null || !(answer.body() instanceof Body.Items fetched)) {
@@ -237,7 +259,7 @@ final class Pull {
             return;
           }
           Position next = page.listing().next();
-          if (listOnly == null && !rescanning && !skipped) {
+          if (listOnly == null && !rescanning && salvageable == null && !skipped) {
             partition.state.cursors.put(source, new Cursor(next, page.standing().fence().rank()));
           }
           if (page.listing().last()) {

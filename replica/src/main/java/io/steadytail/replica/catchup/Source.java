@@ -16,6 +16,7 @@ import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the calls of other holders, at the scheduler's pace.
@@ -31,6 +32,25 @@ public final class Source {
   private final Store store;
   private int waiting;
 
+  /** What a call is answered from: a replica, or a copy that is only kept and has no state. */
+  private record Copy(int id, Exchange call, @Nullable Partition replica) {
+    Standing standing() {
+      return replica == null ? call.standing() : replica.standing(call.from());
+    }
+
+    void whenSaved(Runnable task) {
+      if (replica == null) {
+        task.run();
+      } else {
+        replica.whenSaved(task);
+      }
+    }
+
+    boolean isClosed() {
+      return replica != null && replica.isClosed();
+    }
+  }
+
   public Source(ShardContext shard) {
     this.shard = shard;
     this.store = shard.store();
@@ -41,62 +61,67 @@ public final class Source {
   }
 
   public void serve(Link link, Partition partition, CatchUp catchUp, Exchange call) {
+    serve(link, new Copy(partition.id, call, partition), catchUp.mayBeListed(), call);
+  }
+
+  /** Serves whatever the store has of the partition, after an accepted loss. */
+  public void serveKeptCopy(Link link, Exchange call) {
+    serve(link, new Copy(call.partition(), call, null), true, call);
+  }
+
+  private void serve(Link link, Copy copy, boolean mayBeListed, Exchange call) {
     if (waiting >= MAX_WAITING) {
       return;
     }
     switch (call.body()) {
       case Body.News _, Body.Answer _ -> {}
-      case Body.ListChanges list when catchUp.mayBeListed() -> list(link, partition, call, list);
-      case Body.ListVersions list when catchUp.mayBeListed() ->
+      case Body.ListChanges list when mayBeListed -> list(link, copy, call, list);
+      case Body.ListVersions list when mayBeListed ->
           paced(
-              partition,
+              copy,
               call,
               Work.REPAIR,
               new Cost(0, 0, 0, (long) list.keys().size() * LISTED_BYTES_PER_KEY),
-              () -> answer(link, partition, call, new Body.Versions(held(partition, list.keys()))));
+              () -> answer(link, copy, call, new Body.Versions(held(copy, list.keys()))));
       case Body.Fetch fetch when fetch.keys().size() <= Body.Fetch.MAX_KEYS ->
           paced(
-              partition,
-              call,
-              fetch.work(),
-              costOf(partition, fetch),
-              () -> fetch(link, partition, call, fetch));
+              copy, call, fetch.work(), costOf(copy, fetch), () -> fetch(link, copy, call, fetch));
       default ->
           paced(
-              partition,
+              copy,
               call,
               Work.FOREGROUND,
               Cost.CPU_ONLY,
-              () -> answer(link, partition, call, new Body.Noted()));
+              () -> answer(link, copy, call, new Body.Noted()));
     }
   }
 
-  private void list(Link link, Partition partition, Exchange call, Body.ListChanges list) {
+  private void list(Link link, Copy copy, Exchange call, Body.ListChanges list) {
     int limit = shard.settings().pageEntries();
     // A routine listing is short, and charging it a full page would starve real repairs.
     long bytes = call.standing().whole() ? 0 : (long) limit * LISTED_BYTES_PER_KEY;
     paced(
-        partition,
+        copy,
         call,
         list.work(),
         new Cost(0, 0, 0, bytes),
-        () -> answer(link, partition, call, changes(partition, list, limit)));
+        () -> answer(link, copy, call, changes(copy, list, limit)));
   }
 
-  private Body.Answer changes(Partition partition, Body.ListChanges list, int limit) {
+  private Body.Answer changes(Copy copy, Body.ListChanges list, int limit) {
     if (list.purpose() == Body.Purpose.COMPARE) {
       return new Body.Summary(
-          store.replication().head(), store.replication().fingerprint(partition.id));
+          store.replication().head(), store.replication().fingerprint(copy.id()));
     }
     long after = store.replication().hasReached(list.after()) ? list.after().sequence() : 0;
-    Replication.Changes changes = store.replication().changesAfter(partition.id, after, limit);
+    Replication.Changes changes = store.replication().changesAfter(copy.id(), after, limit);
     return new Body.Listing(changes.entries(), changes.next(), changes.last());
   }
 
-  private List<Entry> held(Partition partition, List<byte[]> keys) {
+  private List<Entry> held(Copy copy, List<byte[]> keys) {
     List<Entry> present = new ArrayList<>();
     for (byte[] key : keys) {
-      Entry entry = store.get(partition.id, key);
+      Entry entry = store.get(copy.id(), key);
       if (entry != null) {
         present.add(entry);
       }
@@ -104,15 +129,15 @@ public final class Source {
     return present;
   }
 
-  private Cost costOf(Partition partition, Body.Fetch fetch) {
+  private Cost costOf(Copy copy, Body.Fetch fetch) {
     int reads = 0;
     long readBytes = 0;
     long bytes = 0;
     for (byte[] key : fetch.keys()) {
-      Entry entry = store.get(partition.id, key);
+      Entry entry = store.get(copy.id(), key);
       int valueBytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
       bytes += valueBytes;
-      if (!store.replication().isReadAhead(partition.id, key)) {
+      if (!store.replication().isReadAhead(copy.id(), key)) {
         reads++;
         readBytes += valueBytes;
       }
@@ -120,9 +145,9 @@ public final class Source {
     return new Cost(reads, readBytes, 0, bytes);
   }
 
-  private void fetch(Link link, Partition partition, Exchange call, Body.Fetch fetch) {
-    Standing standing = partition.standing(call.from());
-    List<Entry> present = held(partition, fetch.keys());
+  private void fetch(Link link, Copy copy, Exchange call, Body.Fetch fetch) {
+    Standing standing = copy.standing();
+    List<Entry> present = held(copy, fetch.keys());
     List<Item> items = new ArrayList<>();
     Countdown all =
         new Countdown(
@@ -134,7 +159,7 @@ public final class Source {
               link.send(
                   new Exchange(
                       shard.self(),
-                      partition.id,
+                      copy.id(),
                       call.call(),
                       standing,
                       new Body.Items(items, items.size() == present.size())));
@@ -151,7 +176,7 @@ public final class Source {
       } else {
         bytes += entry.valueBytes();
         store.readValue(
-            partition.id,
+            copy.id(),
             entry.key(),
             fetch.work(),
             deadline,
@@ -166,14 +191,14 @@ public final class Source {
     all.tick();
   }
 
-  private void paced(Partition partition, Exchange call, Work work, Cost cost, Runnable task) {
+  private void paced(Copy copy, Exchange call, Work work, Cost cost, Runnable task) {
     waiting++;
     Runnable whenSaved =
         () ->
-            partition.whenSaved(
+            copy.whenSaved(
                 () -> {
                   waiting--;
-                  if (!partition.isClosed()) {
+                  if (!copy.isClosed()) {
                     task.run();
                   }
                 });
@@ -192,7 +217,7 @@ public final class Source {
     }
   }
 
-  private static void answer(Link link, Partition partition, Exchange call, Body.Answer body) {
-    link.send(partition.exchange(call.from(), call.call(), body));
+  private void answer(Link link, Copy copy, Exchange call, Body.Answer body) {
+    link.send(new Exchange(shard.self(), copy.id(), call.call(), copy.standing(), body));
   }
 }

@@ -295,6 +295,22 @@ public final class Partition {
         });
   }
 
+  /** Like {@link #call}, but to a node that only keeps a copy. Nothing is learned from it. */
+  public void callKeeper(int node, Body body, Consumer<@Nullable Exchange> done) {
+    whenSaved(
+        () -> {
+          Peer keeper = closed ? null : shard.peers().keeper(node, id);
+          if (keeper == null) {
+            shard.loop().execute(() -> done.accept(null));
+            return;
+          }
+          keeper.call(
+              call -> new PeerMessage.OfKeptCopy(exchange(node, call, body)),
+              RETRIES_A_PACED_CALL_LASTS * shard.settings().retryInterval().toNanos(),
+              answer -> done.accept(answer instanceof Exchange exchange ? exchange : null));
+        });
+  }
+
   /** Whether a peer under that placement and this replica must not work together (R11). */
   public boolean contradicts(Placement other) {
     Placement own = state.placement;

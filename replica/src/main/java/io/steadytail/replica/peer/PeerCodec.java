@@ -24,6 +24,7 @@ public final class PeerCodec implements Codec {
   private static final int INQUIRE = 36;
   private static final int CLAIM = 37;
   private static final int VERDICT = 38;
+  private static final int OF_KEPT_COPY = 39;
 
   private static final int HELLO = 1;
   private static final int NEWS = 2;
@@ -43,7 +44,7 @@ public final class PeerCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return type >= PING && type <= VERDICT;
+    return type >= PING && type <= OF_KEPT_COPY;
   }
 
   @Override
@@ -66,14 +67,9 @@ public final class PeerCodec implements Codec {
               .writeInt(term);
       case Verdict(long call, boolean granted) ->
           out.writeByte(VERDICT).writeLong(call).writeBoolean(granted);
-      case Exchange exchange -> {
-        out.writeByte(EXCHANGE)
-            .writeInt(exchange.from())
-            .writeShort(exchange.partition())
-            .writeLong(exchange.call());
-        writeStanding(out, exchange.standing());
-        writeBody(out, exchange.body());
-      }
+      case Exchange exchange -> writeExchange(out.writeByte(EXCHANGE), exchange);
+      case PeerMessage.OfKeptCopy(Exchange call) ->
+          writeExchange(out.writeByte(OF_KEPT_COPY), call);
       case Moved(int partition, long call, Tenure tenure, boolean whole) -> {
         tenure.placement().write(out.writeByte(MOVED).writeShort(partition).writeLong(call));
         out.writeInt(tenure.since()).writeBoolean(tenure.pledged()).writeBoolean(whole);
@@ -102,9 +98,8 @@ public final class PeerCodec implements Codec {
           new Claim(
               in.readInt(), in.readUnsignedShort(), in.readLong(), in.readLong(), in.readInt());
       case VERDICT -> new Verdict(in.readLong(), in.readBoolean());
-      case EXCHANGE ->
-          new Exchange(
-              in.readInt(), in.readUnsignedShort(), in.readLong(), readStanding(in), readBody(in));
+      case EXCHANGE -> readExchange(in);
+      case OF_KEPT_COPY -> new PeerMessage.OfKeptCopy(readExchange(in));
       case MOVED ->
           new Moved(
               in.readUnsignedShort(),
@@ -115,6 +110,17 @@ public final class PeerCodec implements Codec {
           new Inquire(in.readInt(), in.readUnsignedShort(), in.readLong(), in.readBoolean());
       default -> throw new IllegalArgumentException("unknown peer message " + type);
     };
+  }
+
+  private static void writeExchange(ByteBuf out, Exchange exchange) {
+    out.writeInt(exchange.from()).writeShort(exchange.partition()).writeLong(exchange.call());
+    writeStanding(out, exchange.standing());
+    writeBody(out, exchange.body());
+  }
+
+  private static Exchange readExchange(ByteBuf in) {
+    return new Exchange(
+        in.readInt(), in.readUnsignedShort(), in.readLong(), readStanding(in), readBody(in));
   }
 
   private static void writeStanding(ByteBuf out, Standing standing) {

@@ -34,6 +34,12 @@ public sealed interface PeerMessage extends Message {
       implements PeerMessage {}
 
   /**
+   * A listing or a fetch from whatever copy the receiver keeps, member or not. Such a copy has no
+   * standing, so the answer repeats the caller's.
+   */
+  record OfKeptCopy(Exchange call) implements PeerMessage {}
+
+  /**
    * Asks who holds a partition. Answered by {@link Moved}.
    *
    * @param news whether the sender has just pledged or changed the members

@@ -6,6 +6,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.peer.PeerMessage.Pong;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ public final class Peers {
   /** The same, for the lookups that every write makes. */
   private final Int2ObjectHashMap<Member> byId = new Int2ObjectHashMap<>();
 
+  private final Map<Integer, List<Integer>> keepers = new TreeMap<>();
   private List<Integer> silentNodes = List.of();
   private Fitness ownFitness = Fitness.WELL;
 
@@ -53,16 +55,35 @@ public final class Peers {
       members = map.members();
       byId.clear();
       byId.putAll(members);
+      byShard.values().removeIf(peer -> closeIf(isGone(peer), peer));
     }
-    byShard.values().removeIf(peer -> closeIf(isGone(peer), peer));
   }
 
   /** The shard of a node that would hold a partition. Null if it is removed or not known yet. */
   public @Nullable Peer of(int node, int partition) {
     Member member = byId.get(node);
-    if (member == null || member.status() == Member.Status.REMOVED) {
-      return null;
-    }
+    return member == null || member.status() == Member.Status.REMOVED
+        ? null
+        : linkTo(member, partition);
+  }
+
+  /** The same, but a removed node will do, since it may keep the last copy (R11). */
+  public @Nullable Peer keeper(int node, int partition) {
+    Member member = byId.get(node);
+    return member == null ? null : linkTo(member, partition);
+  }
+
+  /** The nodes that had a copy of a partition when an operator last accepted its loss. */
+  public List<Integer> keepersOf(int partition) {
+    return keepers.getOrDefault(partition, List.of());
+  }
+
+  public void addKeepers(Map<Integer, List<Integer>> byPartition) {
+    keepers.putAll(byPartition);
+  }
+
+  private Peer linkTo(Member member, int partition) {
+    int node = member.id();
     long key = (long) node << 16 | member.shardOf(partition);
     Peer peer = byShard.get(key);
     if (peer == null) {

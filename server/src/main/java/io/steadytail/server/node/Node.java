@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -249,13 +250,24 @@ public final class Node {
     }
 
     @Override
-    public void acceptLoss(Set<Integer> nodes) {
+    public void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
       gatherOpen(
           open -> {
-            open.replicas().acceptLoss(nodes);
+            open.replicas().acceptLoss(nodes, keepers);
             return true;
           },
           _ -> {});
+    }
+
+    @Override
+    public void copies(Consumer<SortedMap<Integer, Long>> done) {
+      gatherOpen(
+          open -> open.replicas().copies(),
+          byShard -> {
+            var all = new TreeMap<Integer, Long>();
+            byShard.forEach(all::putAll);
+            done.accept(all);
+          });
     }
 
     @Override

@@ -63,12 +63,14 @@ final class Aftermath {
     remains.values().forEach(Remains::check);
     requireSuccess(readEveryKey(ONCE_SETTLED, true));
     cluster.awaitNo(cluster::whatSeatIsNotHealed);
+    cluster.awaitNo(this::whatLingers);
   }
 
   private void heal() {
     cluster.network().heal();
     cluster.network().setWeather(Weather.CALM);
-    for (SimNode node : cluster.members()) {
+    for (SimNode node :
+        Stream.concat(cluster.members().stream(), cluster.running().stream()).toList()) {
       node.disks().forEach(SimDisk::heal);
       node.setClockErrorMillis(0);
       node.resume();
@@ -76,6 +78,13 @@ final class Aftermath {
     }
     // Stores look at their free space only once a tick.
     world.runFor(Duration.ofNanos(cluster.blueprint().engine().tickNanos()));
+  }
+
+  private Optional<String> whatLingers() {
+    return cluster.running().stream()
+        .filter(SimCluster::lingers)
+        .map(node -> node + " is removed and not needed, but runs on")
+        .findFirst();
   }
 
   private Optional<String> whatIsUnanswered() {
@@ -110,8 +119,7 @@ final class Aftermath {
             .toList();
     if (!lost.isEmpty()
         && cluster.operator().isIdle()
-        && cluster.members().stream()
-            .allMatch(node -> node.hasStarted() && cluster.map().equals(node.map()))) {
+        && cluster.members().stream().allMatch(SimNode::hasStarted)) {
       readEveryKey(Duration.ofMillis(300), false);
       waitingForOperator()
           .map(ShardStatus.Behind::partition)

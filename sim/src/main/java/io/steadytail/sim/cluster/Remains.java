@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * What the disks of one partition held when an operator accepted its loss, and so what must be
- * there afterwards (R11): the newest value of every key, unless a good copy shows that it may be a
- * deleted one. Then it must be gone.
+ * What the running nodes, members or not, held of one partition when an operator accepted its loss,
+ * and so what must be there afterwards (R11): the newest value of every key, unless a good copy
+ * shows that it may be a deleted one. Then it must be gone.
  */
 final class Remains {
   private final SimCluster cluster;
@@ -28,7 +28,11 @@ final class Remains {
   Remains(SimCluster cluster, int partition, Map<Integer, Standing> standings) {
     this.cluster = cluster;
     this.partition = partition;
-    List<SimNode> holders = nodes(membersWhileWaiting(standings));
+    List<SimNode> running = cluster.running().stream().filter(SimNode::hasStarted).toList();
+    List<SimNode> holders =
+        nodes(membersWhileWaiting(standings)).stream()
+            .filter(node -> !isRemovedInAMap(node))
+            .toList();
     List<Standing> shown = holders.stream().map(node -> standings.get(node.id())).toList();
     if (shown.stream().anyMatch(Objects::isNull)) {
       return;
@@ -43,15 +47,17 @@ final class Remains {
         anyGood |= !shown.get(i).bad();
       }
     }
-    for (SimNode node : holders) {
+    for (SimNode node : running) {
       for (Entry entry : Convergence.entries(node.storeOf(partition), partition)) {
         boolean mayBeDeleted =
             anyGood && entry.version().counter() <= floor && copies(clean, entry).isEmpty();
         if (mayBeDeleted) {
           dropped.add(entry);
-        } else if (copies(cluster.members(), entry).stream()
-            .noneMatch(other -> mayEnd(other, entry))) {
+        } else if (copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))) {
           kept.add(entry);
+          if (!holders.contains(node) && copies(holders, entry).isEmpty()) {
+            cluster.coverage().count("accept-loss: values that no member had");
+          }
         }
       }
     }
@@ -98,6 +104,13 @@ final class Remains {
         .max(Comparator.comparingInt(Placement::epoch))
         .orElse(cluster.map().placements().get(partition))
         .members();
+  }
+
+  /** Its copy then counts as an old one, however good it is. */
+  private boolean isRemovedInAMap(SimNode node) {
+    return cluster.running().stream()
+        .map(SimNode::map)
+        .anyMatch(map -> map != null && map.isRemoved(node.id()));
   }
 
   private boolean waitsForOperator(ShardStatus.Behind copy) {

@@ -112,7 +112,18 @@ public final class SimCluster {
 
   /** The nodes that are not retired, running or not. */
   public List<SimNode> members() {
-    return nodes.stream().filter(node -> !node.isRetired()).toList();
+    return nodes.stream().filter(node -> !node.isRetired() && !lingers(node)).toList();
+  }
+
+  /** Whether its own map has removed it, so that it runs only in case its copies are needed. */
+  static boolean lingers(SimNode node) {
+    ClusterMap own = node.map();
+    return own != null && own.isRemoved(node.id());
+  }
+
+  /** Retired ones too. */
+  List<SimNode> running() {
+    return nodes.stream().filter(SimNode::isRunning).toList();
   }
 
   public Optional<SimNode> named(String name) {
@@ -191,7 +202,7 @@ public final class SimCluster {
 
   /** After a fork, the newest map may have gone with the one node that held it. */
   void forgetStoppedMaps() {
-    nodes.stream().map(SimNode::map).filter(Objects::nonNull).findFirst().ifPresent(this::observe);
+    mapsInUse().findFirst().ifPresent(this::observe);
   }
 
   /** Hears every map that any node follows. */
@@ -213,10 +224,13 @@ public final class SimCluster {
     newest =
         !mayFork
             ? maps.lastEntry().getValue()
-            : Stream.concat(
-                    Stream.of(map), nodes.stream().map(SimNode::map).filter(Objects::nonNull))
+            : Stream.concat(Stream.of(map), mapsInUse())
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
+  }
+
+  private Stream<ClusterMap> mapsInUse() {
+    return nodes.stream().filter(node -> !lingers(node)).map(SimNode::map).filter(Objects::nonNull);
   }
 
   private SimNode newNode() {

@@ -16,11 +16,13 @@ class AcceptLossTest {
     assertThat(cost("node-1", "node-2").lines()).isEmpty();
     empty(1, 2);
 
-    assertThat(cost("node-1", "node-2")).isEqualTo(new LossCost(32, 0, 0, 0, 0, List.of()));
-    assertThat(cost("node-1")).isEqualTo(new LossCost(0, 0, 0, 0, 32, List.of("node-2")));
+    assertThat(cost("node-1", "node-2"))
+        .isEqualTo(new LossCost(32, 0, 0, 0, 0, List.of(), List.of()));
+    assertThat(cost("node-1"))
+        .isEqualTo(new LossCost(0, 0, 0, 0, 32, List.of("node-2"), List.of()));
     empty(0);
     assertThat(cost("node-0", "node-1", "node-2"))
-        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of()));
+        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of()));
     centre.runFor(5);
     assertThat(centre.status().unavailablePartitions()).isEqualTo(32);
   }
@@ -33,6 +35,35 @@ class AcceptLossTest {
     assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(List.of("node-1", "node-2"))))
         .hasMessageContaining("steadytail node remove node-2");
     assertThat(centre.map().present()).hasSize(3);
+  }
+
+  @Test
+  void aRemovedNodeThatIsStartedAgainGivesItsCopies() {
+    CheckedLoad load = new CheckedLoad(centre);
+    centre.runFor(3);
+    load.finish();
+    long values = valuesOn("node-0");
+    Machine removed = centre.node(0);
+    removed.kill();
+    centre.runFor(3);
+    centre.remove(removed);
+    removed.start();
+    centre.runFor(5);
+    assertThat(removed.failure).contains("has been removed");
+    empty(1, 2);
+    assertThat(cost("node-0", "node-1", "node-2"))
+        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of("node-0")));
+
+    removed.start();
+    centre.runFor(5);
+    assertThat(cost("node-0", "node-1", "node-2").keysInBadCopies()).isPositive().isEqualTo(values);
+    centre.command(admin -> admin.acceptLoss(List.of("node-0", "node-1", "node-2")));
+    centre.await(_ -> removed.failure != null);
+    assertThat(valuesOn("node-1")).isEqualTo(values);
+  }
+
+  private long valuesOn(String name) {
+    return centre.named(name).node.replicas(0).status().values();
   }
 
   private LossCost cost(String... names) {

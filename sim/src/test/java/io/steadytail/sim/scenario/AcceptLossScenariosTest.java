@@ -2,6 +2,9 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.admin.LossCost;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
@@ -139,6 +142,152 @@ class AcceptLossScenariosTest extends Scene {
     awaitWhole(a);
 
     assertThat(a.count(Event.REPAIR_KEYS_FETCHED)).isEqualTo(1);
+  }
+
+  @Scenario
+  void aFormerMemberGivesTheCopyThatItStillKeeps() {
+    String value = put(KEY);
+    SimNode n = handOverFromC();
+    List.of(a, b, n).forEach(this::emptyData);
+    awaitOperator(a, b, n);
+
+    assertThat(costOfLoss(a, b, n).withBadCopies()).isEqualTo(1);
+    cluster.operator().acceptLoss(List.of(a, b, n));
+    awaitWhole(a, b, n);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aRemovedNodeStaysUntilItsCopyIsNoLongerNeeded() {
+    String value = put(KEY);
+    pass(200);
+    List.of(a, b).forEach(this::emptyData);
+    removeCBehindItsBack();
+    c.resume();
+    pass(5000);
+
+    assertThat(c.isRunning()).isTrue();
+    assertThat(costOfLoss(a, b, c).withBadCopies()).isEqualTo(1);
+    cluster.operator().acceptLoss(List.of(a, b, c));
+    await(() -> !c.isRunning());
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
+  }
+
+  @Scenario
+  void aRemovedNodeBringsNoPurgedKeyBackWhileAGoodCopyRemains() {
+    put(KEY);
+    pass(200);
+    removeCBehindItsBack();
+    SimNode n = cluster.addNode();
+    await(() -> cluster.hasReplaced(c));
+    delete(KEY);
+    awaitPurge(KEY);
+    List.of(b, n).forEach(this::emptyData);
+    awaitOperator(b, n);
+    c.resume();
+    pass(3000);
+    assertThat(c.isRunning()).isTrue();
+    cluster.operator().acceptLoss(List.of(b, n));
+    awaitWhole(a, b, n);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aRemovedNodeGivesAWriteThatTheGoodCopyMissed() {
+    stopRepair();
+    String value = putMissing(a, KEY);
+    Gate noSeal = separate(a, b);
+    emptyData(b);
+    removeCBehindItsBack();
+    c.resume();
+    noSeal.lift();
+    awaitOperator(b);
+    pass(3000);
+    cluster.operator().acceptLoss(List.of(b, c));
+
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
+  }
+
+  @Scenario
+  void aCopyIsUsedAlthoughOneSideOfAForkHasRemovedItsNode() {
+    String value = put(KEY);
+    pass(200);
+    List.of(a, b).forEach(this::emptyData);
+    awaitOperator(a, b);
+    b.showReplicas(map -> withRemoved(map, c));
+    stop(Gate.body(Body.Listing.class)).from(c).to(a);
+    pass(1000);
+
+    assertThat(costOfLoss(a, b).waitingFor()).containsExactly(c.name());
+    assertThat(costOfLoss(a, b, c).keysInBadCopies()).isEqualTo(1);
+    cluster.operator().acceptLoss(List.of(a, b, c));
+    await(() -> b.behind().isEmpty());
+    assertThat(valueOn(b, KEY)).isEqualTo(value);
+    b.showReplicas(map -> map);
+  }
+
+  @Scenario
+  void aCopyThatWasCountedIsAwaitedUntilTheOperatorDecidesAgain() {
+    put(KEY);
+    SimNode n = handOverFromC();
+    List.of(a, b, n).forEach(this::emptyData);
+    awaitOperator(a, b, n);
+    stop(PeerMessage.class).from(c);
+    cluster.operator().acceptLoss(List.of(a, b, n));
+    pass(8000);
+    awaitOperator(a, b, n);
+    c.crash();
+
+    assertThat(costOfLoss(a, b, n).withNothing()).isEqualTo(1);
+    assertThat(costOfLoss(a, b, n).unheard()).containsExactly(c.name());
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b, n));
+    await(() -> Stream.of(a, b, n).allMatch(node -> node.behind().isEmpty()));
+  }
+
+  /** Drains C to a new node, but keeps from C the word that would let it drop its copy. */
+  private SimNode handOverFromC() {
+    SimNode n = cluster.addNode();
+    stop(message -> message instanceof PeerMessage.Moved moved && moved.whole() && hasLeft(c))
+        .from(n)
+        .to(c);
+    await(() -> cluster.map().named(n.name()) != null);
+    cluster.operator().remove(c);
+    await(() -> placement().members().contains(n.id()));
+    awaitWhole(a, b, n);
+    await(() -> c.behind().stream().anyMatch(kept -> kept.stage() == Stage.MOVING));
+    pass(500);
+    assertThat(valueOn(c, KEY)).isNotNull();
+    return n;
+  }
+
+  private static ClusterMap withRemoved(ClusterMap map, SimNode node) {
+    var members = new TreeMap<>(map.members());
+    members.put(node.id(), map.member(node.id()).withStatus(Member.Status.REMOVED));
+    return new ClusterMap(map.clusterId(), map.version(), members, map.placements());
+  }
+
+  private boolean hasLeft(SimNode node) {
+    return !placement().holders().contains(node.id());
+  }
+
+  private void removeCBehindItsBack() {
+    c.pause();
+    cluster.operator().remove(c);
+    await(() -> c.isRetired() && cluster.operator().isIdle());
+  }
+
+  private void emptyData(SimNode node) {
+    node.crash();
+    dataOf(node).wipe();
+    node.start();
+  }
+
+  private LossCost costOfLoss(SimNode... nodes) {
+    var cost = cluster.operator().admin().costOfLoss(Stream.of(nodes).map(SimNode::name).toList());
+    await(cost::isDone);
+    return cost.join();
   }
 
   private void purgeSomething() {

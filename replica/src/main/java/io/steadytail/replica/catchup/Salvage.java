@@ -1,0 +1,88 @@
+package io.steadytail.replica.catchup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * After an accepted loss, takes what is left on nodes that are no members: former ones, newcomers
+ * and removed nodes (R11).
+ *
+ * <p>Such a copy may have missed purges, so it is judged as {@link Sift} judges an old disk. That
+ * needs the members' items here first, and the floor that came with them.
+ */
+final class Salvage {
+  /** A value that can't be read in any of these is taken for damaged. */
+  private static final int PASSES = 3;
+
+  private final Partition partition;
+  private final Coverage coverage;
+  private final Map<Integer, Integer> passes = new TreeMap<>();
+  private @Nullable Pull pull;
+
+  Salvage(Partition partition, Coverage coverage) {
+    this.partition = partition;
+    this.coverage = coverage;
+  }
+
+  void clear() {
+    passes.clear();
+  }
+
+  /** The keepers that must still be pulled, given the last answers of the plan's sources. */
+  List<Integer> remaining(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
+    if (!partition.state.bad || plan.throughSeal() || coverage.lostDisks(pulled).size() < 2) {
+      return List.of();
+    }
+    return partition.shard.peers().keepersOf(partition.id).stream()
+        .filter(node -> node != partition.shard.self() && !pulled.containsKey(node))
+        .filter(node -> passes.getOrDefault(node, 0) < PASSES)
+        .toList();
+  }
+
+  /** Only an operator may then go on without its copy, by accepting the loss again. */
+  boolean isSilent(int keeper) {
+    Peer peer = partition.shard.peers().keeper(keeper, partition.id);
+    return peer == null || peer.silentNanos() > partition.shard.settings().sealAfter().toNanos();
+  }
+
+  /**
+   * @param done hears whether the keeper's copy has been dealt with
+   */
+  void pull(
+      int keeper, Map<Integer, Standing> pulled, BooleanSupplier wanted, Consumer<Boolean> done) {
+    boolean anyGood = pulled.values().stream().anyMatch(partition::isGood);
+    pull =
+        new Pull(
+            partition,
+            keeper,
+            Work.REPAIR,
+            null,
+            true,
+            wanted,
+            last -> {
+              boolean all = last != null && !requireNonNull(pull).hasSkipped();
+              if (wanted.getAsBoolean() && last != null) {
+                passes.merge(keeper, all ? PASSES : 1, Integer::sum);
+              }
+              done.accept(all);
+            });
+    pull.salvage(entry -> !anyGood || !mayBeDeleted(entry));
+  }
+
+  private boolean mayBeDeleted(Entry kept) {
+    return kept.version().counter() <= partition.floor()
+        && partition.shard.store().newestAccepted(partition.id, kept.key()).equals(Version.ABSENT);
+  }
+}
