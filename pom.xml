@@ -16,6 +16,7 @@
     <module>scheduler</module>
     <module>transport</module>
     <module>client</module>
+    <module>bundle</module>
     <module>replica</module>
     <module>cluster</module>
     <module>redis</module>

@@ -9,7 +9,7 @@
   <artifactId>steadytail-linux</artifactId>
   <description>The system calls that Netty lacks.</description>
 
-  <!-- For Java 21, but not by its release, which would hide java.lang.foreign. JavaClientIT checks the calls. -->
+  <!-- For Java 21, but not by its release, which would hide java.lang.foreign. examples/check checks the calls. -->
   <properties>
     <maven.compiler.release/>
     <maven.compiler.source>21</maven.compiler.source>

@@ -6,15 +6,15 @@
   <version>1.0</version>
 
   <properties>
-    <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>--enable-native-access=ALL-UNNAMED</argLine>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.steadytail</groupId>
-      <artifactId>steadytail-client</artifactId>
+      <artifactId>steadytail-client-bundle</artifactId>
       <version>0.2.0</version>
     </dependency>
     <dependency>
