@@ -11,6 +11,7 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -158,7 +159,9 @@ class RivalMembersScenariosTest extends Scene {
   private void acceptLoss(SimNode... lost) {
     await(() -> Stream.of(lost).allMatch(this::waitsForOperator));
     Set<Integer> ids = Stream.of(lost).map(SimNode::id).collect(Collectors.toSet());
-    cluster.members().forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(ids)));
+    cluster
+        .members()
+        .forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(ids, Map.of())));
     pass(3000);
   }
 
