@@ -5,8 +5,11 @@ import io.steadytail.client.quorum.Read;
 import io.steadytail.client.quorum.Scan;
 import io.steadytail.client.quorum.Write;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Network;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ public final class Coordinator implements Operations {
   private final boolean copies;
   private final SharedReads valueReads;
   private final SharedPuts puts;
+  private final SharedChanges changes;
 
   public Coordinator(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this(new Context(loop, network, maps, settings), false, false, true);
@@ -30,6 +34,7 @@ public final class Coordinator implements Operations {
     this.context = context;
     this.background = background;
     this.copies = copies;
+    changes = new SharedChanges(context, background);
     valueReads =
         new SharedReads(
             context.loop(),
@@ -78,6 +83,11 @@ public final class Coordinator implements Operations {
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
     Write.start(
         context, Sizes.checkKey(key), null, Expiry.NEVER, background, deadlineNanos, outcome);
+  }
+
+  public void change(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
+    changes.change(Sizes.checkKey(key), Sizes.checkCommands(commands), deadlineNanos, outcome);
   }
 
   @Override

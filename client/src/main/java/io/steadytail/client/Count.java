@@ -6,6 +6,8 @@ public enum Count {
   SHARED_READS("Reads of a hot key that shared another's quorum read"),
   WRITES("Puts and deletes begun"),
   SHARED_PUTS("Puts of a hot key that were overwritten in the client"),
+  CONDITIONAL_WRITES("Conditional writes begun"),
+  PROPOSALS("Requests for a round of consensus, each for one or more conditional writes"),
   SCANS("Scan pages begun"),
   REFUSED("Operations that failed without being applied"),
   UNCERTAIN("Writes whose outcome is unknown"),

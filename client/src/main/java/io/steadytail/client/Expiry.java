@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.protocol.change.Life;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -13,6 +14,15 @@ public sealed interface Expiry {
 
   static Expiry at(Instant time) {
     return new At(time.toEpochMilli());
+  }
+
+  /** The same, for a command of a conditional write. */
+  static Life lifeOf(Expiry expiry) {
+    return switch (expiry) {
+      case Never never -> Life.ENDLESS;
+      case After(long millis) -> Life.after(millis);
+      case At(long unixMillis) -> Life.at(unixMillis);
+    };
   }
 
   /** It stays until it is replaced or deleted. */

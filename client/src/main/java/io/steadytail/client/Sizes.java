@@ -1,7 +1,10 @@
 package io.steadytail.client;
 
 import io.steadytail.core.Limits;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.net.Bulky;
+import java.util.List;
 
 /** What a call must do about size. A replica would drop the link for an oversized key or value. */
 final class Sizes {
@@ -13,6 +16,14 @@ final class Sizes {
 
   static byte[] checkValue(byte[] value) {
     return check("value", value, Limits.MAX_VALUE_BYTES);
+  }
+
+  static List<Command> checkCommands(List<Command> commands) {
+    if (commands.isEmpty() || !Commands.fit(commands)) {
+      throw new IllegalArgumentException(
+          "a conditional write takes 1 to 1,024 commands, fewer with appends, and at most 4 MiB");
+    }
+    return commands;
   }
 
   /**

@@ -15,6 +15,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a read what its {@link ReadTally} says that it needs. */
@@ -23,6 +24,8 @@ public final class Read extends Operation<@Nullable Found> {
   private final boolean withValue;
   private final ValueRequests values;
 
+  private Want voteWant = Want.VERSION;
+  private @Nullable BiConsumer<Held, ReadTally> onReply;
   private ReadTally tally;
   private int valueBytes;
   private int heldBytes;
@@ -58,6 +61,29 @@ public final class Read extends Operation<@Nullable Found> {
     new Read(context, key, withValue, callers, background, deadlineNanos, outcome).start(now);
   }
 
+  /**
+   * A conditional write's read (C3). Two replicas admit the write before any is asked for a value.
+   *
+   * @param onReply sees each reply, and the tally with it
+   */
+  static void startToChange(
+      Context context,
+      byte[] key,
+      boolean withValue,
+      Want want,
+      boolean background,
+      long deadlineNanos,
+      BiConsumer<Held, ReadTally> onReply,
+      Outcome<@Nullable Found> outcome) {
+    long now = context.loop.nowNanos();
+    context.hedges.earn(now);
+    var read = new Read(context, key, withValue, 1, background, deadlineNanos, outcome);
+    read.voteWant = want;
+    read.onReply = onReply;
+    read.values.waitForVersions();
+    read.start(now);
+  }
+
   @Override
   Votes<?> votes() {
     return tally.votes();
@@ -89,6 +115,9 @@ public final class Read extends Operation<@Nullable Found> {
     }
     valueBytes = Math.max(valueBytes, held.valueBytes());
     tally.add(seat.index, held);
+    if (onReply != null) {
+      onReply.accept(held, tally);
+    }
     if (!compared && tally.need() != Need.VOTE) {
       compared = true;
       context.flux.record(slot, tally.isSplit());
@@ -119,7 +148,7 @@ public final class Read extends Operation<@Nullable Found> {
 
   @Override
   Request.Read voteRequest(long id, boolean hedge, long now) {
-    return new Request.Read(id, key, Want.VERSION, hedge, background, budgetMicros(now));
+    return new Request.Read(id, key, voteWant, hedge, background, budgetMicros(now));
   }
 
   Request.Read valueRequest(long id, boolean hedge, int diskMicros, long now) {

@@ -105,11 +105,16 @@ public final class Peer {
         Math.clamp(
             condition.silentNanos(now) / 4, patience.deadNanos() / 2, 4 * patience.lostNanos());
     if (!condition.isChallenged() || (condition.isDead(now) && now - probedNanos >= interval)) {
-      probedNanos = now;
-      var probe = new Request.Read(nextId(), key, Request.Want.VERSION, false, false, 0);
-      if (send(probe, Kind.VERSION, null, now) != null) {
-        counters.add(Count.PROBES);
-      }
+      probe(key, now);
+    }
+  }
+
+  /** Asks for something that a live replica answers at once. */
+  public void probe(byte[] key, long now) {
+    probedNanos = now;
+    var probe = new Request.Read(nextId(), key, Request.Want.VERSION, false, false, 0);
+    if (send(probe, Kind.VERSION, null, now) != null) {
+      counters.add(Count.PROBES);
     }
   }
 

@@ -59,6 +59,12 @@ public final class Votes<V extends Stamped> {
     return lastOf(quorum);
   }
 
+  /** The lowest era among the quorum's votes (R7). */
+  public int lowestEra() {
+    int era = Math.min(one().stamp().era(), other().stamp().era());
+    return quorum == ALL_THREE ? Math.min(era, firstOf(0b010).stamp().era()) : era;
+  }
+
   private V firstOf(int set) {
     return Objects.requireNonNull(of(Integer.numberOfTrailingZeros(set)));
   }

@@ -75,7 +75,7 @@ public final class ChangeWire {
         writeLife(out.writeByte(EXPIRE), expire.life());
         out.writeByte(expire.conditions()).writeBoolean(expire.returnsOld());
       }
-      case Add add -> out.writeByte(ADD).writeLong(add.amount());
+      case Add add -> out.writeByte(ADD).writeLong(add.amount()).writeBoolean(add.creates());
       case AddDecimal add ->
           Wire.writeValue(out.writeByte(ADD_DECIMAL), add.amount().toString().getBytes(ISO_8859_1));
       case Append append -> Wire.writeValue(out.writeByte(APPEND), append.suffix());
@@ -95,7 +95,7 @@ public final class ChangeWire {
               in.readBoolean());
       case DELETE -> new Delete(Wire.readValue(in), in.readBoolean());
       case EXPIRE -> new Expire(readLife(in), in.readUnsignedByte(), in.readBoolean());
-      case ADD -> new Add(in.readLong());
+      case ADD -> new Add(in.readLong(), in.readBoolean());
       case ADD_DECIMAL -> new AddDecimal(readDecimal(in));
       case APPEND -> new Append(readOperand(in));
       default -> throw new IllegalArgumentException("unknown command " + type);

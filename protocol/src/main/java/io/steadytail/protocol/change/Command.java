@@ -92,8 +92,15 @@ public sealed interface Command {
     }
   }
 
-  /** Adds to a signed 64-bit integer in decimal digits. An absent key counts as zero. */
-  record Add(long amount) implements Command {
+  /**
+   * Adds to a signed 64-bit integer in decimal digits. An absent key counts as zero, if it {@code
+   * creates} one.
+   */
+  record Add(long amount, boolean creates) implements Command {
+    public Add(long amount) {
+      this(amount, true);
+    }
+
     @Override
     public boolean readsValue() {
       return true;

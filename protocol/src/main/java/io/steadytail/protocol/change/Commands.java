@@ -86,7 +86,7 @@ public final class Commands {
         case Delete delete ->
             before.exists() && has(delete.expected()) ? done(Content.ABSENT) : not(Status.SKIPPED);
         case Expire expire -> allows(expire) ? live(before, expire.life()) : not(Status.SKIPPED);
-        case Add add -> add(add.amount());
+        case Add add -> add.creates() || before.exists() ? add(add.amount()) : not(Status.SKIPPED);
         case AddDecimal add -> add(add.amount());
         case Append append -> append(append.suffix());
       };
@@ -150,12 +150,10 @@ public final class Commands {
       return rewrite(joined);
     }
 
-    /** A new expiry that has passed already removes the key. */
     private Answer live(Content content, Life life) {
       long at = life.expiresAtMillis(before.expiresAtMillis(), now);
-      var after = new Content(content.value(), content.valueBytes(), at);
-      boolean over = life.kind() != Life.Kind.KEEP && after.expires() && at <= now;
-      return done(over ? Content.ABSENT : after);
+      return done(
+          life.isOver() ? Content.ABSENT : new Content(content.value(), content.valueBytes(), at));
     }
 
     private byte[] value() {

@@ -23,6 +23,11 @@ public record Life(Kind kind, long millis) {
     return new Life(Kind.AT, unixMillis);
   }
 
+  /** Whether it has ended by any clock. A command's time may be one wrong clock's. */
+  public boolean isOver() {
+    return (kind == Kind.AFTER || kind == Kind.AT) && millis <= 0;
+  }
+
   /** A time is never zero, which would mean "never". */
   public long expiresAtMillis(long keptMillis, long nowMillis) {
     long now = Math.max(0, nowMillis);

@@ -9,7 +9,12 @@ import io.netty.buffer.Unpooled;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.net.Message;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +27,15 @@ class QuorumCodecTest {
   private static final byte[] KEY = {0, -1, 'k'};
   private static final Version VERSION = new Version(7, -3, 1);
   private static final Stamp STAMP = new Stamp(2, Long.MIN_VALUE, 5);
+  private static final List<Command> COMMANDS =
+      List.of(
+          new Command.Look(true),
+          new Command.Delete(null, true),
+          new Command.Expire(Life.at(5), Command.Expire.IF_LATER, false),
+          new Command.Add(-6),
+          new Command.AddDecimal(new BigDecimal("-1.5e3")),
+          new Command.Append(KEY),
+          new Command.Put(KEY, Life.after(7), Command.When.PRESENT, new byte[0], true));
 
   private final QuorumCodec codec = new QuorumCodec();
 
@@ -38,6 +52,9 @@ class QuorumCodecTest {
                 new Request.Write(4, Item.tombstone(KEY, VERSION), 3, true),
                 new Request.Scan(5, 2047, 12, 100),
                 new Request.Latency(1234),
+                new Request.Change(1, KEY, -2, 3, VERSION, 4, COMMANDS, 5),
+                new Reply.Changed(1, new Seen(Content.of(KEY, 2), 3, false)),
+                new Reply.Changed(1, new Seen(Content.ABSENT, 3, true)),
                 held,
                 read,
                 new Reply.Held(7, STAMP, Version.ABSENT, 0, -1, null, false, 0, 0, Load.NONE),

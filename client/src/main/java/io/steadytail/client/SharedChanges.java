@@ -1,0 +1,187 @@
+package io.steadytail.client;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.quorum.Change;
+import io.steadytail.client.quorum.Context;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one conditional request in flight for each key (C3). Callers who come meanwhile share the
+ * next, in the order of their calls, so a hot key's rate is not bound by the time of a round.
+ *
+ * <p>Invariant: a caller shares only a request whose read starts after its own call. A caller that
+ * is told "refused" has had none of its commands sent, and never will.
+ */
+final class SharedChanges {
+  private static final int MAX_WAITING = 16_384;
+  private static final long MAX_WAITING_BYTES = 32 << 20;
+
+  /** A larger caller has a request to itself, so that its value can travel in pieces. */
+  private static final long SHARED_BYTES = 256 << 10;
+
+  private final Context context;
+  private final Loop loop;
+  private final boolean background;
+  private final Map<OwnKey, ArrayDeque<Caller>> lines = new HashMap<>();
+  private long id;
+  private long requests;
+  private int waiting;
+  private long waitingBytes;
+
+  SharedChanges(Context context, boolean background) {
+    this.context = context;
+    this.loop = context.loop();
+    this.background = background;
+  }
+
+  void change(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
+    context.counters().add(Count.CONDITIONAL_WRITES);
+    var own = new OwnKey(key);
+    var caller = new Caller(commands, deadlineNanos, outcome);
+    ArrayDeque<Caller> line = lines.get(own);
+    if (line == null) {
+      line = new ArrayDeque<>();
+      lines.put(own, line);
+      new Flight(own, line, new ArrayList<>(List.of(caller))).start();
+    } else if (waiting >= MAX_WAITING || waitingBytes >= MAX_WAITING_BYTES) {
+      context.counters().add(Count.REFUSED);
+      outcome.failed(Failure.REFUSED, "too many conditional writes wait for hot keys");
+    } else {
+      waiting++;
+      waitingBytes += caller.bytes;
+      line.add(caller);
+      caller.watchDeadline();
+    }
+  }
+
+  private void startNext(OwnKey key, ArrayDeque<Caller> line) {
+    List<Caller> callers = new ArrayList<>();
+    int weight = 0;
+    long bytes = 0;
+    for (Caller next = line.peek(); next != null; next = line.peek()) {
+      if (!next.ended) {
+        weight += Commands.weight(next.commands);
+        bytes += next.bytes;
+        if (!callers.isEmpty() && (weight > Commands.MAX_WEIGHT || bytes > SHARED_BYTES)) {
+          break;
+        }
+        callers.add(next);
+      }
+      line.remove();
+      waiting--;
+      waitingBytes -= next.bytes;
+    }
+    if (callers.isEmpty()) {
+      lines.remove(key);
+    } else {
+      new Flight(key, line, callers).start();
+    }
+  }
+
+  /** One request. It runs to the last of its callers' deadlines. */
+  private final class Flight implements Change.Batch {
+    private final OwnKey key;
+    private final ArrayDeque<Caller> line;
+    private final List<Caller> callers;
+
+    Flight(OwnKey key, ArrayDeque<Caller> line, List<Caller> callers) {
+      this.key = key;
+      this.line = line;
+      this.callers = callers;
+    }
+
+    void start() {
+      Caller last = callers.getFirst();
+      for (Caller caller : callers) {
+        last = caller.deadlineNanos - last.deadlineNanos >= 0 ? caller : last;
+      }
+      last.stopWatching();
+      if (requests == 0) {
+        id = loop.random().nextLong();
+      }
+      new Change(context, key.bytes(), id, ++requests, background, last.deadlineNanos, this)
+          .start();
+    }
+
+    @Override
+    public List<Command> commands() {
+      callers.removeIf(caller -> caller.ended);
+      return callers.stream().flatMap(caller -> caller.commands.stream()).toList();
+    }
+
+    @Override
+    public void onProposing() {
+      callers.forEach(caller -> caller.mayApply = true);
+    }
+
+    @Override
+    public void succeeded(List<Answer> answers) {
+      int from = 0;
+      for (Caller caller : callers) {
+        List<Answer> own = answers.subList(from, from + caller.commands.size());
+        from += own.size();
+        caller.end(() -> caller.outcome.succeeded(own));
+      }
+      startNext(key, line);
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      callers.forEach(caller -> caller.end(() -> caller.outcome.failed(failure, reason)));
+      startNext(key, line);
+    }
+  }
+
+  private final class Caller {
+    final List<Command> commands;
+    final long bytes;
+    final long deadlineNanos;
+    final Outcome<List<Answer>> outcome;
+    boolean mayApply;
+    boolean ended;
+    private Loop.@Nullable Timer timer;
+
+    Caller(List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
+      this.commands = commands;
+      this.deadlineNanos = deadlineNanos;
+      this.outcome = outcome;
+      bytes = Commands.bytes(commands);
+    }
+
+    void watchDeadline() {
+      timer = loop.schedule(Math.max(0, deadlineNanos - loop.nowNanos()), this::leave);
+    }
+
+    void stopWatching() {
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+
+    /** Each has its own task, so that no caller's mistake reaches another. */
+    void end(Runnable tell) {
+      if (!ended) {
+        ended = true;
+        stopWatching();
+        loop.execute(tell);
+      }
+    }
+
+    private void leave() {
+      Failure failure = mayApply ? Failure.UNCERTAIN : Failure.REFUSED;
+      context.counters().add(mayApply ? Count.UNCERTAIN : Count.REFUSED);
+      end(() -> outcome.failed(failure, "the deadline passed while it waited on a hot key"));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.Count;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tally.ReadTally;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One conditional request (C3). It reads the key, which answers commands that would change nothing.
+ * Others are {@link HandOver handed over} to a replica, which proposes them.
+ */
+public final class Change {
+  /** The callers of one request. Its outcome holds an answer for each of {@link #commands}. */
+  public interface Batch extends Outcome<List<Answer>> {
+    /** Those of the callers who still wait. It is asked before the read, and once after. */
+    List<Command> commands();
+
+    /** The last {@link #commands} are about to be sent, whoever leaves meanwhile. */
+    void onProposing();
+  }
+
+  private final Context context;
+  private final byte[] key;
+  private final long coordinator;
+  private final long number;
+  private final boolean background;
+  private final long deadlineNanos;
+  private final Batch batch;
+
+  private @Nullable Held read;
+  private int era;
+
+  /** The earliest time in the read's replies. Two replicas gave one, so it has surely come. */
+  private long passedMillis = Long.MAX_VALUE;
+
+  /** The caller sends no other request for the key under this id until this one has ended (C6). */
+  public Change(
+      Context context,
+      byte[] key,
+      long coordinator,
+      long number,
+      boolean background,
+      long deadlineNanos,
+      Batch batch) {
+    this.context = context;
+    this.key = key;
+    this.coordinator = coordinator;
+    this.number = number;
+    this.background = background;
+    this.deadlineNanos = deadlineNanos;
+    this.batch = batch;
+  }
+
+  public void start() {
+    List<Command> commands = batch.commands();
+    Read.startToChange(
+        context,
+        key,
+        Commands.readValue(commands),
+        commands.stream().anyMatch(Command::mayGrow) ? Want.TO_WRITE : Want.TO_DELETE,
+        background,
+        deadlineNanos,
+        this::note,
+        new Step<@Nullable Found>() {
+          @Override
+          public void succeeded(@Nullable Found found) {
+            decide(Objects.requireNonNull(read));
+          }
+        });
+  }
+
+  private void note(Held reply, ReadTally tally) {
+    if (reply.nowMillis() != 0) {
+      passedMillis = Math.min(passedMillis, reply.nowMillis());
+    }
+    if (tally.need() == ReadTally.Need.NOTHING) {
+      read = tally.answer();
+      era = tally.votes().lowestEra();
+    }
+  }
+
+  private void decide(Held mark) {
+    List<Command> commands = batch.commands().stream().map(this::endingPastLives).toList();
+    var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis());
+    Commands.Applied applied = Commands.apply(commands, content, mark.nowMillis());
+    if (!applied.changes()) {
+      batch.succeeded(applied.answers());
+      return;
+    }
+    batch.onProposing();
+    context.counters.add(Count.PROPOSALS);
+    var request = new Request.Change(0, key, coordinator, number, mark.version(), era, commands, 0);
+    Step<Seen> answer =
+        new Step<>() {
+          @Override
+          public void succeeded(Seen seen) {
+            replay(commands, seen.asRead() ? seen.withValue(mark.value()) : seen);
+          }
+        };
+    new HandOver(context, request, mark.value(), background, deadlineNanos, answer)
+        .start(context.loop.nowNanos());
+  }
+
+  /** So that the commands after it in the request find no key. */
+  private Command endingPastLives(Command command) {
+    return switch (command) {
+      case Command.Put put when hasPassed(put.life()) ->
+          new Command.Put(put.value(), Life.at(0), put.when(), put.expected(), put.returnsOld());
+      case Command.Expire expire when hasPassed(expire.life()) ->
+          new Command.Expire(Life.at(0), expire.conditions(), expire.returnsOld());
+      default -> command;
+    };
+  }
+
+  private boolean hasPassed(Life life) {
+    return life.kind() == Life.Kind.AT
+        && life.millis() <= passedMillis
+        && passedMillis != Long.MAX_VALUE;
+  }
+
+  private void replay(List<Command> commands, Seen seen) {
+    Content found = seen.content();
+    if (found.exists() && found.value() == null && Commands.readValue(commands)) {
+      context.counters.add(Count.UNCERTAIN);
+      batch.failed(Failure.UNCERTAIN, "the answer was lost, and was too large for its receipt");
+    } else {
+      batch.succeeded(Commands.apply(commands, found, seen.nowMillis()).answers());
+    }
+  }
+
+  private abstract class Step<T extends @Nullable Object> implements Outcome<T> {
+    @Override
+    public void failed(Failure failure, String reason) {
+      batch.failed(failure, reason);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Rig.KEY;
+import static io.steadytail.client.Rig.MILLI;
+import static io.steadytail.client.Rig.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Numbers;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Stamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The coordinator's side of a conditional write (C3). */
+class ChangeTest {
+  private static final Command INCREMENT = new Command.Add(1);
+  private static final int FIRST = 1 + Placement.firstToRead(Slots.of(KEY), 3);
+  private static final int SECOND = 1 + FIRST % 3;
+
+  private final Rig rig = new Rig(Rig.IN_ORDER);
+
+  @Test
+  void aCommandThatChangesNothingIsAnsweredByTheRead() {
+    rig.hold(4, 4, 4);
+    Answer answer =
+        run(new Command.Put(KEY, Life.ENDLESS, When.ABSENT, null, true)).success().getFirst();
+    assertThat(answer.isDone()).isFalse();
+    assertThat(answer.before().value()).isEqualTo(bytes("v4"));
+    assertThat(rig.heard(Request.Change.class)).isEmpty();
+  }
+
+  @Test
+  void aRequestCarriesTheVersionReadAndTheLowestEra() {
+    rig.hold(4, 4, 4);
+    rig.node(1).stamp = new Stamp(1, 1, 8);
+    rig.node(2).stamp = new Stamp(1, 1, 7);
+    Answer answer = run(new Command.Delete(bytes("v4"), true)).success().getFirst();
+    assertThat(answer.before().value()).isEqualTo(bytes("v4"));
+    assertThat(rig.heard(Request.Change.class)).hasSize(1);
+    Request.Change request = rig.node(FIRST).heard(Request.Change.class).getFirst();
+    assertThat(request.mark().counter()).isEqualTo(4);
+    assertThat(request.era()).isEqualTo(7);
+    assertThat(rig.get()).isNull();
+  }
+
+  @Test
+  void callersOfAHotKeyShareOneRequestInOrder() {
+    var callers = Stream.generate(() -> begin(INCREMENT, 1000)).limit(200).toList();
+    rig.world.await(() -> callers.getLast().ended);
+    assertThat(callers.stream().map(ChangeTest::sum))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 200).boxed().toList());
+    assertThat(rig.heard(Request.Change.class))
+        .extracting(Request.Change::number)
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void afterSilenceTheNextReplicaGetsTheSameRequest() {
+    rig.node(FIRST).losesAnswers = true;
+    assertThat(sum(run(INCREMENT))).isEqualTo(1);
+    assertThat(rig.node(SECOND).heard(Request.Change.class))
+        .singleElement()
+        .usingRecursiveComparison()
+        .ignoringFields("id", "budgetMicros")
+        .isEqualTo(rig.node(FIRST).heard(Request.Change.class).getFirst());
+    assertThat(rig.get()).isEqualTo("1");
+  }
+
+  @Test
+  void aProposerThatStopsIsLeftSoonerThanOneThatIsSlow() {
+    rig.node(FIRST).syncNanos = () -> 40 * MILLI;
+    run(INCREMENT).success();
+    assertThat(rig.node(SECOND).heard(Request.Change.class)).isEmpty();
+
+    var heard = begin(INCREMENT, 1000);
+    rig.world.await(() -> rig.node(FIRST).heard(Request.Change.class).size() == 2);
+    rig.loop(FIRST).kill();
+    rig.world.await(() -> heard.ended);
+    assertThat(sum(heard)).isEqualTo(2);
+    assertThat(heard.tookNanos).isLessThan(30 * MILLI);
+
+    var next = run(INCREMENT);
+    assertThat(sum(next)).isEqualTo(3);
+    assertThat(next.tookNanos).isLessThan(5 * MILLI);
+  }
+
+  @Test
+  void aFailureIsARefusalOnlyBeforeTheRequestIsSent() {
+    declineAll(Reason.DISK_FULL, Request.Read.class);
+    assertThat(run(INCREMENT).failure).isEqualTo(Failure.REFUSED);
+    assertThat(rig.heard(Request.Change.class)).isEmpty();
+
+    declineAll(Reason.OLD_ERA, Request.Change.class);
+    assertThat(run(INCREMENT).failure).isEqualTo(Failure.UNCERTAIN);
+  }
+
+  @Test
+  void aReadOnlyUserIsForbiddenEvenWhatWouldChangeNothing() {
+    for (ScriptedReplica voter : rig.voters()) {
+      voter.declines =
+          request ->
+              request instanceof Request.Read read && read.want() == Want.TO_DELETE
+                  ? Reason.FORBIDDEN
+                  : null;
+    }
+    assertThat(run(new Command.Delete(null, true)).failure).isEqualTo(Failure.FORBIDDEN);
+  }
+
+  @Test
+  void aCallerWhoLeavesIsRefusedOnlyIfItsCommandIsNeverSent() {
+    rig.voters().forEach(voter -> voter.syncNanos = () -> 20 * MILLI);
+    var first = begin(INCREMENT, 1000);
+    var neverSent = begin(new Command.Add(10), 10);
+    var sent = begin(new Command.Add(100), 30);
+    var last = begin(new Command.Add(1000), 1000);
+    rig.world.runFor(Duration.ofSeconds(1));
+    assertThat(sum(first)).isEqualTo(1);
+    assertThat(neverSent.failure).isEqualTo(Failure.REFUSED);
+    assertThat(sent.failure).isEqualTo(Failure.UNCERTAIN);
+    assertThat(sum(last)).isEqualTo(1101);
+  }
+
+  @Test
+  void anAnswerThatItsReceiptCouldNotHoldIsUncertain() {
+    rig.voters().forEach(voter -> voter.syncNanos = () -> 10 * MILLI);
+    var heard = begin(new Command.Put(KEY, Life.ENDLESS, When.ALWAYS, null, true), 1000);
+    rig.world.await(() -> !rig.heard(Request.Change.class).isEmpty());
+    var other = new Item(KEY, new Version(9, 0, 0), 0, new byte[1000]);
+    rig.voters().forEach(voter -> voter.store(other));
+    rig.world.await(() -> heard.ended);
+    assertThat(heard.failure).isEqualTo(Failure.UNCERTAIN);
+  }
+
+  @Test
+  void aTimeEndsAKeyAtOnceOnlyIfTwoClocksHavePassedIt() {
+    rig.hold(4, 4, 4);
+    rig.voters().forEach(voter -> voter.nowMillis = 9000);
+    rig.node(2).nowMillis = 5000;
+    assertThat(
+            run(new Command.Expire(Life.at(6000), 0, false)).success().getFirst().after().exists())
+        .isTrue();
+    assertThat(
+            run(new Command.Expire(Life.at(5000), 0, false)).success().getFirst().after().exists())
+        .isFalse();
+  }
+
+  private void declineAll(Reason reason, Class<? extends Request> type) {
+    rig.voters().forEach(voter -> voter.declines = each -> type.isInstance(each) ? reason : null);
+  }
+
+  private Rig.Heard<List<Answer>> begin(Command command, long millis) {
+    Rig.Heard<List<Answer>> heard = rig.new Heard<>();
+    rig.coordinator.change(KEY, List.of(command), rig.world.nowNanos() + millis * MILLI, heard);
+    return heard;
+  }
+
+  private Rig.Heard<List<Answer>> run(Command command) {
+    var heard = begin(command, 1000);
+    rig.world.await(() -> heard.ended);
+    return heard;
+  }
+
+  private static Long sum(Rig.Heard<List<Answer>> heard) {
+    return Numbers.integer(heard.success().getFirst().after().value());
+  }
+}
