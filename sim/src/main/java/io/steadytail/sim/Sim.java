@@ -34,6 +34,9 @@ public final class Sim implements Callable<Integer> {
   @Option(names = "--membership", description = "Nodes also join, leave and die for good.")
   private boolean membership;
 
+  @Option(names = "--conditional", description = "Clients mix in conditional writes.")
+  private boolean conditional;
+
   @Option(names = "--max-failures", description = "Stop after this many seeds have failed.")
   private int maxFailures = 20;
 
@@ -74,7 +77,8 @@ public final class Sim implements Callable<Integer> {
     if (!failed.isEmpty()) {
       out.printf(
           "Replay one with: bin/steadytail sim --seeds 1 --from %d%s%n",
-          failed.getFirst(), membership ? " --membership" : "");
+          failed.getFirst(),
+          (membership ? " --membership" : "") + (conditional ? " --conditional" : ""));
     }
     out.printf("%d passed, %d failed%n", finished - failed.size(), failed.size());
     return failed.isEmpty() && finished == seeds ? 0 : 1;
@@ -82,7 +86,7 @@ public final class Sim implements Callable<Integer> {
 
   private void work() {
     long next = started.getAndIncrement();
-    while (next < seeds && record(SeedRun.of(from + next, membership, printHistory))) {
+    while (next < seeds && record(SeedRun.of(from + next, membership, conditional, printHistory))) {
       next = started.getAndIncrement();
     }
   }

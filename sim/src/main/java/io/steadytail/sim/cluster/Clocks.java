@@ -63,7 +63,7 @@ final class Clocks {
     for (Shared each : shared) {
       if (each.atNanos < put.startNanos()) {
         worst.put(each.node, each.errorMillis);
-      } else if (each.atNanos <= put.endNanos()) {
+      } else if (each.atNanos <= put.lastClockNanos()) {
         worst.merge(each.node, each.errorMillis, Math::min);
       } else {
         break;

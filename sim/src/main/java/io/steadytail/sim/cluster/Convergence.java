@@ -79,7 +79,7 @@ final class Convergence {
               Work.SCRUB,
               cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
               value -> {
-                if (value != null && !Values.isIntact(key, entry.valueBytes(), value)) {
+                if (value != null && !cluster.values.mayBeWritten(key, entry.valueBytes(), value)) {
                   throw new Violation(key, node + " holds a mangled value of " + key);
                 }
                 if (value != null) {

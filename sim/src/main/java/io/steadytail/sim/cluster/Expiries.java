@@ -1,6 +1,6 @@
 package io.steadytail.sim.cluster;
 
-import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Life;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimWorld;
 import java.util.ArrayList;
@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Tells the checker how soon each expiring put may vanish, once all clock faults are known. */
 final class Expiries {
-  private record Tracked(Operation put, Expiry expiry, long rightMillisAtStart) {}
+  private record Tracked(Operation put, Life life, long rightMillisAtStart) {}
 
   private final SimWorld world;
   private final Clocks clocks;
@@ -19,24 +19,23 @@ final class Expiries {
     this.clocks = clocks;
   }
 
-  void track(Operation put, Expiry expiry) {
-    switch (expiry) {
-      case Expiry.Never _ -> {
+  void track(Operation put, Life life) {
+    switch (life.kind()) {
+      case KEEP, ENDLESS -> {
         return;
       }
-      case Expiry.After(long millis) -> put.remark("lives for " + millis + " ms");
-      case Expiry.At(long unixMillis) ->
-          put.remark("expires at " + (unixMillis - SimWorld.START_WALL_MILLIS) + " ms");
+      case AFTER -> put.remark("lives for " + life.millis() + " ms");
+      case AT -> put.remark("expires at " + (life.millis() - SimWorld.START_WALL_MILLIS) + " ms");
     }
-    puts.add(new Tracked(put, expiry, world.wallMillis()));
+    puts.add(new Tracked(put, life, world.wallMillis()));
   }
 
   void resolve() {
     for (Tracked each : puts) {
       long unixMillis =
-          each.expiry instanceof Expiry.After(long millis)
-              ? each.rightMillisAtStart + clocks.twoLaggedMillis(each.put) + millis
-              : ((Expiry.At) each.expiry).unixMillis();
+          each.life.kind() == Life.Kind.AFTER
+              ? each.rightMillisAtStart + clocks.twoLaggedMillis(each.put) + each.life.millis()
+              : each.life.millis();
       each.put.mayExpireAt(clocks.twoReachNanos(unixMillis));
     }
   }

@@ -7,6 +7,9 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.sim.history.History;
@@ -16,6 +19,9 @@ import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -29,6 +35,7 @@ public final class SimClient {
   private final SimLoop loop;
   private final MapFollower maps;
   private final Coordinator coordinator;
+  private final Map<String, byte[]> lastSeen = new HashMap<>();
   private int unanswered;
 
   SimClient(String name, SimCluster cluster, CoordinatorSettings settings) {
@@ -67,7 +74,17 @@ public final class SimClient {
     Operation read = history.begin(name, Kind.GET, key, null);
     Outcome<@Nullable Found> outcome =
         this.<@Nullable Found>recording(
-            read, found -> history.endRead(read, Values.nameOf(key, found, withValue)), then);
+            read,
+            found -> {
+              String value = Values.nameOf(key, found, withValue);
+              Content content =
+                  found == null
+                      ? Content.ABSENT
+                      : new Content(found.value(), found.valueBytes(), found.expiresAtMillis());
+              saw(read, content, 0);
+              history.endRead(read, value);
+            },
+            then);
     loop.execute(() -> coordinator.read(Values.encode(key), withValue, deadline(timeout), outcome));
     return read;
   }
@@ -75,7 +92,9 @@ public final class SimClient {
   public Operation put(String key, int leastBytes, Expiry expiry, Duration timeout, Runnable then) {
     byte[] value = cluster.values.next(key, leastBytes);
     Operation put = history.begin(name, Kind.PUT, key, Values.name(value.length));
-    cluster.expiries.track(put, expiry);
+    put.does(new Command.Put(value, Expiry.lifeOf(expiry), Command.When.ALWAYS, null, false));
+    lastSeen.put(key, value);
+    cluster.expiries.track(put, Expiry.lifeOf(expiry));
     Outcome<Boolean> outcome = recording(put, _ -> history.end(put, Result.OK), then);
     loop.execute(
         () -> coordinator.put(Values.encode(key), value, expiry, deadline(timeout), outcome));
@@ -84,9 +103,46 @@ public final class SimClient {
 
   public Operation delete(String key, Duration timeout, Runnable then) {
     Operation delete = history.begin(name, Kind.DELETE, key, null);
+    delete.does(new Command.Delete(null, false));
     Outcome<Boolean> outcome = recording(delete, _ -> history.end(delete, Result.OK), then);
     loop.execute(() -> coordinator.delete(Values.encode(key), deadline(timeout), outcome));
     return delete;
+  }
+
+  /** A conditional write. At most one of its commands may set an expiry. */
+  public Operation change(String key, List<Command> commands, Duration timeout, Runnable then) {
+    Operation change = history.beginChange(name, key, commands);
+    cluster.values.compute(key);
+    for (Command command : commands) {
+      change.remark(() -> cluster.values.describe(key, command));
+      if (command instanceof Command.Put put) {
+        cluster.expiries.track(change, put.life());
+      } else if (command instanceof Command.Expire expire) {
+        cluster.expiries.track(change, expire.life());
+      }
+    }
+    Consumer<List<Answer>> success =
+        answers -> {
+          saw(change, answers.getFirst().before(), answers.getFirst().nowMillis());
+          remember(key, answers.getLast().after());
+          boolean done = answers.stream().anyMatch(Answer::isDone);
+          cluster.coverage().count("client: conditional writes " + (done ? "done" : "skipped"));
+          history.end(change, Result.OK);
+        };
+    Outcome<List<Answer>> outcome = recording(change, success, then);
+    loop.execute(
+        () -> coordinator.change(Values.encode(key), commands, deadline(timeout), outcome));
+    return change;
+  }
+
+  /** A value of at least this length that the key has never been given. */
+  public byte[] newValue(String key, int leastBytes) {
+    return cluster.values.next(key, leastBytes);
+  }
+
+  /** The last value of the key that this client saw or put, to compare with. */
+  public byte[] lastSeen(String key) {
+    return lastSeen.getOrDefault(key, new byte[0]);
   }
 
   /** Scans every key, and gives up at the first page that fails. Says whether it got through. */
@@ -124,6 +180,19 @@ public final class SimClient {
   @Override
   public String toString() {
     return name;
+  }
+
+  private void saw(Operation operation, Content content, long nowMillis) {
+    String key = operation.key();
+    operation.found(content, nowMillis);
+    operation.remark(() -> "found " + cluster.values.describe(key, content));
+    remember(key, content);
+  }
+
+  private void remember(String key, Content content) {
+    if (content.value() != null) {
+      lastSeen.put(key, content.value());
+    }
   }
 
   private long deadline(Duration timeout) {

@@ -1,5 +1,6 @@
 package io.steadytail.sim.history;
 
+import io.steadytail.protocol.change.Command;
 import io.steadytail.sim.history.Operation.Kind;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimWorld;
@@ -35,6 +36,12 @@ public final class History {
     byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(operation);
     lines.add(new Line(world.nowNanos(), key, operation));
     return operation;
+  }
+
+  public Operation beginChange(String client, String key, List<Command> commands) {
+    Operation change = begin(client, Kind.CHANGE, key, null);
+    change.commands = commands;
+    return change;
   }
 
   public void end(Operation operation, Result result) {
@@ -82,7 +89,14 @@ public final class History {
 
   /** Throws a {@link Violation} unless the record keeps every promise. */
   public void check() {
-    byKey.forEach((key, operations) -> Linearizability.check(key, operations, skew));
+    byKey.forEach(
+        (key, operations) -> {
+          if (operations.stream().anyMatch(o -> o.kind == Kind.CHANGE)) {
+            MixedOrder.check(key, operations);
+          } else {
+            Linearizability.check(key, operations, skew);
+          }
+        });
     scans.forEach(scan -> scan.check(byKey));
   }
 

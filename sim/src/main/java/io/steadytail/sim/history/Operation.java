@@ -1,6 +1,13 @@
 package io.steadytail.sim.history;
 
+import static java.util.stream.Collectors.joining;
+
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Content;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request for one key, as its client saw it. Times are the world's. */
@@ -11,7 +18,9 @@ public final class Operation {
   public enum Kind {
     GET,
     PUT,
-    DELETE
+    DELETE,
+    /** A conditional write. */
+    CHANGE
   }
 
   /** What the client was told. */
@@ -35,7 +44,16 @@ public final class Operation {
   /** For a put: no sooner than this may its value vanish by itself. */
   long mayExpireAtNanos = NEVER;
 
-  private String remark = "";
+  /** What a write does, for the check of a key that has conditional writes. */
+  List<Command> commands = List.of();
+
+  /** What a read or a conditional write found, once it has succeeded. */
+  @Nullable Content found;
+
+  /** The replicas' time in a conditional write's answer, or else zero. */
+  long nowMillis;
+
+  private final List<Supplier<String>> remarks = new ArrayList<>();
 
   Operation(String client, Kind kind, String key, @Nullable String value, long startNanos) {
     this.client = client;
@@ -69,13 +87,36 @@ public final class Operation {
     return value;
   }
 
+  public @Nullable Content found() {
+    return found;
+  }
+
+  public void found(Content content, long replicasMillis) {
+    found = content;
+    nowMillis = replicasMillis;
+  }
+
+  public void does(Command command) {
+    commands = List.of(command);
+  }
+
+  /** By when it has read the replicas' clocks, if it ever does. */
+  public long lastClockNanos() {
+    return kind == Kind.CHANGE ? lastEffectNanos() : endNanos;
+  }
+
   public void mayExpireAt(long nanos) {
     mayExpireAtNanos = nanos;
   }
 
   /** Adds a few words to the printed history. */
   public void remark(String words) {
-    remark += " (" + words + ")";
+    remark(() -> words);
+  }
+
+  /** The same for words that are costly to find. */
+  public void remark(Supplier<String> words) {
+    remarks.add(words);
   }
 
   /** Whether it is a write that took effect, or may have. */
@@ -95,6 +136,7 @@ public final class Operation {
         kind == Kind.GET && result == Result.OK
             ? (value == null ? "absent" : value)
             : result.name().toLowerCase(Locale.ROOT);
+    String remark = remarks.stream().map(each -> " (" + each.get() + ")").collect(joining());
     return asked + " -> " + answer + (hasEnded() ? " at " + History.time(endNanos) : "") + remark;
   }
 }

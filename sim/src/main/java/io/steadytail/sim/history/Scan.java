@@ -1,5 +1,7 @@
 package io.steadytail.sim.history;
 
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.sim.history.Operation.Kind;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +27,26 @@ record Scan(String client, long startNanos, long endNanos, Set<String> keys) {
   }
 
   private boolean mayExist(List<Operation> operations) {
-    return operations.stream().anyMatch(o -> o.kind == Kind.PUT && mayShow(o, operations));
+    return operations.stream().anyMatch(o -> mayLeave(o, true) && mayShow(o, operations));
   }
 
   private boolean mayBeAbsent(List<Operation> operations) {
     return !replacedBeforeStart(-1, operations)
         || operations.stream()
-            .filter(o -> o.kind == Kind.DELETE || o.mayExpireAtNanos <= endNanos)
+            .filter(o -> mayLeave(o, false) || o.mayExpireAtNanos <= endNanos)
             .anyMatch(o -> mayShow(o, operations));
+  }
+
+  /** A conditional write that has no answer may leave either. */
+  private static boolean mayLeave(Operation write, boolean present) {
+    if (write.kind != Kind.CHANGE) {
+      return write.kind == (present ? Kind.PUT : Kind.DELETE);
+    }
+    if (write.found == null) {
+      return true;
+    }
+    Content left = Commands.apply(write.commands, write.found, write.nowMillis).result();
+    return left.exists() == present || (!present && left.expires());
   }
 
   private boolean mayShow(Operation write, List<Operation> operations) {

@@ -32,6 +32,12 @@ public record SeedRun(
 
   /** Recording the messages changes nothing else about the run. */
   public static SeedRun of(long seed, boolean membership, boolean recordMessages) {
+    return of(seed, membership, false, recordMessages);
+  }
+
+  /** With {@code conditional}, most operations are conditional writes or race with them. */
+  public static SeedRun of(
+      long seed, boolean membership, boolean conditional, boolean recordMessages) {
     Dice dice =
         new Dice(new SplittableRandom(membership ? ~seed : seed).split(), membership ? 4 : 1);
     Blueprint blueprint =
@@ -59,7 +65,7 @@ public record SeedRun(
     Throwable failure = null;
     try {
       cluster.found();
-      Workload workload = new Workload(cluster, dice);
+      Workload workload = new Workload(cluster, dice, conditional);
       Chaos chaos = new Chaos(cluster, dice);
       // The timer may give up a node at any moment, which spends the one loss that is allowed.
       Policy policy =

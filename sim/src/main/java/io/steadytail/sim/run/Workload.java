@@ -7,6 +7,7 @@ import io.steadytail.sim.cluster.SimCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Clients that race on a few hot keys and visit many cold ones. Hot keys find races between
@@ -26,9 +27,10 @@ final class Workload {
   private final int expiringOneIn;
   private final int largestValueBytes;
   private final double longestThinkMillis;
+  private final @Nullable ConditionalWork conditional;
   private boolean stopped;
 
-  Workload(SimCluster cluster, Dice dice) {
+  Workload(SimCluster cluster, Dice dice, boolean withConditional) {
     this.cluster = cluster;
     this.dice = dice;
     hotKeys = dice.between(1, 3);
@@ -38,6 +40,8 @@ final class Workload {
     expiringOneIn = dice.pick(List.of(2, 8, Integer.MAX_VALUE));
     largestValueBytes = dice.pick(List.of(50, 600, 600, 6000, 6000, 40_000));
     longestThinkMillis = dice.pick(List.of(100, 200, 400));
+    conditional =
+        withConditional ? new ConditionalWork(cluster, dice, this::expiry, this::valueBytes) : null;
     for (int i = dice.between(2, 4); i > 0; i--) {
       startClient();
     }
@@ -82,21 +86,31 @@ final class Workload {
     if (stopped) {
       return;
     }
-    String key =
-        dice.oneIn(2) ? "hot" + dice.between(1, hotKeys) : "cold" + dice.between(1, coldKeys);
+    ConditionalWork mixed = conditional == null || dice.oneIn(5) ? null : conditional;
+    String key = mixed == null ? plainKey() : mixed.key();
     Duration timeout = dice.millis(5, 1000);
     Runnable then = () -> think(client);
-    if (dice.oneIn(60)) {
+    if (mixed != null && !mixed.isPlain()) {
+      mixed.change(client, key, timeout, then);
+    } else if (dice.oneIn(60)) {
       client.scan(dice.between(2, 30), timeout, _ -> then.run());
-    } else if (dice.oneIn(100)) {
+    } else if (mixed == null && dice.oneIn(100)) {
       burst(client, key, timeout, then);
     } else if (dice.between(1, 100) <= readPercent) {
       client.get(key, !dice.oneIn(5), timeout, then);
     } else if (dice.oneIn(deleteOneIn)) {
       client.delete(key, timeout, then);
     } else {
-      client.put(key, (int) dice.spread(1, largestValueBytes) - 1, expiry(), timeout, then);
+      client.put(key, valueBytes(), expiry(), timeout, then);
     }
+  }
+
+  private String plainKey() {
+    return dice.oneIn(2) ? "hot" + dice.between(1, hotKeys) : "cold" + dice.between(1, coldKeys);
+  }
+
+  private int valueBytes() {
+    return (int) dice.spread(1, largestValueBytes) - 1;
   }
 
   /** More puts of one key at once than a coordinator sends, so that some are shared. */

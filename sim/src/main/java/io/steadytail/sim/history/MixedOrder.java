@@ -1,0 +1,232 @@
+package io.steadytail.sim.history;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.steadytail.core.Item;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.SimWorld;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The check of a key that has conditional writes. It searches for an order of all its operations
+ * that respects real time, and in which each found what it says. Each takes effect at most once.
+ *
+ * <p>A write of unknown outcome may take effect at any time after its start, or never. So it is
+ * placed only right before an operation that can't be explained without it. So is an expiry.
+ */
+final class MixedOrder {
+  private static final int MOST_STATES = 2_000_000;
+
+  /** The expiry of a write that gave a duration, until some operation has seen it. */
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /** Stands for every value that uncertain appends can make, and whose bytes nobody saw. */
+  private static final String UNSEEN = "an unseen value";
+
+  private record State(@Nullable String value, long expiresAtMillis, long mayExpireAtNanos) {
+    static final State ABSENT = new State(null, Item.NEVER, Operation.NEVER);
+  }
+
+  /** A state, and the writes of unknown outcome that it took to get there. */
+  private record Reached(State state, BitSet spent) {}
+
+  private record Position(BitSet done, State state) {}
+
+  private final String key;
+  private final List<Operation> steps = new ArrayList<>();
+  private final List<Operation> uncertain = new ArrayList<>();
+  private final TreeSet<String> seenValues = new TreeSet<>();
+  private final Map<Position, List<BitSet>> tried = new HashMap<>();
+  private int states;
+  private int mostPlaced = -1;
+  private @Nullable Operation stuckOn;
+
+  /** Takes the operations in the order of their starts. */
+  static void check(String key, List<Operation> operations) {
+    MixedOrder search = new MixedOrder(key, operations);
+    if (!search.extend(new BitSet(), new Reached(State.ABSENT, new BitSet()))) {
+      throw new Violation(key, "not linearizable: no order gets past " + search.stuckOn);
+    }
+  }
+
+  private MixedOrder(String key, List<Operation> operations) {
+    this.key = key;
+    for (Operation operation : operations) {
+      if (operation.result == Result.OK) {
+        steps.add(operation);
+      } else if (operation.mayHaveWritten()) {
+        uncertain.add(operation);
+      }
+      noteSeen(operation.found == null ? null : operation.found.value());
+      for (Command command : operation.commands) {
+        noteSeen(command instanceof Command.Put put ? put.expected() : null);
+        noteSeen(command instanceof Command.Delete delete ? delete.expected() : null);
+      }
+    }
+  }
+
+  private void noteSeen(byte @Nullable [] value) {
+    if (value != null) {
+      seenValues.add(new String(value, ISO_8859_1));
+    }
+  }
+
+  private boolean extend(BitSet done, Reached at) {
+    int first = done.nextClearBit(0);
+    if (first >= steps.size()) {
+      return true;
+    }
+    if (!isNew(tried.computeIfAbsent(new Position(done, at.state), _ -> new ArrayList<>()), at)) {
+      return false;
+    }
+    // Whatever comes next must have begun before the most urgent step ended.
+    Operation urgent = steps.get(first);
+    List<Integer> candidates = new ArrayList<>();
+    for (int i = first;
+        i < steps.size() && steps.get(i).startNanos <= urgent.endNanos;
+        i = done.nextClearBit(i + 1)) {
+      candidates.add(i);
+      urgent = steps.get(i).endNanos < urgent.endNanos ? steps.get(i) : urgent;
+    }
+    if (done.cardinality() > mostPlaced) {
+      mostPlaced = done.cardinality();
+      stuckOn = urgent;
+    }
+    for (int i : candidates) {
+      Operation next = steps.get(i);
+      if (fits(next, at.state) && after(next, at.state).equals(at.state) && !changes(next)) {
+        // Placing a read that fits can't spoil anything, so there is no choice to explore.
+        return extend(with(done, i), at);
+      }
+    }
+    candidates.sort(Comparator.comparingLong(i -> steps.get(i).endNanos));
+    return placeOne(done, candidates, at, urgent.endNanos);
+  }
+
+  /** Tries the states that uncertain writes and expiry lead to, those that take fewest first. */
+  private boolean placeOne(BitSet done, List<Integer> candidates, Reached start, long byNanos) {
+    Map<State, List<BitSet>> visited = new HashMap<>();
+    Queue<Reached> queue = new ArrayDeque<>(List.of(start));
+    visited.put(start.state, new ArrayList<>(List.of(start.spent)));
+    for (Reached at = queue.poll(); at != null; at = queue.poll()) {
+      for (int i : candidates) {
+        Operation next = steps.get(i);
+        boolean worthTrying = at.equals(start) || next.found != null;
+        if (worthTrying
+            && fits(next, at.state)
+            && extend(with(done, i), new Reached(after(next, at.state), at.spent))) {
+          return true;
+        }
+      }
+      for (Reached further : silentSteps(at, byNanos)) {
+        if (isNew(visited.computeIfAbsent(further.state, _ -> new ArrayList<>()), further)) {
+          queue.add(further);
+        }
+      }
+    }
+    return false;
+  }
+
+  private List<Reached> silentSteps(Reached at, long byNanos) {
+    List<Reached> next = new ArrayList<>();
+    if (at.state.mayExpireAtNanos <= byNanos) {
+      next.add(new Reached(State.ABSENT, at.spent));
+    }
+    Set<List<Command>> alike = new HashSet<>();
+    for (int i = 0; i < uncertain.size() && uncertain.get(i).startNanos <= byNanos; i++) {
+      Operation write = uncertain.get(i);
+      if (!at.spent.get(i) && alike.add(write.commands)) {
+        next.add(new Reached(after(write, at.state), with(at.spent, i)));
+      }
+    }
+    return next;
+  }
+
+  /** A way that spends all that an earlier one did is no better. */
+  private boolean isNew(List<BitSet> earlier, Reached at) {
+    if (++states > MOST_STATES) {
+      throw new Violation(key, "not linearizable, as far as searched: no order past " + stuckOn);
+    }
+    for (BitSet spent : earlier) {
+      if (spent.stream().allMatch(at.spent::get)) {
+        return false;
+      }
+    }
+    return earlier.add(at.spent);
+  }
+
+  private static boolean fits(Operation operation, State state) {
+    Content found = operation.found;
+    if (found == null || !found.exists() || state.value == null) {
+      return found == null || found.exists() == (state.value != null);
+    }
+    boolean sameValue =
+        found.value() != null
+            ? state.value.equals(new String(found.value(), ISO_8859_1))
+            : state.value.equals(UNSEEN) || state.value.length() == found.valueBytes();
+    return sameValue
+        && (found.expiresAtMillis() == state.expiresAtMillis
+            || (found.expires() && state.expiresAtMillis == UNKNOWN));
+  }
+
+  private static boolean changes(Operation operation) {
+    return operation.found == null
+        || Commands.apply(operation.commands, operation.found, operation.nowMillis).changes();
+  }
+
+  private State after(Operation operation, State state) {
+    if (!changes(operation)) {
+      return state;
+    }
+    long expiredAt =
+        operation.found == null ? state.expiresAtMillis : operation.found.expiresAtMillis();
+    Content before =
+        Content.of(state.value == null ? null : state.value.getBytes(ISO_8859_1), expiredAt);
+    Content result = Commands.apply(operation.commands, before, operation.nowMillis).result();
+    if (result.value() == null) {
+      return State.ABSENT;
+    }
+    String value = new String(result.value(), ISO_8859_1);
+    boolean guessed = operation.result != Result.OK && appends(operation);
+    if (value.startsWith(UNSEEN) || (guessed && !startsASeenValue(value))) {
+      value = UNSEEN;
+    }
+    long at = result.expiresAtMillis();
+    if (at == expiredAt || !result.expires()) {
+      return new State(value, at, result.expires() ? state.mayExpireAtNanos : Operation.NEVER);
+    }
+    // With no answer, the time of the write is zero, so a duration ends long before the world
+    // began.
+    boolean known = operation.found != null || at > SimWorld.START_WALL_MILLIS / 2;
+    return new State(value, known ? at : UNKNOWN, operation.mayExpireAtNanos);
+  }
+
+  private static boolean appends(Operation operation) {
+    return operation.commands.stream().anyMatch(Command.Append.class::isInstance);
+  }
+
+  private boolean startsASeenValue(String value) {
+    String next = seenValues.ceiling(value);
+    return next != null && next.startsWith(value);
+  }
+
+  private static BitSet with(BitSet set, int index) {
+    BitSet more = (BitSet) set.clone();
+    more.set(index);
+    return more;
+  }
+}
