@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
@@ -169,6 +170,58 @@ class WriteTest {
     rig.coordinator.close();
     rig.world.runFor(Duration.ofSeconds(1));
     assertThat(rig.network.connections("client")).isZero();
+  }
+
+  @Test
+  void aSlowWriteToAMovingPartitionOutlastsMapsThatChangeOtherPartitions() {
+    Placement swapped = Rig.FIRST.copying(3, 4).swapped();
+    rig.place(swapped);
+    rig.voters().forEach(node -> node.syncNanos = () -> 30 * MILLI);
+    for (int map = 1; map < 60; map++) {
+      rig.world.schedule(map * 20L * MILLI, () -> rig.place(swapped));
+    }
+
+    rig.put("x".repeat(100_000)).success();
+    assertThat(rig.heard(Request.Write.class)).hasSize(2);
+  }
+
+  @Test
+  void aLargeValueIsSentOnceToEachReplicaThroughAWholeMove() {
+    for (int node = 1; node <= 4; node++) {
+      long nanos = (node == 1 ? 50 : 400) * MILLI;
+      rig.node(node).syncNanos = () -> nanos;
+    }
+    Placement copying = Rig.FIRST.copying(3, 4);
+    List<Placement> steps = List.of(copying, copying.swapped(), copying.swapped().promoted());
+    for (Placement step : steps) {
+      rig.world.schedule(
+          (step.epoch() - 1) * 100L * MILLI,
+          () -> {
+            rig.voters().forEach(node -> node.stamp = new Stamp(step.epoch(), 1, 1));
+            rig.place(step);
+          });
+    }
+
+    var put = rig.put("x".repeat(4 << 20));
+    put.success();
+    assertThat(put.tookNanos).isLessThan(450 * MILLI);
+    assertThat(rig.heard(Request.Write.class)).hasSize(4);
+  }
+
+  @Test
+  void aLargeValueThatWasNotStoredIsSentAgain() {
+    for (ScriptedReplica node : rig.voters()) {
+      node.declines =
+          request ->
+              request instanceof Request.Write && node.heard(Request.Write.class).size() == 1
+                  ? Reason.BUSY
+                  : null;
+    }
+
+    rig.put("x".repeat(100_000)).success();
+    assertThat(rig.voters())
+        .filteredOn(node -> node.item(KEY).value() != null)
+        .hasSizeBetween(2, 3);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.steadytail.client.Count;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tally.Basis;
 import io.steadytail.client.tally.Votes;
@@ -13,8 +14,10 @@ import io.steadytail.core.Version;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Stamped;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,10 @@ public final class Write extends Operation<Boolean> {
   private final byte @Nullable [] value;
   private final Expiry expiry;
   private final Votes<Held> versions = new Votes<>();
-  private final Votes<Reply.Stored> acknowledgements = new Votes<>();
+  private final Votes<Stamped> acknowledgements = new Votes<>();
+
+  /** Only for a large value, once it has its version. */
+  private @Nullable Copies copies;
 
   private @Nullable Item item;
   private int era;
@@ -87,7 +93,7 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   boolean isBulky() {
-    return item != null && bytes() >= BULKY_BYTES;
+    return copies != null;
   }
 
   /** Writes give way before reads, but one in eight is judged like a read, so that some pass. */
@@ -127,9 +133,13 @@ public final class Write extends Operation<Boolean> {
         chooseVersion(Basis.of(versions), now);
       }
     } else if (item != null && reply instanceof Reply.Stored stored) {
-      acknowledgements.put(seat.index, stored);
-      if (acknowledgements.quorum() != 0) {
-        succeed(existed);
+      acknowledge(seat, stored);
+    } else if (item != null && copies != null && reply instanceof Held held) {
+      // A vote shows only what is durable (R2), so it says all that an acknowledgement does.
+      if (held.version().isAtLeast(item.version())) {
+        acknowledge(seat, held);
+      } else {
+        copies.lacks(seat);
       }
     }
   }
@@ -168,15 +178,38 @@ public final class Write extends Operation<Boolean> {
   }
 
   @Override
+  boolean mayHedge(Call call) {
+    return item == null && super.mayHedge(call);
+  }
+
+  @Override
   boolean askToVote(Seats seats, Seat seat, Count why, long now) {
+    if (copies != null && copies.tryResume(seat)) {
+      return true;
+    }
+    if (copies != null && copies.mayHold(seat) && seat.declined != Reason.ABSTAINS) {
+      long id = seat.peer.nextId();
+      var version = new Request.Read(id, key, Want.VERSION, false, background, budgetMicros(now));
+      return seats.send(seat, version, Kind.VERSION, why, now);
+    }
     boolean taken = super.askToVote(seats, seat, why, now);
     sent |= taken && item != null;
+    if (taken && copies != null) {
+      copies.sent(seat);
+    }
     return taken;
   }
 
   @Override
   boolean hedge(Seats seats, Seat seat, int diskMicros, long now) {
     return askToVote(seats, seat, Count.WRITE_HEDGES, now);
+  }
+
+  private void acknowledge(Seat seat, Stamped vote) {
+    acknowledgements.put(seat.index, vote);
+    if (acknowledgements.quorum() != 0) {
+      succeed(existed);
+    }
   }
 
   private void chooseVersion(Basis basis, long now) {
@@ -191,6 +224,7 @@ public final class Write extends Operation<Boolean> {
       era = basis.era();
       existed = basis.existed();
       versionNanos = now;
+      copies = bytes() >= BULKY_BYTES ? new Copies() : null;
       startOver();
     }
   }

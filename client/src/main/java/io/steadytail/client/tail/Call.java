@@ -57,4 +57,11 @@ public final class Call {
   public void abandon() {
     caller = null;
   }
+
+  /** Gives an abandoned call a new caller, unless it has ended. */
+  public boolean tryResume(Caller next) {
+    boolean resumes = open && caller == null;
+    caller = resumes ? next : caller;
+    return resumes;
+  }
 }

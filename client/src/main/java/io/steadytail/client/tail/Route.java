@@ -67,6 +67,10 @@ public final class Route {
     return count >= 2;
   }
 
+  boolean has(Peer[] others) {
+    return Arrays.equals(voters, others);
+  }
+
   boolean avoids(int index, long now) {
     return now - avoidUntilNanos[index] < 0;
   }

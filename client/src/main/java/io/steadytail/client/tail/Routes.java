@@ -130,10 +130,10 @@ public final class Routes {
     int partitions = latest.placements().size();
     for (int partition = 0; partition < routes.length; partition++) {
       Route route = routes[partition];
+      // Operations start over on a stale route, and a growing cluster has many maps a second.
       if (route != null
-          && (membersChanged
-              || route.size() < 3
-              || route.epoch() != latest.placements().get(partition).epoch())) {
+          && (route.epoch() != latest.placements().get(partition).epoch()
+              || ((membersChanged || route.size() < 3) && !route.has(voters(latest, partition))))) {
         route.stale = true;
         routes[partition] = null;
       }

@@ -29,6 +29,19 @@ class ReadAndWriteScenariosTest extends Scene {
     assertThat(read(a, b, KEY)).isEqualTo(lonely);
   }
 
+  @Scenario
+  void aLargeValueThatWasLostWithItsLinksIsSentAgain() {
+    put(KEY);
+    Gate copies = stop(Request.Write.class);
+    Operation large = client.put(KEY, 70_000, Expiry.NEVER, PATIENT, NOTHING);
+    copies.awaitCatch();
+    pass(10);
+    copies.lift();
+    cluster.network().reset(client.name());
+
+    assertEveryPairReads(KEY, saved(large).value());
+  }
+
   @Scenario("model: fetch_any")
   void aValueThatOvertakesTheChosenVersionIsSettledLikeAnyOther() {
     stopRepair();
