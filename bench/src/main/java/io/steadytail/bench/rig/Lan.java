@@ -2,22 +2,31 @@ package io.steadytail.bench.rig;
 
 import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A switch with a capped link to each node. This process must have a network namespace of its own,
- * which holds the switch. No namespace has a name, so each vanishes with its last process.
+ * A capped link to each node. This process must have a network namespace of its own, which routes
+ * between the links. No namespace has a name, so each vanishes with its last process.
+ *
+ * <p>Linux carries a packet all the way on its sender's core. A bridge would add to that, and so
+ * charge the nodes for the work of a switch.
  */
 public final class Lan {
   private static final String CAP = " root tbf rate 1gbit burst 256kb latency 50ms";
-  private static final int SWITCH = 253;
+
+  /** The range that is set aside for benchmarks. */
+  private static final String NETWORK = "198.18.0.";
+
+  private static final int ROUTER = 253;
+  private static final int NOBODY = 254;
 
   private final List<Process> holders = new ArrayList<>();
 
   Lan(Children children, int nodes) throws IOException, InterruptedException {
-    Shell.callLine("ip link add switch address " + mac(SWITCH) + " up type bridge");
-    Shell.callLine("ip address add " + host(SWITCH) + "/24 dev switch");
+    Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
     for (int node = 0; node < nodes; node++) {
       Process holder =
           children.start(new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; exec cat"));
@@ -25,12 +34,12 @@ public final class Lan {
         throw new IOException("could not make a network namespace");
       }
       holders.add(holder);
-      plugIn(node, nodes);
+      plugIn(node);
     }
   }
 
   static String host(int node) {
-    return "198.18.0." + (node + 1); // The range that is set aside for benchmarks.
+    return NETWORK + (node + 1);
   }
 
   /** Words that run the rest of a command on a node's side of its link. */
@@ -38,31 +47,39 @@ public final class Lan {
     return List.of("nsenter", "--net", "--target", Long.toString(holders.get(node).pid()));
   }
 
-  /** Silently loses all of a node's packets, or stops doing so. */
+  /**
+   * Silently loses all of a node's packets, or stops doing so. With fixed neighbours, no failed
+   * address lookup can reveal it.
+   */
   public void blackHole(int node, boolean on) throws IOException, InterruptedException {
-    Shell.callLine("ip link set port" + node + (on ? " nomaster" : " master switch"));
+    Shell.callLine(neighbour(node, on ? NOBODY : node, "port" + node));
+    Shell.callLine(inside(node) + neighbour(ROUTER, on ? NOBODY : ROUTER, "eth0"));
   }
 
-  private void plugIn(int node, int nodes) throws IOException, InterruptedException {
-    String inside = String.join(" ", enter(node)) + " ";
+  private void plugIn(int node) throws IOException, InterruptedException {
+    String inside = inside(node);
     Shell.callLine(
-        "ip link add port%d master switch up type veth peer name eth0 address %s netns %d"
-            .formatted(node, mac(node), holders.get(node).pid()));
+        "ip link add port%d address %s up type veth peer name eth0 address %s netns %d"
+            .formatted(node, mac(ROUTER), mac(node), holders.get(node).pid()));
     Shell.callLine("tc qdisc add dev port" + node + CAP);
     Shell.callLine(inside + "tc qdisc add dev eth0" + CAP);
-    Shell.callLine(inside + "ip address add " + host(node) + "/24 dev eth0");
+    Shell.callLine(
+        "ip address add %s peer %s dev port%d".formatted(host(ROUTER), host(node), node));
+    Shell.callLine(
+        inside + "ip address add %s peer %s dev eth0".formatted(host(node), host(ROUTER)));
     Shell.callLine(inside + "ip link set eth0 up");
     Shell.callLine(inside + "ip link set lo up");
-    // With fixed neighbours, a failed address lookup can't reveal a black hole.
-    Shell.callLine(neighbour(node, "switch"));
-    Shell.callLine(inside + neighbour(SWITCH, "eth0"));
-    for (int other = 0; other < nodes; other++) {
-      Shell.callLine(inside + neighbour(other, "eth0"));
-    }
+    Shell.callLine(inside + "ip route add " + NETWORK + "0/24 via " + host(ROUTER));
+    blackHole(node, false);
   }
 
-  private static String neighbour(int node, String device) {
-    return "ip neighbour add %s lladdr %s dev %s".formatted(host(node), mac(node), device);
+  private String inside(int node) {
+    return String.join(" ", enter(node)) + " ";
+  }
+
+  private static String neighbour(int node, int answeredBy, String device) {
+    return "ip neighbour replace %s lladdr %s dev %s"
+        .formatted(host(node), mac(answeredBy), device);
   }
 
   private static String mac(int node) {
