@@ -134,6 +134,7 @@ final class Condition {
                   wasStarted,
                   isDraining(),
                   shards.stream().mapToInt(ShardStatus::whole).sum(),
+                  shards.stream().mapToLong(ShardStatus::membersDigest).sum(),
                   shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
                   outlook(),
                   NANOSECONDS.toMillis(unledNanos()),

@@ -102,7 +102,12 @@ class SeedPollTest {
     MapFeed feed = new MapFeed(loop);
     network
         .attach(loop, seeds(host).getFirst())
-        .listen((link, ask) -> feed.follow(link, (Follow) ask));
+        .listen(
+            (link, ask) -> {
+              if (ask instanceof Follow follow) {
+                feed.follow(link, follow);
+              }
+            });
     feed.publish(map);
     return loop;
   }

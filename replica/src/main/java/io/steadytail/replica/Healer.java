@@ -12,7 +12,10 @@ import io.steadytail.replica.peer.Body;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Refetches damaged values from peers, one at a time. Their versions count meanwhile (R9). */
 final class Healer {
@@ -23,6 +26,11 @@ final class Healer {
   private final Store store;
   private final Queue<Damage> waiting = new ArrayDeque<>();
   private boolean busy;
+
+  /** By partition, the lost disks on which a value that is lost here too may have been. */
+  private final Map<Integer, Deadlock> deadlocks = new TreeMap<>();
+
+  private record Deadlock(Damage damage, List<Integer> lostDisks, long sinceNanos) {}
 
   private record Damage(Replica replica, byte[] key, Version version) {}
 
@@ -48,45 +56,81 @@ final class Healer {
     Damage damage = waiting.peek();
     if (!busy && damage != null) {
       busy = true;
-      shard.loop().execute(() -> ask(damage, damage.replica().partition.sources(), true));
+      shard
+          .loop()
+          .execute(() -> ask(damage, damage.replica().partition.sources(), true, List.of()));
     }
   }
 
   /**
-   * @param nobodyHadIt whether each peer asked so far has a good disk, and nothing as new
+   * A peer with a lost disk can't catch up without the value, and the value can't be given up until
+   * that peer has. It may have been acknowledged by those two, so only an operator can end that.
    */
-  private void ask(Damage damage, List<Integer> sources, boolean nobodyHadIt) {
+  List<ShardStatus.Behind> waits() {
+    return deadlocks.values().stream().map(this::describe).toList();
+  }
+
+  private ShardStatus.Behind describe(Deadlock deadlock) {
+    Partition partition = deadlock.damage().replica().partition;
+    return new ShardStatus.Behind(
+        partition.id,
+        ShardStatus.Stage.WAITING_FOR_OPERATOR,
+        with(deadlock.lostDisks(), shard.self()),
+        partition.votes(),
+        0,
+        (shard.now() - deadlock.sinceNanos()) / 1_000_000,
+        partition.state.bad,
+        store.size(partition.id).values());
+  }
+
+  /**
+   * @param nobodyHasIt whether each peer asked so far is removed, or has nothing as new
+   * @param lostDisks those of them that are removed or known bad
+   */
+  private void ask(
+      Damage damage, List<Integer> sources, boolean nobodyHasIt, List<Integer> lostDisks) {
     Partition partition = damage.replica().partition;
     if (partition.isClosed()
         || !store.newestAccepted(partition.id, damage.key()).equals(damage.version())) {
       finish();
     } else if (!sources.isEmpty()) {
+      int source = sources.getFirst();
       partition.call(
-          sources.getFirst(),
+          source,
           new Body.Fetch(List.of(damage.key()), Work.REPAIR),
           answer -> {
-            boolean lacksIt = false;
+            boolean lacksIt = shard.peers().isRemoved(source);
+            boolean isLost = lacksIt || (answer != null && !partition.isGood(answer.standing()));
             if (answer != null && answer.body() instanceof Body.Items fetched) {
               Item item = fetched.items().isEmpty() ? null : fetched.items().getFirst();
               if (item == null || !item.version().isAtLeast(damage.version())) {
-                lacksIt =
-                    fetched.complete()
-                        && !answer.standing().bad()
-                        && !partition.missedPurge(answer.standing());
+                lacksIt = fetched.complete();
               } else if (partition.take(item, answer.standing(), Work.REPAIR)) {
                 shard.counters().add(Event.VALUES_HEALED, 1);
                 finish();
                 return;
               }
             }
-            ask(damage, sources.subList(1, sources.size()), nobodyHadIt && lacksIt);
+            ask(
+                damage,
+                sources.subList(1, sources.size()),
+                nobodyHasIt && lacksIt,
+                isLost ? with(lostDisks, source) : lostDisks);
           });
-    } else if (nobodyHadIt) {
+    } else if (nobodyHasIt && lostDisks.isEmpty()) {
       if (store.integrity().isValueLost(partition.id, damage.key())) {
         forget(damage);
       }
       finish();
     } else {
+      if (nobodyHasIt && store.integrity().isValueLost(partition.id, damage.key())) {
+        deadlocks.merge(
+            partition.id,
+            new Deadlock(damage, lostDisks, shard.now()),
+            (old, _) -> new Deadlock(damage, lostDisks, old.sinceNanos()));
+      } else {
+        endDeadlockOf(damage);
+      }
       // Tried again at a later tick, behind the others.
       waiting.add(waiting.remove());
       busy = false;
@@ -107,8 +151,16 @@ final class Healer {
   }
 
   private void finish() {
-    waiting.remove();
+    endDeadlockOf(waiting.remove());
     busy = false;
     tick();
+  }
+
+  private void endDeadlockOf(Damage damage) {
+    deadlocks.values().removeIf(deadlock -> deadlock.damage().equals(damage));
+  }
+
+  private static List<Integer> with(List<Integer> nodes, int node) {
+    return Stream.concat(nodes.stream(), Stream.of(node)).sorted().toList();
   }
 }

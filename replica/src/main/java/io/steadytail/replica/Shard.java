@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's replicas: it routes their messages and gives them their ticks. */
@@ -122,6 +123,7 @@ public final class Shard implements ShardReplicas, Receiver {
   @Override
   public ShardStatus status() {
     List<ShardStatus.Behind> behind = new ArrayList<>();
+    long membersDigest = 0;
     int sealed = 0;
     int alone = 0;
     long values = 0;
@@ -132,6 +134,7 @@ public final class Shard implements ShardReplicas, Receiver {
       if (!replica.catchUp.isDone() || !partition.isVoter()) {
         behind.add(replica.catchUp.describe());
       } else {
+        membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement);
         sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
         alone += replica.seal.hasPartner() ? 0 : 1;
       }
@@ -142,13 +145,15 @@ public final class Shard implements ShardReplicas, Receiver {
     }
     int whole = replicas().size() - behind.size();
     if (holdings != null) {
-      for (ShardStatus.Behind wait : holdings.waits()) {
+      for (ShardStatus.Behind wait :
+          Stream.concat(holdings.waits().stream(), healer.waits().stream()).toList()) {
         behind.removeIf(each -> each.partition() == wait.partition());
         behind.add(wait);
       }
     }
     return new ShardStatus(
         whole,
+        membersDigest,
         sealed,
         alone,
         behind,

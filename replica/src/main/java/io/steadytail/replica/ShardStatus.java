@@ -1,6 +1,7 @@
 package io.steadytail.replica;
 
 import io.steadytail.engine.Trouble;
+import io.steadytail.protocol.map.Placement;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How one shard's partitions are doing.
  *
  * @param whole how many vote and have every value, under the newest placement known
+ * @param membersDigest the sum of {@link #digestOf} over those
  * @param sealed how many of those could alone bring back the other running member
  * @param alone how many of the whole ones have no other member to vote with
  * @param behind all the others, and copies that are kept until others are whole
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ShardStatus(
     int whole,
+    long membersDigest,
     int sealed,
     int alone,
     List<Behind> behind,
@@ -27,6 +30,11 @@ public record ShardStatus(
     ReplicaCounters counters,
     @Nullable Shortage shortage,
     Trouble sickness) {
+  /** Tells who a partition's members are, whatever its epoch and its move. */
+  public static long digestOf(int partition, Placement placement) {
+    return Placement.stable(partition, placement.members()).fingerprint();
+  }
+
   /** The worst of some shards'. */
   public static Trouble sickness(List<ShardStatus> shards) {
     return shards.stream()

@@ -6,6 +6,7 @@ import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Behind;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ final class Census {
   private final Map<Integer, Map<Integer, Behind>> behind = new HashMap<>();
   private final Map<Integer, Integer> memberships = new HashMap<>();
   private final Map<Integer, Integer> unaccounted = new HashMap<>();
+  private final Map<Integer, Long> mappedDigests = new HashMap<>();
 
   Census(ClusterMap map, Collection<Report> answers) {
     this.map = map;
@@ -42,7 +44,10 @@ final class Census {
       Placement placement = map.placements().get(partition);
       placement.members().forEach(node -> memberships.merge(node, 1, Integer::sum));
       for (int node : placement.voters()) {
-        unaccounted.merge(node, behind(node, partition) == null ? 1 : 0, Integer::sum);
+        if (behind(node, partition) == null) {
+          unaccounted.merge(node, 1, Integer::sum);
+          mappedDigests.merge(node, ShardStatus.digestOf(partition, placement), Long::sum);
+        }
       }
     }
   }
@@ -59,6 +64,11 @@ final class Census {
   /** How many of its partitions a node says nothing of, as when its map is older than ours. */
   int unaccounted(int node) {
     return Math.max(0, unaccounted.getOrDefault(node, 0));
+  }
+
+  /** Whether the replicas that a node calls whole are the map's, with the map's members. */
+  boolean followsMap(Report report) {
+    return report.membersDigest() == mappedDigests.getOrDefault(report.node(), 0L);
   }
 
   boolean votes(int node, int partition) {

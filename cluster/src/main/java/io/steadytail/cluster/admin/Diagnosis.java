@@ -187,6 +187,9 @@ final class Diagnosis {
     int unaccounted = census.unaccounted(node.id());
     if (unaccounted > 0) {
       problems.add(new Problem(node.name() + " has an old map", unaccounted, null, BY_ITSELF));
+    } else if (!census.followsMap(report)) {
+      String what = node.name() + " and the map differ on who holds its partitions";
+      problems.add(new Problem(what, 0, null, BY_ITSELF));
     }
     boolean starved = examineRoom(node, report);
     Map<List<Object>, List<Behind>> alike =

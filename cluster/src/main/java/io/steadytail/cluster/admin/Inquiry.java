@@ -118,7 +118,40 @@ final class Inquiry {
             });
   }
 
+  /**
+   * Nodes that wait to join can be most of the seeds, and may wait for this very command. They
+   * abstain. But a lone seed may be a stray one, so two must remain.
+   */
   private CompletableFuture<ClusterMap> pollSeeds() {
+    return poll(seeds)
+        .exceptionallyCompose(
+            doubt ->
+                NO_NODE.equals(AdminClient.reason(doubt))
+                    ? CompletableFuture.failedFuture(doubt)
+                    : seedsInAnyCluster()
+                        .thenCompose(
+                            rest ->
+                                rest.size() >= 2 && rest.size() < seeds.size()
+                                    ? poll(rest)
+                                    : CompletableFuture.failedFuture(doubt)));
+  }
+
+  private CompletableFuture<List<Endpoint>> seedsInAnyCluster() {
+    CompletableFuture<List<Endpoint>> rest = new CompletableFuture<>();
+    new Survey<>(loop, network, new AskReport(false), Report.class)
+        .ask(
+            seeds,
+            PATIENCE,
+            survey ->
+                rest.complete(
+                    seeds.stream()
+                        .distinct()
+                        .filter(seed -> !survey.outsiders().contains(seed))
+                        .toList()));
+    return rest;
+  }
+
+  private CompletableFuture<ClusterMap> poll(List<Endpoint> asked) {
     CompletableFuture<ClusterMap> map = new CompletableFuture<>();
     SeedPoll.Verdict verdict =
         new SeedPoll.Verdict() {
@@ -132,7 +165,7 @@ final class Inquiry {
             map.completeExceptionally(new IllegalStateException(doubt == null ? NO_NODE : doubt));
           }
         };
-    SeedPoll poll = new SeedPoll(loop, network, seeds, verdict);
+    SeedPoll poll = new SeedPoll(loop, network, asked, verdict);
     loop.schedule(SEED_PATIENCE.toNanos(), () -> verdict.unsettled(null));
     return map.whenComplete(
         (_, failure) -> {

@@ -88,6 +88,10 @@ final class Loss {
     members(partition).stream()
         .filter(node -> !lost.contains(node) && !census.isServing(node))
         .forEach(needed::add);
+    if (census.silent().size() >= 2) {
+      // They might be serving the partition, unknown to the map.
+      census.silent().forEach(node -> needed.add(node.id()));
+    }
     return needed;
   }
 

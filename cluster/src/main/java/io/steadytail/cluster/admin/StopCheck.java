@@ -53,6 +53,8 @@ final class StopCheck {
     }
     if (!census.isWhole(peer, partition) || census.unaccounted(peer) > 0) {
       return "is catching up";
+    } else if (!census.followsMap(report)) {
+      return "and the map differ on who holds its partitions";
     }
     return report.warming() ? "is filling its cache" : "";
   }

@@ -125,6 +125,7 @@ public sealed interface Control extends Message {
    * @param started whether its stores are open
    * @param outlook null if no leader has been heard lately
    * @param unledMillis how long ago one was heard, or else the node started
+   * @param membersDigest the sum of its shards'
    * @param seat null if it holds none
    * @param shortages those of its shards; null from earlier releases
    * @param sickness why it steps aside, if it does (R12)
@@ -139,6 +140,7 @@ public sealed interface Control extends Message {
       boolean started,
       boolean draining,
       int whole,
+      long membersDigest,
       List<ShardStatus.Behind> behind,
       @JsonSetter(nulls = Nulls.SET) @Nullable Outlook outlook,
       long unledMillis,

@@ -32,6 +32,7 @@ public final class Survey<T extends Message> {
   private final Map<Endpoint, Link> links = new LinkedHashMap<>();
   private final Map<Endpoint, T> answers = new LinkedHashMap<>();
   private final Set<Endpoint> settled = new HashSet<>();
+  private final Set<Endpoint> outsiders = new HashSet<>();
   private Predicate<T> conclusive = _ -> false;
   private @Nullable String refusal;
   private @Nullable Consumer<Survey<T>> done;
@@ -64,6 +65,11 @@ public final class Survey<T extends Message> {
   /** What some node said, if the asker lacks the rights. */
   public @Nullable String refusal() {
     return refusal;
+  }
+
+  /** The nodes that run, and say that they are in no cluster. */
+  public Set<Endpoint> outsiders() {
+    return outsiders;
   }
 
   private void repeat() {
@@ -119,6 +125,8 @@ public final class Survey<T extends Message> {
       } else if (message instanceof Control.Refusal refused) {
         if (refused.kind() == Control.Refusal.Kind.FORBIDDEN) {
           refusal = refused.reason();
+        } else {
+          outsiders.add(node);
         }
         settle();
       }

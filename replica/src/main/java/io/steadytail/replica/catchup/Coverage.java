@@ -56,7 +56,9 @@ final class Coverage {
   /** Whether these peers are enough, given that every other member is removed. */
   boolean suffice(Map<Integer, Standing> answered) {
     List<Integer> lost = lostDisks(answered);
-    boolean tolerable = lost.size() <= 1 || acceptedLosses.containsAll(lost);
+    boolean tolerable =
+        lost.size() <= 1
+            || (acceptedLosses.containsAll(lost) && partition.state.doubt.allowsLoss());
     if (!partition.isNewcomer()) {
       return tolerable;
     }

@@ -63,11 +63,7 @@ final class Fencing {
     List<Integer> lost = coverage.lostDisks(answered);
     boolean needsOperator = lost.size() >= 2 && !lost.stream().allMatch(coverage::isAccepted);
     boolean knowsMembers = partition.state.tenure().isRatified() && !doubt.ofMembers;
-    boolean allCanFence =
-        silent.isEmpty()
-            && coverage.suffice(answered)
-            && (lost.size() < 2 || doubt.allowsLoss())
-            && knowsMembers;
+    boolean allCanFence = silent.isEmpty() && coverage.suffice(answered) && knowsMembers;
     for (var peer : answered.entrySet()) {
       if (knowsMembers
           && coverage.isSealed(peer.getKey(), peer.getValue())

@@ -185,7 +185,7 @@ class ObserverTest {
     ClusterMap map = new ClusterMap(new UUID(1, 1), 9, new TreeMap<>(Map.of(1, self)), List.of());
     ShardStatus status =
         new ShardStatus(
-            7, 0, alone, behind, List.of(), 0, 0, 0, new ReplicaCounters(), null, sickness);
+            7, 0, 0, alone, behind, List.of(), 0, 0, 0, new ReplicaCounters(), null, sickness);
     EngineStats empty =
         JsonMapper.builder()
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)

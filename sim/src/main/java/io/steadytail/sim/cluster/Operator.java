@@ -56,10 +56,16 @@ public final class Operator {
         .exceptionallyCompose(failure -> doAsTold(node, listed.name(), failure));
   }
 
-  /** After a fork, the cluster may not know the node, or may wait for others that are gone. */
+  /**
+   * After a fork, the cluster may not know the node, may wait for others that are gone, or may have
+   * too few left to drain it.
+   */
   private CompletableFuture<ClusterMap> doAsTold(SimNode node, String name, Throwable failure) {
     String told = AdminClient.reason(failure);
-    if (cluster.mayHaveForgotten() && told.contains("no node named")) {
+    if (told.contains("add one first")
+        && cluster.members().stream().allMatch(SimNode::hasStarted)) {
+      cluster.history().note("operator: starts " + cluster.addNode());
+    } else if (cluster.mayHaveForgotten() && told.contains("no node named")) {
       node.destroy();
       cluster.forgetStoppedMaps();
     } else if (cluster.mayHaveForgotten() && told.contains("no answer from ")) {

@@ -24,6 +24,8 @@ final class LossBudget {
   private final Set<String> lostSeats = new TreeSet<>();
   private boolean mayHideDamage;
   private boolean forGood;
+  private int losses;
+  private boolean askingStatus;
 
   /** Which losses a run may have. */
   enum Policy {
@@ -52,7 +54,32 @@ final class LossBudget {
       mayHideDamage = false;
       forGood = false;
     }
+    losses++;
     return true;
+  }
+
+  /** An operator goes by {@code status} alone, so its word is enough, even under a wrong map. */
+  void askStatus() {
+    if (loser == null || forGood || mayHideDamage || askingStatus) {
+      return;
+    }
+    int before = losses;
+    askingStatus = true;
+    var _ =
+        cluster
+            .operator()
+            .admin()
+            .status()
+            .whenComplete(
+                (status, _) -> {
+                  askingStatus = false;
+                  if (status != null && status.healthy() && losses == before) {
+                    if (loser != null && !hasRecovered(loser)) {
+                      cluster.coverage().count("budget: renewed on the word of status alone");
+                    }
+                    loser = null;
+                  }
+                });
   }
 
   /** Whether a node that may lose data may lose this folder. If so, it is taken to do so. */

@@ -32,6 +32,7 @@ final class MembershipFaults {
     Runnable loseOne = replacesSilentNodes ? faults::fallSilent : faults::giveUp;
     boolean losesNodes = replacesSilentNodes || chaos.dice.oneIn(2);
     chaos.repeat(1500, () -> faults.change(losesNodes ? loseOne : faults::drain));
+    chaos.repeat(100, losses::askStatus);
     chaos.offer(faults::cutControl);
     WrongMaps.offer(chaos);
     OldControlFolders.offer(chaos);

@@ -101,6 +101,23 @@ class ForkedMapTest {
     load.finish();
   }
 
+  /** Four of the six seeds wait to be let in, by a map that can't be rebuilt. */
+  @Test
+  void goneNodesCanBeRemovedAlthoughMostSeedsAreNotInTheClusterYet() {
+    centre = Datacentre.of(1, 5, ClusterSettings.defaults().withPartitions(16));
+    List<Machine> gone = List.copyOf(centre.machines.subList(0, 3));
+    gone.forEach(Machine::kill);
+    centre.machines.removeAll(gone);
+    for (String name : List.of("w", "x", "y", "z")) {
+      centre.machines.add(new Machine(centre, name, "zone-0"));
+      centre.machines.getLast().start();
+    }
+    centre.runFor(10);
+
+    centre.remove(gone.toArray(Machine[]::new));
+    centre.world.await(() -> centre.machines.stream().allMatch(machine -> machine.started));
+  }
+
   /** It comes back with a copy that is far behind, to maps that still count it a member. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -176,6 +176,25 @@ class DiskScenariosTest extends Scene {
     await(() -> a.count(Event.VALUES_HEALED) > 0);
   }
 
+  /** Only the wiped disk could have shown that the write was never acknowledged. */
+  @Scenario
+  void aDamagedValueThatOnlyAWipedDiskMayHaveSharedAsksForAnOperator() {
+    Gate noRepair = stopRepair();
+    putOnlyOn(a, KEY);
+    putMany("seals the segment", 40, 500);
+    b.crash();
+    dataOf(b).wipe();
+    damageValueOf(a, KEY);
+    b.start();
+    noRepair.lift();
+    awaitStatus(now -> now.problems().toString().contains("accept-loss A B"));
+
+    String other = put("another key");
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+    assertEveryPairReads("another key", other);
+  }
+
   @Scenario("pitfall 18: a failed sync is retried and believed")
   void nothingIsAcknowledgedOnTheStrengthOfAFailedSync() {
     stopRepair();

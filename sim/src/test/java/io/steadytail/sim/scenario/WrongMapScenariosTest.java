@@ -196,6 +196,24 @@ class WrongMapScenariosTest extends Scene {
     await(() -> placement().members().contains(newcomer.id()));
   }
 
+  @Scenario
+  void statusIsNotHealthyWhileAMemberThatTheMapHidesIsDown() {
+    Placement swap = swapInN();
+    Gate cIsAway = stop(PeerMessage.class).across(c);
+    show(swap.promoted(), a, b, n);
+    await(() -> votes(n) && votes(a) && votes(b));
+    show(swap.aborted(), c);
+    n.crash();
+    stop(Control.Present.class);
+    noLeader.lift();
+
+    assertThat(List.of(a, b, c)).allMatch(node -> node.wholePartitions() == 1);
+    assertThat(status().healthy()).isFalse();
+    assertThat(objectionsToStopping(a)).isNotEmpty();
+    cIsAway.lift();
+    show(placement(), a, b, c);
+  }
+
   /** Takes a move from C to N as far as N's being ready. */
   private Placement swapInN() {
     Placement swap = placement().copying(c.id(), n.id()).swapped();
