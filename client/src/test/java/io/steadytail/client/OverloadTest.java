@@ -78,6 +78,26 @@ class OverloadTest {
     assertThat(puts.stream().filter(put -> put.failure == null).count()).isGreaterThan(2_500);
   }
 
+  /** The links' windows carry 45,000 writes a second, so the stall takes over a second to clear. */
+  @Test
+  void writesThatAStallHeldBackAreNotStarvedByLaterOnes() {
+    long stallEnds = rig.world.nowNanos() + 200 * MILLI;
+    for (ScriptedReplica node : rig.voters()) {
+      node.syncNanos = () -> Math.max(0, stallEnds - rig.world.nowNanos()) + 22 * MILLI;
+    }
+    List<Rig.Heard<Boolean>> puts = new ArrayList<>();
+    for (int i = 0; i < 60_000; i++) {
+      puts.add(rig.new Heard<>());
+      rig.coordinator.put(nextKey(), new byte[1], Expiry.NEVER, rig.deadline(), puts.getLast());
+      rig.world.runFor(Duration.ofSeconds(1).dividedBy(40_000));
+    }
+    puts.forEach(put -> rig.world.await(() -> put.ended));
+
+    assertThat(puts.stream().filter(put -> put.failure != null).count()).isZero();
+    assertThat(puts.stream().mapToLong(put -> put.tookNanos).max().orElseThrow())
+        .isLessThan(250 * MILLI);
+  }
+
   private List<Rig.Heard<Found>> read(int perSecond, int seconds) {
     List<Rig.Heard<Found>> reads = new ArrayList<>();
     for (int i = 0; i < perSecond * seconds; i++) {

@@ -33,6 +33,7 @@ public final class Context {
   final Budget accounts;
   final Overdue overdue;
   final Alarms alarms;
+  final HeldWrites heldWrites;
 
   private final BusySpell spell = new BusySpell();
   private long nextWriter;
@@ -51,6 +52,7 @@ public final class Context {
     accounts = Budget.forAccounts(loop.nowNanos());
     overdue = new Overdue(settings.hedging(), patience, counters, hedges, retries);
     alarms = new Alarms(loop);
+    heldWrites = new HeldWrites(loop);
   }
 
   /** A call that shares another's requests still earns its share of retries. */

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class Write extends Operation<Boolean> {
   private static final int BULKY_BYTES = 64 << 10;
 
-  /** Past this many on a link, a value stays in the client, where it can still be refused. */
-  private static final int STORES_IN_FLIGHT = 1024;
-
   /** One tick of the replicas' clocks. */
   private static final long LEAST_MARGIN_NANOS = 1_000_000;
 
@@ -120,6 +117,7 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   void forgetVotes() {
+    context.heldWrites.forget(this);
     versions.clear();
     acknowledgements.clear();
   }
@@ -148,7 +146,7 @@ public final class Write extends Operation<Boolean> {
   void plan(Seats seats, long now) {
     if (item == null) {
       gather(seats, now);
-    } else if (!sent && seats.storeMoreThan(STORES_IN_FLIGHT, now)) {
+    } else if (!sent && context.heldWrites.holds(seats, now)) {
       if (isHalfwayToDeadline(now)) {
         fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them", now);
       }
