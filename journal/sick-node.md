@@ -29,6 +29,14 @@ There are two degrees, because a full node can still save a fence and serve what
 - **Safe to stop** objects if a peer is out of service, or lacks room while the node to be stopped has some. If all are full, stopping one costs no write, and it
   is how the index is made larger.
 
+## Disks that fail together
+
+`readsGoOnWhileEveryDiskRefusesToWrite` began to fail under one seed when an unrelated change shifted its timing. An idle store notices a failed disk only at its next write.
+C noticed first. A and B, still calling themselves well, began to seal it out, could not save the fence, and so held back their votes for as long as the disks were out.
+
+Voting under the old fence while the new one is unsaved would break the rule that a pull is served only after the fence holds. So a shard now agrees to go on without a peer that
+steps aside only once a write of its own, begun since, is durable. That costs one commit. Disks that fail between that write and the fence's still stop the reads.
+
 ## Readiness
 
 `/ready` gives 503 for a sick node, and for one with a partition that has no second voter in reach. With one of three nodes down the other two stay ready, or a

@@ -35,6 +35,15 @@ promise. With this change applied to 7b1cd76, the three seeds pass, and each spa
 stronger than it was: what changed is that the operator is told to wait. Raft was [made stronger later](map-raft.md#two-lost-control-folders), and seeds
 now lose two control folders at a time.
 
+### Healthy too soon, under a wrong map
+
+`status` checked that each node had as many whole replicas as the map gave it. A leaver that has not heard of its handover passes that, so the cluster was healthy
+while its successor, which the map hid, was down. The seeds had been made to look inside the replicas instead (378d29c), which no operator can.
+
+Sending every placement in every report would be exact, but is 2,048 entries a node. Trusting each node's comparison with its own map misses forks. So a report carries
+one sum of hashes over its whole replicas and their members, and the command works out the same sum from its map. The seeds now also run the real `status`, and lose the next
+disk as soon as either it or their own view allows.
+
 ## In the simulator
 
 Four failures were the simulator's own.
@@ -69,16 +78,16 @@ Each sweep had new seeds. None gave a wrong answer.
 | c75d0a0 | 0 of 101,200 | 3 of 101,200 | A leaver that forgot its handover, twice; the simulated operator |
 | a782a6e | 0 of 101,200 | 3 of 101,200 | A removed node with a rival map; two wipes that the loss budget took for one; `accept-loss` during a fork |
 | bf9a1a7 | 0 of 101,200 | 3 of 101,200 | A move whose members were all removed (5b62949), and the two below |
-| d86f0e0 | 0 of 46,000 | 1 of 46,000 | Seed 8600214: after old control folders, `node remove` is refused for ever, since it would leave two nodes. Why the map has so few is not traced |
+| d86f0e0 | 0 of 46,000 | 1 of 46,000 | Seed 8600214: after old control folders, `node remove` is refused for ever, since it would leave two nodes. See below |
 
 The rate stayed at 3 in 100,000 while each was mended, so more are to be expected.
 The one revival of a deleted key in this work, [after a pair's purge](purging-as-a-pair.md), was found by reading and by no seed.
 
-Two are open, with `--membership` at bf9a1a7:
-
-- **6540711.** Two control folders go back to a map whose other four members are gone, so no majority can rebuild it. `node remove` would end that, but the command refuses, since only two of its six seeds answer as members.
-  With only those two as seeds the run heals. Relaxing the rule on seeds was not clearly safe.
-- **6592314.** Wipes erase every record of a partition's members, and false maps leave two sets of them. After `accept-loss` each ratifies itself with the same epoch, and `Tenure.supersedes` can't break the tie. Both had a quorum for a while.
-  Ratifying only the members that the map names passes this seed and 300 others, but could strand holders, and forked maps could still tie. It needs a total order on tenures.
+| Membership seed | Cause | Cure |
+|---|---|---|
+| 6592314 at bf9a1a7 | After `accept-loss` two sets of members ratified themselves | [A canvass, and a total order](rival-members.md) |
+| 6540711 at bf9a1a7 | Two control folders went back to a map whose other members were gone. Four of the six seeds waited to join it, so `SeedPoll` refused the `node remove` that would have let them | A command drops the seeds that say they are in no cluster, if two remain. Two strays could already outvote one silent seed, so that is no weaker. Silent seeds still count against, and clients keep the strict rule |
+| 8600214 at d86f0e0 | The product was right. A fork had forgotten A's removal and brought back three drains, so two nodes would have stayed. The command said "add one first". The simulated operator adds nodes only once no command is open, so it waited for itself | It does as it is told |
+| 12110758, just before d2f2acb | B's only copy of a value was damaged while A was known bad. A could not catch up without the value, and B could not give it up until A had. That is two bad disks, but `status` said only "fetching values" | B knows exactly when this is so, and asks for `accept-loss`. Marking B bad would have been less code, but stops the whole partition for one key |
 
 Seed 5583125 at a782a6e lost a key to `accept-loss` during a fork, with all three disks bad. It now [pulls from removed and former members](accept-loss.md#copies-outside-the-members).

@@ -77,5 +77,4 @@ recollecting, and no scenario or seed reaches it now.
 ## Not solved
 
 - Replicas take the map's word for a removal, so it counts as a lost disk, right or wrong.
-- A leaver remembers who followed it in its data folder. If that is wiped, and one old member is rolled back to before the move, and the third never heard
-  of it, and none of the three reaches a present member, they can serve an old copy to a client whose map is as old. This is by reasoning: no seed has reached it.
+- Disks can forget a tenure. [rival-members.md](rival-members.md) has what is done about that, and the one history that no design cures.
