@@ -14,6 +14,7 @@ final class OwnFitness {
   private final ShardContext shard;
   private Trouble sickness = Trouble.NONE;
   private boolean leaving;
+  private boolean probing;
   private @Nullable Runnable left;
 
   OwnFitness(ShardContext shard) {
@@ -34,6 +35,9 @@ final class OwnFitness {
 
   void tick(List<Replica> replicas) {
     examine(replicas);
+    if (!probing && !replicas.isEmpty() && shard.peers().awaitsProofOfStore()) {
+      probe(replicas.getFirst());
+    }
     Runnable done = left;
     if (done != null
         && (sickness.stopsLog()
@@ -41,6 +45,24 @@ final class OwnFitness {
       left = null;
       done.run();
     }
+  }
+
+  /**
+   * Disks often fail together, and an idle store is slow to notice. A seal that it then began could
+   * not be saved, and would hold back its reads too. So it first writes something that holds
+   * nothing back.
+   */
+  private void probe(Replica replica) {
+    long beganNanos = shard.now();
+    probing = true;
+    replica.partition.saveCursors();
+    shard
+        .store()
+        .whenDurable(
+            () -> {
+              probing = false;
+              shard.peers().noteStored(beganNanos);
+            });
   }
 
   private void examine(List<Replica> replicas) {

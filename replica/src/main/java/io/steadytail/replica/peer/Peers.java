@@ -34,6 +34,7 @@ public final class Peers {
   private final Map<Integer, List<Integer>> keepers = new TreeMap<>();
   private List<Integer> silentNodes = List.of();
   private Fitness ownFitness = Fitness.WELL;
+  private long storedNanos;
 
   public Peers(int self, Loop loop, Network network, long pingNanos, long sealAfterNanos) {
     this.self = self;
@@ -42,6 +43,7 @@ public final class Peers {
     this.pingNanos = pingNanos;
     this.sealAfterNanos = sealAfterNanos;
     this.witness = new Witness(loop.random().nextLong());
+    this.storedNanos = loop.nowNanos();
     readOwnClock(loop.nowNanos());
   }
 
@@ -137,9 +139,31 @@ public final class Peers {
         .values()
         .removeIf(peer -> closeIf(peer.unusedTicks() > IDLE_PINGS_BEFORE_CLOSING, peer));
     byShard.values().forEach(Peer::tick);
+    listSilentNodes();
+  }
+
+  /** Whether a peer has stepped aside since this shard last showed that it can store. */
+  public boolean awaitsProofOfStore() {
+    return byShard.values().stream().anyMatch(peer -> peer.stepsAside() && !hasStoredSince(peer));
+  }
+
+  /** Hears that a write which began then is durable. */
+  public void noteStored(long beganNanos) {
+    storedNanos = beganNanos;
+    listSilentNodes();
+  }
+
+  private boolean hasStoredSince(Peer aside) {
+    return loop.nowNanos() - storedNanos <= aside.asideNanos();
+  }
+
+  private void listSilentNodes() {
     silentNodes =
         byShard.values().stream()
-            .filter(peer -> peer.silentNanos() >= sealAfterNanos || peer.stepsAside())
+            .filter(
+                peer ->
+                    peer.silentNanos() >= sealAfterNanos
+                        || (peer.stepsAside() && hasStoredSince(peer)))
             .map(Peer::node)
             .toList();
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.replica.peer.PeerMessage.Pong;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk;
@@ -86,6 +88,20 @@ class SickNodeScenariosTest extends Scene {
 
     assertEveryPairReads(KEY, value);
     assertThat(status().problems()).hasSize(3);
+  }
+
+  /** Idle stores find out at different times, and the last two must not begin a seal. */
+  @Scenario
+  void twoDisksThatHaveYetToNoticeTheirFailureDoNotSealOutTheThird() {
+    String value = put(KEY);
+    pass(200);
+    Gate unheard = stop(message -> message instanceof Pong pong && pong.fitness() != Fitness.WELL);
+    dataOf(c).failWrites(1);
+    unheard.awaitCatch().lift();
+    List.of(a, b).forEach(node -> dataOf(node).failWrites(1));
+    pass(3000);
+
+    assertEveryPairReads(KEY, value);
   }
 
   /** It could not save the new fence, and would then stop answering reads too. */
