@@ -112,6 +112,7 @@ public final class Founder {
         Seating.first(members).stream().map(m -> new Seat(m.id(), tokens.get(m.id() - 1))).toList();
     List<Endpoint> endpoints = members.stream().map(Member::control).toList();
     new Survey<>(loop, network, new Charter(map, new TreeSet<>(tokens), seats), Description.class)
+        .insisting()
         .ask(
             endpoints,
             SURVEY_PATIENCE,

@@ -34,6 +34,7 @@ public final class Survey<T extends Message> {
   private final Set<Endpoint> settled = new HashSet<>();
   private final Set<Endpoint> outsiders = new HashSet<>();
   private Predicate<T> conclusive = _ -> false;
+  private boolean insists;
   private @Nullable String refusal;
   private @Nullable Consumer<Survey<T>> done;
 
@@ -47,6 +48,12 @@ public final class Survey<T extends Message> {
   /** Lets one answer end the survey. */
   public Survey<T> until(Predicate<T> isConclusive) {
     conclusive = isConclusive;
+    return this;
+  }
+
+  /** Waits for nodes that can't be connected to as well. For those that were just heard from. */
+  public Survey<T> insisting() {
+    insists = true;
     return this;
   }
 
@@ -110,7 +117,9 @@ public final class Survey<T extends Message> {
 
     @Override
     public void onDown(Link link) {
-      settle();
+      if (!insists) {
+        settle();
+      }
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.steadytail.cluster.wire.Control.Describe;
 import io.steadytail.cluster.wire.Control.Description;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
@@ -52,6 +53,25 @@ class FoundingTest {
                 && !to.host().equals("node-0")));
     centre.build(3).forEach(Machine::start);
     assertThatThrownBy(() -> init(centre, centre.seeds())).hasMessageContaining("no confirmation");
+    centre.awaitHealthy();
+  }
+
+  @Test
+  void initOutlastsALinkThatBreaksJustAsItCreatesTheCluster() {
+    Datacentre centre = new Datacentre(1, SMALL);
+    List<Message> lost = new ArrayList<>();
+    centre.network.addFilter(
+        (_, to, message, _) -> {
+          if (message instanceof Charter && to.host().equals("node-2") && lost.isEmpty()) {
+            lost.add(message);
+            centre.world.schedule(50_000_000, () -> centre.network.reset("node-2"));
+            return false;
+          }
+          return true;
+        });
+    centre.build(3).forEach(Machine::start);
+    init(centre, centre.seeds());
+    assertThat(lost).hasSize(1);
     centre.awaitHealthy();
   }
 
