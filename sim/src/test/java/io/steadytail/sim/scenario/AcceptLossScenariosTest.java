@@ -233,11 +233,13 @@ class AcceptLossScenariosTest extends Scene {
     SimNode n = handOverFromC();
     List.of(a, b, n).forEach(this::emptyData);
     awaitOperator(a, b, n);
-    stop(PeerMessage.class).from(c);
+    Gate slow = stop(PeerMessage.OfKeptCopy.class);
     cluster.operator().acceptLoss(List.of(a, b, n));
+    slow.awaitCatch();
+    pass(3000);
+    c.crash();
     pass(8000);
     awaitOperator(a, b, n);
-    c.crash();
 
     assertThat(costOfLoss(a, b, n).withNothing()).isEqualTo(1);
     assertThat(costOfLoss(a, b, n).unheard()).containsExactly(c.name());
