@@ -50,6 +50,12 @@ public final class ClusterOptions {
     return signIn.access(folder == null ? Access.PLAIN : LocalCluster.at(folder).access());
   }
 
+  /** Where the password of {@link #access} is kept, if it has one and that is in a file. */
+  public @Nullable Path passwordFile() {
+    Path folder = dir();
+    return signIn.passwordFile(folder == null ? null : LocalCluster.at(folder).adminPasswordFile());
+  }
+
   /** A client's network on a new loop, {@code network.loop()}, which the caller may close. */
   public NettyNetwork connect(List<Codec> codecs) {
     Access access = access();

@@ -3,11 +3,14 @@ package io.steadytail.cli;
 import io.steadytail.server.security.Security;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Listener;
+import io.steadytail.transport.Tls;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,23 +48,43 @@ public final class ListenOptions {
       description = "Lend the rights of --user to clients that don't sign in.")
   private boolean allowAnonymous;
 
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "Serve /metrics, /health and /ready on this port.")
+  private @Nullable Integer httpPort;
+
+  @Option(
+      names = "--http-host",
+      paramLabel = "ADDRESS",
+      description =
+          "The address of that port, which has no TLS and no sign-in (default: 127.0.0.1).")
+  private String httpHost = "127.0.0.1";
+
+  public Optional<InetSocketAddress> httpAddress() throws IOException {
+    return httpPort == null
+        ? Optional.empty()
+        : Optional.of(new InetSocketAddress(InetAddress.getAllByName(httpHost)[0], httpPort));
+  }
+
   public String host() {
     return host;
   }
 
   /** {@code own} is what the gateway signs in with, or null if the cluster has no users. */
-  public Security security(@Nullable Credentials own) throws IOException {
+  public Security security(@Nullable Credentials own, @Nullable Path passwordFile)
+      throws IOException {
     if ((certificate == null) != (key == null) || (certificate != null && users == null)) {
       throw new CommandFailure("TLS needs all of --tls-certificate, --tls-key and --users");
     } else if (users == null) {
-      return own == null ? Security.OFF : Security.plain(own, allowAnonymous);
+      return own == null ? Security.OFF : Security.plain(own, passwordFile, allowAnonymous);
     } else if (allowAnonymous) {
       throw new CommandFailure("give --users or --allow-anonymous, not both");
     }
     // No node dials a gateway, so it has no authority to trust.
-    return certificate == null || key == null
-        ? Security.plain(users)
-        : Security.load(certificate, certificate, key, users);
+    return Security.load(
+        certificate == null || key == null ? null : Tls.serving(certificate, certificate, key),
+        users);
   }
 
   public Listener open(

@@ -1,11 +1,8 @@
 package io.steadytail.cli;
 
-import io.steadytail.server.security.SecretFiles;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Tls;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,28 +28,29 @@ public final class SignInOptions {
 
   /** What the options say, and {@code usual} for what they leave out. */
   public Access access(Access usual) {
-    var access =
-        new Access(
-            authority == null ? usual.tls() : Tls.trusting(authority),
-            user == null ? usual.credentials() : new Credentials(user, password()));
+    Access access = user == null ? usual : signIn(usual.tls(), user);
+    if (authority != null) {
+      access = access.over(Tls.trusting(authority));
+    }
     if (access.tls() == null && access.credentials() != null) {
       throw new CommandFailure("--user needs --tls-ca, so that the password is not sent in clear");
     }
     return access;
   }
 
-  private String password() {
-    try {
-      String password =
-          passwordFile == null
-              ? System.getenv(PASSWORD_VARIABLE)
-              : SecretFiles.readPassword(passwordFile);
-      if (password == null) {
-        throw new CommandFailure("--user needs --password-file or $" + PASSWORD_VARIABLE);
-      }
-      return password;
-    } catch (IOException unreadable) {
-      throw new UncheckedIOException(unreadable);
+  /** Null if the password comes from elsewhere. */
+  @Nullable Path passwordFile(@Nullable Path usual) {
+    return user == null ? usual : passwordFile;
+  }
+
+  private Access signIn(@Nullable Tls tls, String name) {
+    if (passwordFile != null) {
+      return Access.withPasswordFile(tls, name, passwordFile);
     }
+    String password = System.getenv(PASSWORD_VARIABLE);
+    if (password == null) {
+      throw new CommandFailure("--user needs --password-file or $" + PASSWORD_VARIABLE);
+    }
+    return new Access(tls, new Credentials(name, password));
   }
 }

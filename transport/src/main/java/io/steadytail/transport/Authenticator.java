@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import io.steadytail.protocol.net.Rights;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a connection without a node's certificate may do. Any thread may call it. */
@@ -29,4 +30,9 @@ public interface Authenticator {
    * password is wrong. It fails if too many checks are waiting.
    */
   CompletableFuture<Optional<Rights>> authenticate(Credentials credentials);
+
+  /** Cheaply says whether a user has had these rights ever since this call. */
+  default BooleanSupplier standing(String user, Rights rights) {
+    return () -> true;
+  }
 }

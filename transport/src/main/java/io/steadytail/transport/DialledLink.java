@@ -13,7 +13,6 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.net.InetSocketAddress;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -128,14 +127,29 @@ final class DialledLink implements Link {
         : 0;
   }
 
-  /** Looking up a name can block, so it happens away from the loop. */
+  /** Looking up a name, a password or an authority can block, so it happens away from the loop. */
   void dial() {
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(to.host(), to.port()), Thread::startVirtualThread)
-        .thenAccept(address -> loop.execute(() -> connect(address)));
+    Thread.startVirtualThread(() -> loop.execute(prepare()));
   }
 
-  private void connect(InetSocketAddress address) {
+  private Runnable prepare() {
+    try {
+      Tls tls = network.access().tls();
+      if (tls != null) {
+        tls.beforeDialling();
+      }
+      Credentials credentials = network.access().credentials();
+      var address = new InetSocketAddress(to.host(), to.port());
+      return () -> connect(address, credentials);
+    } catch (RuntimeException failure) {
+      return () -> {
+        network.refused(to, "it can't be dialled: " + failure);
+        lost();
+      };
+    }
+  }
+
+  private void connect(InetSocketAddress address, @Nullable Credentials credentials) {
     if (ended || loop.eventLoop().isShuttingDown()) {
       return;
     }
@@ -152,7 +166,7 @@ final class DialledLink implements Link {
     if (tls != null) {
       channel.pipeline().addLast(tls.dial(channel.alloc(), to.host(), to.port()));
     }
-    attempt = new Attempt(channel);
+    attempt = new Attempt(channel, credentials);
     channel.pipeline().addLast(attempt);
     channel.closeFuture().addListener(ignored -> loop.execute(this::lost));
     loop.eventLoop().register(channel);
@@ -177,6 +191,7 @@ final class DialledLink implements Link {
 
   /** One socket of the link. */
   private final class Attempt extends Connection {
+    private final @Nullable Credentials signIn;
     private boolean welcomed;
     private boolean unanswered;
     private boolean midMessage;
@@ -184,8 +199,9 @@ final class DialledLink implements Link {
     private int unansweredTicks;
     private int ticksSincePing = -1;
 
-    Attempt(Channel channel) {
+    Attempt(Channel channel, @Nullable Credentials signIn) {
       super(network, channel);
+      this.signIn = signIn;
     }
 
     /** Without TLS nothing shows who is listening, and no node would ask for a password. */
@@ -201,7 +217,7 @@ final class DialledLink implements Link {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
         if (Tls.peerIsNode(channel)) {
-          sayHello(network.access().credentials());
+          sayHello(signIn);
         } else {
           object("its certificate is not a node's");
         }

@@ -115,10 +115,14 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   }
 
   private void identify(Hello hello) {
-    Rights proved = Tls.peerIsNode(channel) ? Rights.NODE : listener.authenticator().anonymous();
+    Tls tls = listener.tls();
+    Rights anonymous = listener.authenticator().anonymous();
     Credentials credentials = hello.credentials();
-    if (proved != null) {
-      toLane(hello, proved);
+    if (tls != null && Tls.peerIsNode(channel)) {
+      listener.standings().watch(channel, tls.standingOf(channel));
+      toLane(hello, Rights.NODE);
+    } else if (anonymous != null) {
+      toLane(hello, anonymous);
     } else if (credentials == null) {
       refuse("a user name and a password are required");
     } else {
@@ -130,12 +134,16 @@ final class Doorway extends ChannelInboundHandlerAdapter {
               (rights, busy) ->
                   listener
                       .loop()
-                      .execute(busy == null ? () -> checked(hello, rights) : channel::close));
+                      .execute(
+                          busy == null
+                              ? () -> checked(hello, credentials.user(), rights)
+                              : channel::close));
     }
   }
 
-  private void checked(Hello hello, Optional<Rights> rights) {
+  private void checked(Hello hello, String user, Optional<Rights> rights) {
     if (rights.isPresent()) {
+      listener.standings().watch(channel, listener.authenticator().standing(user, rights.get()));
       toLane(hello, rights.get());
     } else {
       refuse("the user name or the password is wrong");

@@ -40,6 +40,7 @@ public final class Listener implements AutoCloseable {
   private final List<Front> fronts;
   private final NettyLoop loop;
   private final Headcount headcount;
+  private final Standings standings;
   private int lastFront;
   private int lastHome;
   private int port;
@@ -58,6 +59,7 @@ public final class Listener implements AutoCloseable {
     shards = Stream.iterate(0, lanes::containsKey, lane -> lane + 1).map(lanes::get).toList();
     this.fronts = List.copyOf(fronts);
     this.loop = loop;
+    standings = new Standings(loop);
   }
 
   /**
@@ -161,6 +163,10 @@ public final class Listener implements AutoCloseable {
     Sockets.tune(channel);
     channel.pipeline().addLast(new Doorway(this, channel, front));
     headcount.arrive(channel);
+  }
+
+  Standings standings() {
+    return standings;
   }
 
   Headcount headcount() {

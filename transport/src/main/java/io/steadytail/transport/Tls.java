@@ -1,70 +1,93 @@
 package io.steadytail.transport;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import org.jspecify.annotations.Nullable;
 
-/** TLS from PEM files. A dialler checks the host name, and that the certificate is a node's. */
+/**
+ * TLS from PEM files, which may change: each new connection uses the latest that work. A dialler
+ * checks the host name, and that the certificate is a node's.
+ */
 public final class Tls {
   /** The organisational unit that marks a node, since an authority may sign for others too. */
   public static final String NODE_UNIT = "steadytail-node";
 
-  private final SslContext dialling;
-  private final @Nullable SslContext accepting;
+  private final Reloaded<TlsContexts> contexts;
 
-  private Tls(SslContext dialling, @Nullable SslContext accepting) {
-    this.dialling = dialling;
-    this.accepting = accepting;
+  private Tls(List<Path> files, Reloaded.Reader<TlsContexts> reader) {
+    try {
+      contexts = new Reloaded<>(files, reader);
+    } catch (NoSuchFileException missing) {
+      throw new IllegalArgumentException(missing.getFile() + " does not exist", missing);
+    } catch (IOException cause) {
+      throw new IllegalArgumentException("can't set up TLS: " + cause.getMessage(), cause);
+    }
   }
 
-  /** For a client, which has no certificate of its own. */
+  /** For a client, which has no certificate of its own. The file is read before each connection. */
   public static Tls trusting(Path authority) {
-    return new Tls(build(forDialling(), authority), null);
+    return new Tls(List.of(authority), () -> TlsContexts.trusting(authority));
   }
 
-  /** For a node or a gateway. The key is PKCS #8, without a passphrase. */
+  /** For a gateway. The key is PKCS #8, without a passphrase. */
   public static Tls serving(Path authority, Path certificate, Path key) {
     return new Tls(
-        build(forDialling().keyManager(certificate.toFile(), key.toFile()), authority),
-        build(
-            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                .clientAuth(ClientAuth.OPTIONAL),
-            authority));
+        List.of(authority, certificate, key),
+        () -> TlsContexts.serving(authority, certificate, key).checkedAsServer());
   }
 
-  /** Netty checks the host by default too, but a system property can turn that off. */
-  private static SslContextBuilder forDialling() {
-    return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+  /** The same for a node that is reached at {@code host}. */
+  public static Tls ofNode(Path authority, Path certificate, Path key, String host) {
+    return new Tls(
+        List.of(authority, certificate, key),
+        () -> TlsContexts.serving(authority, certificate, key).checkedAsNodeAt(host));
   }
 
-  private static SslContext build(SslContextBuilder builder, Path authority) {
-    try {
-      return builder.trustManager(authority.toFile()).protocols("TLSv1.3", "TLSv1.2").build();
-    } catch (SSLException cause) {
-      throw new IllegalArgumentException("can't set up TLS: " + cause.getMessage(), cause);
+  /** Reads the files again, so it may block. Returns false if it had to keep earlier ones. */
+  public boolean refresh() {
+    contexts.refresh();
+    return !contexts.isRefused();
+  }
+
+  /** When the first of its own certificates expires. */
+  public Optional<Instant> certificateExpiry() {
+    return firstExpiry(contexts.get().chain());
+  }
+
+  /** When the first of the authorities that it trusts expires. */
+  public Optional<Instant> authorityExpiry() {
+    return firstExpiry(contexts.get().authorities());
+  }
+
+  /**
+   * A server refreshes on a thread of its own, so that a hung disk can't keep it from its peers.
+   */
+  void beforeDialling() {
+    if (contexts.get().accepting() == null) {
+      contexts.refresh();
     }
   }
 
   /** Key exchange takes milliseconds, so it runs away from the loop. */
   SslHandler dial(ByteBufAllocator allocator, String host, int port) {
-    return dialling.newHandler(allocator, host, port, Thread::startVirtualThread);
+    return contexts.get().dialling().newHandler(allocator, host, port, Thread::startVirtualThread);
   }
 
   SslHandler accept(ByteBufAllocator allocator) {
+    SslContext accepting = contexts.get().accepting();
     if (accepting == null) {
       throw new IllegalStateException("listening needs a certificate and a key");
     }
@@ -72,52 +95,61 @@ public final class Tls {
   }
 
   /**
-   * Dials itself in memory, so that a wrong key, host or authority, or an expired certificate, is
-   * found at the start and not by puzzled peers.
+   * Says whether the peer's certificates are still trusted. It checks again when the files change.
    */
-  public void checkIsNodeAt(String host) throws SSLException {
-    SslHandler dialler = dialling.newHandler(ByteBufAllocator.DEFAULT, host, 1);
-    var near = new EmbeddedChannel(dialler);
-    var far = new EmbeddedChannel(accept(ByteBufAllocator.DEFAULT));
-    String problem = null;
-    try {
-      while (pass(near, far) || pass(far, near)) {
-        near.runPendingTasks();
-      }
-      if (!peerIsNode(near) || !peerIsNode(far)) {
-        problem = "it needs OU=" + NODE_UNIT + " in its subject, and both server and client use";
-      }
-    } catch (DecoderException failure) {
-      problem = requireNonNullElse(failure.getCause(), failure).getMessage();
-    }
-    if (problem != null) {
-      throw new SSLException(
-          "the certificate, key and authority don't work for a node at " + host + ": " + problem);
-    }
-    near.finishAndReleaseAll();
-    far.finishAndReleaseAll();
-  }
-
-  private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
-    Object bytes = from.readOutbound();
-    if (bytes != null) {
-      to.writeInbound(bytes);
-    }
-    return bytes != null;
+  BooleanSupplier standingOf(Channel channel) {
+    return new Standing(certificatesOf(channel));
   }
 
   static boolean peerIsNode(Channel channel) {
-    SslHandler handler = channel.pipeline().get(SslHandler.class);
-    if (handler == null) {
+    List<X509Certificate> shown = certificatesOf(channel);
+    try {
+      return !shown.isEmpty()
+          && new LdapName(shown.getFirst().getSubjectX500Principal().getName())
+              .getRdns().stream()
+                  .anyMatch(
+                      part -> part.getType().equals("OU") && NODE_UNIT.equals(part.getValue()));
+    } catch (InvalidNameException ignored) {
       return false;
     }
+  }
+
+  private static List<X509Certificate> certificatesOf(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
     try {
-      var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      return new LdapName(certificate.getSubjectX500Principal().getName())
-          .getRdns().stream()
-              .anyMatch(part -> part.getType().equals("OU") && NODE_UNIT.equals(part.getValue()));
-    } catch (SSLPeerUnverifiedException | InvalidNameException ignored) {
-      return false;
+      return handler == null
+          ? List.of()
+          : Arrays.stream(handler.engine().getSession().getPeerCertificates())
+              .map(X509Certificate.class::cast)
+              .toList();
+    } catch (SSLPeerUnverifiedException ignored) {
+      return List.of();
+    }
+  }
+
+  private static Optional<Instant> firstExpiry(List<X509Certificate> certificates) {
+    return certificates.stream()
+        .map(each -> each.getNotAfter().toInstant())
+        .min(Instant::compareTo);
+  }
+
+  private final class Standing implements BooleanSupplier {
+    private final List<X509Certificate> shown;
+    private List<X509Certificate> judgedBy = List.of();
+    private boolean trusted;
+
+    Standing(List<X509Certificate> shown) {
+      this.shown = shown;
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      TlsContexts now = contexts.get();
+      if (!now.authorities().equals(judgedBy)) {
+        judgedBy = now.authorities();
+        trusted = now.trustsDialler(shown);
+      }
+      return trusted;
     }
   }
 }

@@ -7,7 +7,10 @@ import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.transport.Access;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,20 +21,18 @@ final class Clients {
 
   private Clients() {}
 
-  static SteadytailClient connect(ClusterOptions cluster, int loops, CoordinatorSettings settings) {
+  static SteadytailClient connect(
+      List<Endpoint> seeds, Access access, int loops, CoordinatorSettings settings) {
     try {
       return SteadytailClient.connect(
-          ClientSettings.of(cluster.seeds())
-              .withSecurity(cluster.access())
-              .withLoops(loops)
-              .withCoordinator(settings));
+          ClientSettings.of(seeds).withSecurity(access).withLoops(loops).withCoordinator(settings));
     } catch (RefusedException refused) {
       throw new CommandFailure(String.valueOf(refused.getMessage()));
     }
   }
 
   static SteadytailClient background(ClusterOptions cluster) {
-    return connect(cluster, 1, CoordinatorSettings.defaults())
+    return connect(cluster.seeds(), cluster.access(), 1, CoordinatorSettings.defaults())
         .background()
         .withTimeout(BACKGROUND_TIMEOUT);
   }

@@ -11,7 +11,9 @@ import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.server.cores.Cores;
+import io.steadytail.server.observe.GatewayObserver;
 import io.steadytail.transport.Listener;
+import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,10 +40,16 @@ public final class GatewayCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var security = listen.security(cluster.access().credentials());
+    var access = cluster.access();
+    var httpAddress = listen.httpAddress();
+    var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
     try (var client =
-        Clients.connect(cluster, threads, CoordinatorSettings.defaults().withPromptWrites(true))) {
+        Clients.connect(
+            cluster.seeds(),
+            access,
+            threads,
+            CoordinatorSettings.defaults().withPromptWrites(true))) {
       List<RedisFront> fronts = new ArrayList<>();
       var slowLog = new SlowLog();
       List<Listener.Front> doors = new ArrayList<>();
@@ -60,10 +68,22 @@ public final class GatewayCommand implements Subcommand {
       }
       Listener listener = listen.open(security, port, doors, Steadytail::halt);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(listener, fronts)));
+      if (httpAddress.isPresent()) {
+        var observer =
+            new GatewayObserver(
+                httpAddress.get(), client, listener, slowLog, security, access.tls());
+        System.out.println("Serving metrics and health on HTTP port " + observer.port());
+      }
       System.out.println("Serving the Redis protocol on " + listen.host() + ":" + listener.port());
-      Thread.currentThread().join();
+      Tls dialling = access.tls();
+      while (true) {
+        // Not only before it dials, so that its log and its metrics show a new authority at once.
+        Thread.sleep(1000);
+        if (dialling != null) {
+          dialling.refresh();
+        }
+      }
     }
-    return 0;
   }
 
   private static void stop(Listener listener, List<RedisFront> fronts) {

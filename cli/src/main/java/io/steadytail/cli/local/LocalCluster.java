@@ -4,7 +4,6 @@ import io.steadytail.cli.CommandFailure;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.transport.Access;
-import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.io.StringReader;
@@ -104,20 +103,15 @@ public record LocalCluster(
     if (!secure) {
       return Access.PLAIN;
     }
-    try {
-      return new Access(
-          Tls.trusting(securityDir().resolve("ca.pem")),
-          new Credentials(ADMIN, SecretFiles.readPassword(adminPasswordFile())));
-    } catch (IOException unreadable) {
-      throw new UncheckedIOException(unreadable);
-    }
+    return Access.withPasswordFile(
+        Tls.trusting(securityDir().resolve("ca.pem")), ADMIN, adminPasswordFile());
   }
 
   Path securityDir() {
     return dir.resolve("security");
   }
 
-  Path adminPasswordFile() {
+  public Path adminPasswordFile() {
     return securityDir().resolve("admin.password");
   }
 }

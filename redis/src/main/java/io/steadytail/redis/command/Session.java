@@ -10,6 +10,7 @@ import io.steadytail.transport.Credentials;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Session {
 
   private final Redirects redirects;
   private @Nullable Rights rights;
+  private BooleanSupplier standing = () -> true;
   private boolean inTransaction;
   private boolean ended;
 
@@ -94,6 +96,9 @@ public final class Session {
   }
 
   void require(Rights needed, String command) {
+    if (!standing.getAsBoolean()) {
+      signOut();
+    }
     if (rights == null) {
       throw new Rejected("NOAUTH Authentication required.");
     } else if (!rights.include(needed)) {
@@ -119,17 +124,24 @@ public final class Session {
                   .authenticate(credentials)
                   .whenCompleteAsync(
                       (granted, busy) ->
-                          reply.accept(busy == null ? admit(granted, welcome) : BUSY),
+                          reply.accept(
+                              busy == null ? admit(credentials.user(), granted, welcome) : BUSY),
                       host.loop()::execute);
         });
   }
 
-  private Resp admit(Optional<Rights> granted, Supplier<Resp> welcome) {
+  private Resp admit(String user, Optional<Rights> granted, Supplier<Resp> welcome) {
     if (granted.isEmpty()) {
       return Resp.error("WRONGPASS invalid username-password pair or user is disabled.");
     }
     rights = granted.get();
+    standing = host.authenticator().standing(user, rights);
     return welcome.get();
+  }
+
+  private void signOut() {
+    rights = host.authenticator().anonymous();
+    standing = () -> true;
   }
 
   /**
@@ -161,7 +173,7 @@ public final class Session {
     resp3 = false;
     name = null;
     inTransaction = false;
-    rights = host.authenticator().anonymous();
+    signOut();
     return new Resp.Status("RESET");
   }
 }

@@ -127,6 +127,11 @@ public final class SlowLog {
     return entries.size();
   }
 
+  /** How many it has ever taken. */
+  public synchronized long total() {
+    return nextId;
+  }
+
   public synchronized void reset() {
     entries.clear();
   }

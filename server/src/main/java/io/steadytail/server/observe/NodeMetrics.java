@@ -1,10 +1,10 @@
 package io.steadytail.server.observe;
 
+import static io.steadytail.server.observe.Snapshots.by;
+import static io.steadytail.server.observe.Snapshots.one;
+import static io.steadytail.server.observe.Snapshots.word;
+
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -18,17 +18,14 @@ import io.steadytail.server.node.NodeReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** A node's report as Prometheus metrics. docs/operations.md lists them. */
 final class NodeMetrics {
-  private static final String PREFIX = "steadytail_";
-
   private final NodeView node;
-  private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+  private final Snapshots all = new Snapshots();
 
   private NodeMetrics(NodeView node) {
     this.node = node;
@@ -43,74 +40,63 @@ final class NodeMetrics {
   }
 
   private void addReplicas() {
-    gauge(
+    all.gauge(
         "ready",
         "1 if every partition here is whole and served",
         one(node.unready() == null ? 1 : 0));
-    gauge("map_version", "The newest map that this node has", one(node.mapVersion()));
+    all.gauge("map_version", "The newest map that this node has", one(node.mapVersion()));
     Map<Labels, Number> partitions = by("stage", node.behind());
     partitions.put(Labels.of("stage", "whole"), node.whole());
-    gauge("partitions", "Partitions here, by what they are doing", partitions);
-    gauge("partitions_not_voting", "Partitions that abstain here", one(node.notVoting()));
-    gauge("partitions_alone", "Partitions with no second node in reach", one(node.alone()));
-    gauge("cannot_store", "1 while it steps aside", one(node.sickness() == Trouble.NONE ? 0 : 1));
-    gauge("missing_keys", "Values that catch-up has yet to fetch", one(node.missingKeys()));
-    counter("replica_events", "What the replicas have done", by("event", node.replica()));
+    all.gauge("partitions", "Partitions here, by what they are doing", partitions);
+    all.gauge("partitions_not_voting", "Partitions that abstain here", one(node.notVoting()));
+    all.gauge("partitions_alone", "Partitions with no second node in reach", one(node.alone()));
+    all.gauge(
+        "cannot_store", "1 while it steps aside", one(node.sickness() == Trouble.NONE ? 0 : 1));
+    all.gauge("missing_keys", "Values that catch-up has yet to fetch", one(node.missingKeys()));
+    all.counter("replica_events", "What the replicas have done", by("event", node.replica()));
   }
 
   private void addEngine() {
-    gauge("values", "Values held", sum(EngineStats::values));
-    gauge("tombstones", "Tombstones held", sum(EngineStats::tombstones));
-    gauge("live_bytes", "Keys and values held", sum(EngineStats::liveBytes));
-    gauge("disk_bytes", "All files", sum(EngineStats::diskBytes));
-    gauge("garbage_bytes", "Log that cleaning owes", sum(EngineStats::garbageBytes));
-    gauge("runs", "Index runs", sum(EngineStats::runs));
-    gauge("index_bytes", "Memory used by the index", sum(EngineStats::indexBytes));
+    all.gauge("values", "Values held", sum(EngineStats::values));
+    all.gauge("tombstones", "Tombstones held", sum(EngineStats::tombstones));
+    all.gauge("live_bytes", "Keys and values held", sum(EngineStats::liveBytes));
+    all.gauge("disk_bytes", "All files", sum(EngineStats::diskBytes));
+    all.gauge("garbage_bytes", "Log that cleaning owes", sum(EngineStats::garbageBytes));
+    all.gauge("runs", "Index runs", sum(EngineStats::runs));
+    all.gauge("index_bytes", "Memory used by the index", sum(EngineStats::indexBytes));
     double fullest = node.engines().stream().mapToDouble(EngineStats::indexShare).max().orElse(0);
-    gauge(
+    all.gauge(
         "index_share",
         "The fullest shard's part of its budget for keys",
         Map.of(Labels.EMPTY, fullest));
-    gauge("disk_full", "Shards that are out of disk space", sum(e -> e.diskFull() ? 1 : 0));
-    counter("ingested_bytes", "Keys and values accepted", sum(EngineStats::ingestedBytes));
-    counter("written_bytes", "Everything written to the disk", sum(EngineStats::writtenBytes));
-    counter("cache_hits", "Values found in the cache", sum(EngineStats::cacheHits));
-    counter("cache_misses", "Values asked of the disk", sum(EngineStats::valueReads));
-    counter("damaged_values", "Values that failed their checksum", sum(EngineStats::damagedValues));
-    counter("disk_errors", "Disk operations that failed", sum(EngineStats::diskErrors));
+    all.gauge("disk_full", "Shards that are out of disk space", sum(e -> e.diskFull() ? 1 : 0));
+    all.counter("ingested_bytes", "Keys and values accepted", sum(EngineStats::ingestedBytes));
+    all.counter("written_bytes", "Everything written to the disk", sum(EngineStats::writtenBytes));
+    all.counter("cache_hits", "Values found in the cache", sum(EngineStats::cacheHits));
+    all.counter("cache_misses", "Values asked of the disk", sum(EngineStats::valueReads));
+    all.counter(
+        "damaged_values", "Values that failed their checksum", sum(EngineStats::damagedValues));
+    all.counter("disk_errors", "Disk operations that failed", sum(EngineStats::diskErrors));
   }
 
   private void addScheduler(SchedulerStats stats) {
-    gauge(
+    all.gauge(
         "shedding",
         "0 nothing, 1 background work above its floor, 2 hedges, 3 writes, 4 reads",
         one(stats.shedding().ordinal()));
-    gauge("urgency", "How pressing work is, from 0 to 1", byWork(stats, w -> w.urgency()));
-    gauge("ceiling", "What background work may use in a second", by("resource", stats.ceilings()));
-    gauge("device_limit", "What the disk sustains in a second", by("resource", stats.limits()));
-    counter("scheduler_events", "What the scheduler has decided", by("event", stats.events()));
+    all.gauge("urgency", "How pressing work is, from 0 to 1", byWork(stats, w -> w.urgency()));
+    all.gauge(
+        "ceiling", "What background work may use in a second", by("resource", stats.ceilings()));
+    all.gauge("device_limit", "What the disk sustains in a second", by("resource", stats.limits()));
+    all.counter("scheduler_events", "What the scheduler has decided", by("event", stats.events()));
     for (Resource resource : Resource.values()) {
       boolean cpu = resource == Resource.CPU_NANOS;
-      counter(
+      all.counter(
           "work_" + (cpu ? "cpu_seconds" : word(resource)),
           "Used by each kind of work",
           byWork(stats, work -> work.used().getOrDefault(resource, 0L) / (cpu ? 1e9 : 1)));
     }
     stats.waits().forEach((wait, counts) -> histogram(word(wait) + "_seconds", counts));
-  }
-
-  private void gauge(String name, String help, Map<Labels, Number> points) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
-    points.forEach(
-        (at, n) -> gauge.dataPoint(new GaugeDataPointSnapshot(n.doubleValue(), at, null)));
-    all.metricSnapshot(gauge.build());
-  }
-
-  private void counter(String name, String help, Map<Labels, Number> points) {
-    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
-    points.forEach(
-        (at, n) -> counter.dataPoint(new CounterDataPointSnapshot(n.doubleValue(), at, null, 0)));
-    all.metricSnapshot(counter.build());
   }
 
   private void histogram(String name, List<Long> counts) {
@@ -121,9 +107,9 @@ final class NodeMetrics {
         HistogramDataPointSnapshot.builder()
             .classicHistogramBuckets(ClassicHistogramBuckets.of(limits, counts))
             .build();
-    all.metricSnapshot(
+    all.add(
         HistogramSnapshot.builder()
-            .name(PREFIX + name)
+            .name(Snapshots.PREFIX + name)
             .help("A foreground wait that the scheduler watches")
             .dataPoint(point)
             .build());
@@ -133,25 +119,10 @@ final class NodeMetrics {
     return one(node.engines().stream().mapToLong(figure).sum());
   }
 
-  private static Map<Labels, Number> one(long value) {
-    return Map.of(Labels.EMPTY, value);
-  }
-
   private static Map<Labels, Number> byWork(
       SchedulerStats stats, Function<SchedulerStats.WorkStats, Number> figure) {
     Map<Work, Number> figures = new HashMap<>();
     stats.work().forEach((work, its) -> figures.put(work, figure.apply(its)));
     return by("work", figures);
-  }
-
-  private static Map<Labels, Number> by(
-      String label, Map<? extends Enum<?>, ? extends Number> all) {
-    Map<Labels, Number> points = new HashMap<>();
-    all.forEach((constant, value) -> points.put(Labels.of(label, word(constant)), value));
-    return points;
-  }
-
-  private static String word(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

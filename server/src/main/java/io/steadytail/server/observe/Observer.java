@@ -1,17 +1,14 @@
 package io.steadytail.server.observe;
 
+import static io.steadytail.server.observe.HttpPort.ANSWER_SECONDS;
+import static io.steadytail.server.observe.HttpPort.TEXT;
+import static io.steadytail.server.observe.HttpPort.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
-import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
-import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
-import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
-import io.prometheus.metrics.model.registry.MultiCollector;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeReport;
+import io.steadytail.server.security.Security;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -19,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,28 +23,25 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Serves a node's HTTP port. It asks the node's loops for a report only when someone looks. */
 public final class Observer implements AutoCloseable {
-  private static final long ANSWER_SECONDS = 5;
-
   /** However often the port is asked, the loops are asked only this often. */
   private static final long FRESH_NANOS = 200_000_000;
 
-  private static final String TEXT = "text/plain; charset=utf-8";
-
   private final Consumer<Consumer<NodeReport>> reports;
   private final @Nullable Consumer<Duration> holdCompaction;
-  private final HttpServer server;
-  private final Exchanges exchanges = new Exchanges();
-  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final HttpPort http;
   private CompletableFuture<NodeReport> latest = new CompletableFuture<>();
   private long askedAtNanos = System.nanoTime() - FRESH_NANOS;
 
   /**
    * @param experiments whether anyone who can reach the port may hold compaction
    */
-  public static Observer start(InetSocketAddress address, Node node, boolean experiments)
+  public static Observer start(
+      InetSocketAddress address, Node node, Security security, boolean experiments)
       throws IOException {
-    return new Observer(
-        address, node::report, experiments ? node.scheduler()::holdCompaction : null);
+    var observer =
+        new Observer(address, node::report, experiments ? node.scheduler()::holdCompaction : null);
+    observer.http.export(() -> SecurityMetrics.ofNode(security));
+    return observer;
   }
 
   Observer(
@@ -58,51 +51,27 @@ public final class Observer implements AutoCloseable {
       throws IOException {
     this.reports = reports;
     this.holdCompaction = holdCompaction;
-    MultiCollector node = () -> NodeMetrics.of(report());
-    registry.register(node);
-    ProcessMetrics.builder().register(registry);
-    JvmMemoryMetrics.builder().register(registry);
-    JvmGarbageCollectorMetrics.builder().register(registry);
-    server = HttpServer.create(address, 0);
-    server.createContext("/", this::handle);
-    server.setExecutor(exchanges);
-    server.start();
+    http = new HttpPort(address);
+    http.export(() -> NodeMetrics.of(report()));
+    http.serve(this::route);
   }
 
   public int port() {
-    return server.getAddress().getPort();
+    return http.port();
   }
 
   @Override
   public void close() {
-    server.stop(0);
-    exchanges.close();
-  }
-
-  private void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      try {
-        route(exchange);
-      } catch (CompletionException silent) {
-        send(exchange, 503, TEXT, "a loop has not answered in " + ANSWER_SECONDS + " seconds\n");
-      }
-    }
+    http.close();
   }
 
   private void route(HttpExchange exchange) throws IOException {
-    switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath()) {
+    switch (HttpPort.routeOf(exchange)) {
       case "GET /" -> send(exchange, 200, "text/html; charset=utf-8", resource("page.html"));
       case "GET /page.js" -> send(exchange, 200, "text/javascript", resource("page.js"));
-      case "GET /metrics" -> new MetricsHandler(registry).handle(exchange);
+      case "GET /metrics" -> http.sendMetrics(exchange);
       case "GET /health" -> send(exchange, 200, TEXT, report().name() + " is running\n");
-      case "GET /ready" -> {
-        String problem = NodeView.of(report()).unready();
-        send(
-            exchange,
-            problem == null ? 200 : 503,
-            TEXT,
-            (problem == null ? "ready" : problem) + "\n");
-      }
+      case "GET /ready" -> HttpPort.sendReadiness(exchange, NodeView.of(report()).unready());
       case "GET /nodes" -> sendJson(exchange, Peer.all(report(), port()));
       case "GET /stats" -> {
         shareWithPeerPages(exchange);
@@ -156,15 +125,5 @@ public final class Observer implements AutoCloseable {
 
   private static void sendJson(HttpExchange exchange, Object value) throws IOException {
     send(exchange, 200, "application/json", JsonMapper.shared().writeValueAsString(value));
-  }
-
-  private static void send(HttpExchange exchange, int status, String type, String body)
-      throws IOException {
-    byte[] bytes = body.getBytes(UTF_8);
-    exchange.getResponseHeaders().set("Content-Type", type);
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-    exchange.sendResponseHeaders(status, bytes.length);
-    exchange.getResponseBody().write(bytes);
   }
 }

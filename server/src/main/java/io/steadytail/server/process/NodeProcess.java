@@ -24,6 +24,7 @@ import io.steadytail.transport.ClusterId;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.NettyNetwork;
+import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ public final class NodeProcess {
         Listener.open(
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
     openShardPorts(address, entrances);
-    observer = observe(httpAddress);
+    observer = Observer.start(httpAddress, node, security, config.experiments());
     node.start();
   }
 
@@ -152,9 +153,9 @@ public final class NodeProcess {
       return Security.OFF;
     }
     NodeConfig.SecurityFiles files = config.security().get();
-    var loaded = Security.load(files.authority(), files.certificate(), files.key(), files.users());
-    requireNonNull(loaded.tls()).checkIsNodeAt(config.addresses().advertise());
-    return loaded;
+    String host = config.addresses().advertise();
+    return Security.load(
+        Tls.ofNode(files.authority(), files.certificate(), files.key(), host), files.users());
   }
 
   private InetSocketAddress address() throws IOException {
@@ -173,15 +174,6 @@ public final class NodeProcess {
         addresses.httpPort(),
         addresses.allowInsecure() != Insecure.NO,
         "the HTTP port has neither, so set 'allow-insecure = http' to expose its figures");
-  }
-
-  private Observer observe(InetSocketAddress address) throws IOException {
-    try {
-      return Observer.start(address, node, config.experiments());
-    } catch (IOException cause) {
-      throw new IOException(
-          "cannot listen on HTTP port " + address.getPort() + ": " + cause.getMessage(), cause);
-    }
   }
 
   private Lane lane(int lane, String name) throws IOException {

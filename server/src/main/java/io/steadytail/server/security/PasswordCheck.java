@@ -10,6 +10,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -19,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +39,23 @@ final class PasswordCheck implements Authenticator {
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
 
-  private final Users users;
   private final @Nullable Rights anonymous;
   private final Executor hasher;
   private final byte[] pepper = SecretFiles.newPassword().getBytes(UTF_8);
 
   /** Kept apart, so that no flood of wrong pairs pushes a right one out. */
-  private final Map<String, Rights> passed = new HashMap<>();
+  private final Map<String, Grant> passed = new HashMap<>();
+
+  private final Map<Holder, AtomicBoolean> standings = new HashMap<>();
+  private Users users;
 
   private final SequencedMap<String, CompletableFuture<Optional<Rights>>> verdicts =
       new LinkedHashMap<>(16, 0.75f, true);
+
+  private record Holder(String user, Rights rights) {}
+
+  /** The user whom a pair proves to be, by the hash that it matched. */
+  private record Grant(String user, String hash) {}
 
   /** {@code anonymous} is what a connection may do before it signs in. */
   PasswordCheck(Users users, @Nullable Rights anonymous) {
@@ -75,9 +85,9 @@ final class PasswordCheck implements Authenticator {
   @Override
   public synchronized CompletableFuture<Optional<Rights>> authenticate(Credentials credentials) {
     String pair = fastHash(credentials);
-    Rights known = passed.get(pair);
+    Grant known = passed.get(pair);
     if (known != null) {
-      return CompletableFuture.completedFuture(Optional.of(known));
+      return CompletableFuture.completedFuture(Optional.ofNullable(users.rightsOf(known.user())));
     }
     var verdict = verdicts.get(pair);
     if (verdict != null) {
@@ -97,17 +107,57 @@ final class PasswordCheck implements Authenticator {
     return verdict.copy();
   }
 
+  @Override
+  public synchronized BooleanSupplier standing(String user, Rights rights) {
+    var holder = new Holder(user, rights);
+    return holds(holder)
+        ? standings.computeIfAbsent(holder, _ -> new AtomicBoolean(true))::get
+        : () -> false;
+  }
+
+  /** Passwords that are still right stay remembered, so that a change delays nobody else. */
+  synchronized void replace(Users latest) {
+    if (latest.equals(users)) {
+      return;
+    }
+    users = latest;
+    verdicts.clear();
+    passed.values().removeIf(grant -> !holds(grant));
+    standings.forEach((holder, standing) -> standing.set(holds(holder)));
+    standings.values().removeIf(standing -> !standing.get());
+  }
+
   private Optional<Rights> check(Credentials credentials, String pair) {
-    Users.User user = users.named(credentials.user());
+    List<PasswordHash> hashes;
+    synchronized (this) {
+      hashes = users.passwordsOf(credentials.user());
+    }
     // An unknown name costs the same time as a known one, so that time doesn't list the users.
-    PasswordHash hash = user == null ? PasswordHash.unmatchable() : user.password();
-    if (!hash.matches(credentials.password()) || user == null) {
+    for (PasswordHash hash : hashes.isEmpty() ? List.of(PasswordHash.unmatchable()) : hashes) {
+      if (hash.matches(credentials.password())) {
+        return admit(pair, new Grant(credentials.user(), hash.encoded()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The users may have been replaced while the hash was worked out. */
+  private synchronized Optional<Rights> admit(String pair, Grant grant) {
+    if (!holds(grant)) {
       return Optional.empty();
     }
-    synchronized (this) {
-      passed.put(pair, user.rights());
-    }
-    return Optional.of(user.rights());
+    passed.put(pair, grant);
+    return Optional.ofNullable(users.rightsOf(grant.user()));
+  }
+
+  private boolean holds(Grant grant) {
+    return users.passwordsOf(grant.user()).stream()
+        .anyMatch(hash -> hash.encoded().equals(grant.hash()));
+  }
+
+  private boolean holds(Holder holder) {
+    Rights now = users.rightsOf(holder.user());
+    return now != null && now.include(holder.rights());
   }
 
   /** Keyed by a secret, so the time that a look-up takes says nothing about a password. */

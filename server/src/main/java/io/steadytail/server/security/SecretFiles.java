@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 
 /** Files that only their owner can read. */
 public final class SecretFiles {
@@ -22,6 +23,16 @@ public final class SecretFiles {
   /** The first line of a file. */
   public static String readPassword(Path file) throws IOException {
     return Files.readString(file).lines().findFirst().orElse("");
+  }
+
+  /** The first two lines that are not empty. */
+  static List<String> readPasswords(Path file) throws IOException {
+    List<String> lines =
+        Files.readString(file).lines().filter(line -> !line.isEmpty()).limit(2).toList();
+    if (lines.isEmpty()) {
+      throw new IOException(file + " holds no password");
+    }
+    return lines;
   }
 
   public static String newPassword() {

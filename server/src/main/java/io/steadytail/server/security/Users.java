@@ -11,12 +11,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The users file. Each line has a name, then read, write or admin, then a password's hash. */
+/**
+ * The users file. Each line has a name, then read, write or admin, then a password's hash. During a
+ * change of password the old one's follows.
+ */
 public final class Users {
   /** A user never has {@link Rights#NODE}: only a certificate proves that. */
-  record User(Rights rights, PasswordHash password) {}
+  private record User(Rights rights, List<PasswordHash> passwords) {}
+
+  /** Which of a user's passwords a text is. */
+  public enum Match {
+    CURRENT,
+    OLD,
+    NEITHER
+  }
 
   private final Map<String, User> byName = new TreeMap<>();
 
@@ -35,10 +46,10 @@ public final class Users {
   }
 
   /** One writer. It is also {@code default}, for clients that send a password and no name. */
-  static Users only(Credentials credentials) {
+  static Users only(String name, List<String> passwords) {
     var users = new Users();
-    var user = new User(Rights.WRITE, PasswordHash.of(credentials.password()));
-    users.byName.put(credentials.user(), user);
+    var user = new User(Rights.WRITE, passwords.stream().map(PasswordHash::of).toList());
+    users.byName.put(name, user);
     users.byName.put("default", user);
     return users;
   }
@@ -48,16 +59,18 @@ public final class Users {
       return;
     }
     String[] fields = line.split("\\s+", -1);
-    if (fields.length != 3) {
+    if (fields.length != 3 && fields.length != 4) {
       throw new IllegalArgumentException("expected a name, rights and a password's hash");
     }
-    var user = new User(rightsNamed(fields[1]), PasswordHash.parse(fields[2]));
+    var user =
+        new User(
+            rightsNamed(fields[1]), Stream.of(fields).skip(2).map(PasswordHash::parse).toList());
     if (byName.put(fields[0], user) != null) {
       throw new IllegalArgumentException("this user has an earlier line too");
     }
   }
 
-  /** Adds a user, or replaces one's rights and password. */
+  /** Adds a user, or changes one. A password that is replaced becomes the old one. */
   public void put(String name, String rights, String password) {
     if (!name.matches("[\\w.@-]{1,64}")) {
       throw new IllegalArgumentException("a user's name is up to 64 letters, digits and ._@-");
@@ -66,7 +79,51 @@ public final class Users {
     if (bytes < 8 || bytes > Credentials.MAX_BYTES) {
       throw new IllegalArgumentException("a password has 8 to " + Credentials.MAX_BYTES + " bytes");
     }
-    byName.put(name, new User(rightsNamed(rights), PasswordHash.of(password)));
+    Rights given = rightsNamed(rights);
+    User before = byName.get(name);
+    List<PasswordHash> passwords =
+        before == null
+            ? List.of(PasswordHash.of(password))
+            : switch (match(name, password)) {
+              case CURRENT -> before.passwords();
+              case OLD -> before.passwords().reversed();
+              case NEITHER -> List.of(PasswordHash.of(password), before.passwords().getFirst());
+            };
+    byName.put(name, new User(given, passwords));
+  }
+
+  public Match match(String name, String password) {
+    List<PasswordHash> passwords = passwordsOf(name);
+    for (int i = 0; i < passwords.size(); i++) {
+      if (passwords.get(i).matches(password)) {
+        return i == 0 ? Match.CURRENT : Match.OLD;
+      }
+    }
+    return Match.NEITHER;
+  }
+
+  public boolean hasOldPassword(String name) {
+    return passwordsOf(name).size() > 1;
+  }
+
+  public void retireOldPassword(String name) {
+    byName.computeIfPresent(
+        name, (_, user) -> new User(user.rights(), user.passwords().subList(0, 1)));
+  }
+
+  /** Null if there is no such user. */
+  public @Nullable Rights rightsOf(String name) {
+    User user = byName.get(name);
+    return user == null ? null : user.rights();
+  }
+
+  List<PasswordHash> passwordsOf(String name) {
+    User user = byName.get(name);
+    return user == null ? List.of() : user.passwords();
+  }
+
+  boolean isEmpty() {
+    return byName.isEmpty();
   }
 
   public boolean remove(String name) {
@@ -78,16 +135,14 @@ public final class Users {
     byName.forEach(
         (name, user) -> {
           String rights = user.rights().name().toLowerCase(Locale.ROOT);
-          text.append(String.join(" ", name, rights, user.password().encoded())).append('\n');
+          text.append(name).append(' ').append(rights);
+          user.passwords().forEach(hash -> text.append(' ').append(hash.encoded()));
+          text.append('\n');
         });
     SecretFiles.write(file, text.toString());
   }
 
-  @Nullable User named(String name) {
-    return byName.get(name);
-  }
-
-  private static Rights rightsNamed(String name) {
+  public static Rights rightsNamed(String name) {
     return switch (name) {
       case "read" -> Rights.READ;
       case "write" -> Rights.WRITE;

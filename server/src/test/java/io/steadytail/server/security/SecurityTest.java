@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,7 +43,8 @@ class SecurityTest {
     var right = new Credentials("matcher", "the new password");
     var old = new Credentials("matcher", "the old password");
     var hashes = new ArrayDeque<Runnable>();
-    var check = new PasswordCheck(Users.only(right), null, hashes::add);
+    var check =
+        new PasswordCheck(Users.only(right.user(), List.of(right.password())), null, hashes::add);
 
     var early = Stream.generate(() -> check.authenticate(old)).limit(400).toList();
     assertThat(hashes).hasSize(1);
@@ -54,6 +56,47 @@ class SecurityTest {
 
     assertThat(welcome.resultNow()).contains(Rights.WRITE);
     assertThat(Stream.concat(early.stream(), late.stream())).allMatch(no -> no.join().isEmpty());
+  }
+
+  @Test
+  void replacedUsersOverruleRememberedVerdictsAndChecksUnderWay() {
+    var old = new Credentials("matcher", "the old password");
+    var fresh = new Credentials("matcher", "the new password");
+    var hashes = new ArrayDeque<Runnable>();
+    var check =
+        new PasswordCheck(Users.only("matcher", List.of(old.password())), null, hashes::add);
+    var passed = check.authenticate(old);
+    var refused = check.authenticate(fresh);
+    hashes.remove().run();
+    hashes.remove().run();
+    assertThat(passed.join()).isPresent();
+    assertThat(refused.join()).isEmpty();
+    var underWay = check.authenticate(new Credentials("default", old.password()));
+
+    check.replace(Users.only("matcher", List.of(fresh.password())));
+    var later = Stream.of(old, fresh).map(check::authenticate).toList();
+    hashes.forEach(Runnable::run);
+    assertThat(underWay.join()).isEmpty();
+    assertThat(later.getFirst().join()).isEmpty();
+    assertThat(later.getLast().join()).isPresent();
+  }
+
+  @Test
+  void aSignInStandsUntilItsRightsAreTakenAwayAndNotAgainAfter() {
+    var check = new PasswordCheck(matcher("write"), null);
+    var standing = check.standing("matcher", Rights.WRITE);
+    check.replace(matcher("admin"));
+    assertThat(standing.getAsBoolean()).isTrue();
+    check.replace(matcher("read"));
+    assertThat(check.standing("matcher", Rights.WRITE).getAsBoolean()).isFalse();
+    check.replace(matcher("write"));
+    assertThat(standing.getAsBoolean()).isFalse();
+  }
+
+  private static Users matcher(String rights) {
+    var users = new Users();
+    users.put("matcher", rights, "open sesame");
+    return users;
   }
 
   @Test

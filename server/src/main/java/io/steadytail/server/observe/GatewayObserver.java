@@ -1,0 +1,119 @@
+package io.steadytail.server.observe;
+
+import static io.steadytail.server.observe.HttpPort.ANSWER_SECONDS;
+import static io.steadytail.server.observe.HttpPort.TEXT;
+import static io.steadytail.server.observe.HttpPort.send;
+import static io.steadytail.server.observe.Snapshots.by;
+import static io.steadytail.server.observe.Snapshots.one;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.steadytail.client.Lane;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.server.security.Security;
+import io.steadytail.transport.Listener;
+import io.steadytail.transport.Tls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a gateway's HTTP port. */
+public final class GatewayObserver {
+  private static final int PROBES = 8;
+
+  private final SteadytailClient client;
+  private final Listener listener;
+  private final SlowLog slowLog;
+  private final HttpPort http;
+
+  private record LaneView(long mapVersion, List<Integer> nodesDown) {}
+
+  /** {@code dialling} is what the gateway trusts nodes by. */
+  public GatewayObserver(
+      InetSocketAddress address,
+      SteadytailClient client,
+      Listener listener,
+      SlowLog slowLog,
+      Security security,
+      @Nullable Tls dialling)
+      throws IOException {
+    this.client = client;
+    this.listener = listener;
+    this.slowLog = slowLog;
+    http = new HttpPort(address);
+    http.export(this::metrics);
+    http.export(() -> SecurityMetrics.of(security, dialling));
+    http.serve(this::route);
+  }
+
+  public int port() {
+    return http.port();
+  }
+
+  private void route(HttpExchange exchange) throws IOException {
+    switch (HttpPort.routeOf(exchange)) {
+      case "GET /metrics" -> http.sendMetrics(exchange);
+      case "GET /health" ->
+          send(exchange, 200, TEXT, "the gateway's " + views().size() + " loops are running\n");
+      case "GET /ready" -> HttpPort.sendReadiness(exchange, unready());
+      default -> send(exchange, 404, TEXT, "try GET /metrics, /health or /ready\n");
+    }
+  }
+
+  /**
+   * One key that it can read is enough. Every gateway lacks the same keys when two nodes are down,
+   * and taking them all out of service would lose the other keys too.
+   */
+  private @Nullable String unready() {
+    List<CompletableFuture<String>> failures =
+        IntStream.range(0, PROBES)
+            .mapToObj(i -> client.getAsync(("steadytail:ready:" + i).getBytes(US_ASCII)))
+            .map(
+                read ->
+                    read.handle((_, failure) -> failure == null ? "" : "" + failure.getMessage()))
+            .map(read -> read.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS))
+            .toList();
+    return failures.stream().anyMatch(failure -> failure.join().isEmpty())
+        ? null
+        : "it can read no key: " + failures.getFirst().join();
+  }
+
+  private MetricSnapshots metrics() {
+    List<LaneView> views = views();
+    var all = new Snapshots();
+    all.counter("gateway_events", "What the gateway has done", by("event", client.stats().asMap()));
+    all.counter(
+        "gateway_slow_commands", "Commands that went into the slow log", one(slowLog.total()));
+    all.gauge("gateway_connections", "Clients' connections", one(listener.connections()));
+    all.gauge(
+        "gateway_nodes_down",
+        "Nodes that it has lost touch with",
+        one(views.stream().flatMap(view -> view.nodesDown().stream()).distinct().count()));
+    all.gauge(
+        "gateway_map_version", "The newest map that it has", one(views.getFirst().mapVersion()));
+    return all.build();
+  }
+
+  private List<LaneView> views() {
+    return client.lanes().stream()
+        .map(lane -> CompletableFuture.supplyAsync(() -> viewOf(lane), lane.loop()::execute))
+        .map(view -> view.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS).join())
+        .toList();
+  }
+
+  private static LaneView viewOf(Lane lane) {
+    ClusterMap map = requireNonNull(lane.maps().current());
+    return new LaneView(
+        map.version(),
+        map.present().stream().map(Member::id).filter(lane.coordinator()::seemsDown).toList());
+  }
+}

@@ -1,0 +1,168 @@
+package io.steadytail.transport;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reading of a process's PEM files.
+ *
+ * @param accepting null for a client
+ * @param chain its own certificates, if it has any
+ */
+record TlsContexts(
+    SslContext dialling,
+    @Nullable SslContext accepting,
+    List<X509Certificate> authorities,
+    List<X509Certificate> chain) {
+  private static final Pattern PEM_CERTIFICATE =
+      Pattern.compile("-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----");
+
+  static TlsContexts trusting(Path authority) throws IOException {
+    List<X509Certificate> trusted = certificatesIn(authority);
+    return new TlsContexts(build(forDialling(), trusted), null, trusted, List.of());
+  }
+
+  static TlsContexts serving(Path authority, Path certificate, Path key) throws IOException {
+    List<X509Certificate> trusted = certificatesIn(authority);
+    var server = SslContextBuilder.forServer(certificate.toFile(), key.toFile());
+    return new TlsContexts(
+        build(forDialling().keyManager(certificate.toFile(), key.toFile()), trusted),
+        build(server.clientAuth(ClientAuth.OPTIONAL), trusted),
+        trusted,
+        certificatesIn(certificate));
+  }
+
+  /** Finds a wrong key, host or authority, or an expired certificate, before puzzled peers do. */
+  TlsContexts checkedAsNodeAt(String host) throws SSLException {
+    String problem = dialSelf(dialling, host, true);
+    if (problem != null) {
+      throw new SSLException(
+          "the certificate, key and authority don't work for a node at " + host + ": " + problem);
+    }
+    return this;
+  }
+
+  /** For a server that knows neither its clients' authority nor the name that they dial. */
+  TlsContexts checkedAsServer() throws SSLException {
+    var credulous =
+        SslContextBuilder.forClient()
+            .endpointIdentificationAlgorithm(null)
+            .trustManager(InsecureTrustManagerFactory.INSTANCE);
+    String problem = dialSelf(credulous.build(), "localhost", false);
+    try {
+      chain.getFirst().checkValidity();
+    } catch (CertificateException untimely) {
+      problem = "it is not valid now: " + untimely.getMessage();
+    }
+    if (problem != null) {
+      throw new SSLException("the certificate and key don't work: " + problem);
+    }
+    return this;
+  }
+
+  boolean trustsDialler(List<X509Certificate> shown) {
+    try {
+      var store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (int i = 0; i < authorities.size(); i++) {
+        store.setCertificateEntry("" + i, authorities.get(i));
+      }
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      ((X509TrustManager) factory.getTrustManagers()[0])
+          .checkClientTrusted(
+              shown.toArray(X509Certificate[]::new),
+              shown.getFirst().getPublicKey().getAlgorithm());
+      return true;
+    } catch (CertificateException untrusted) {
+      return false;
+    } catch (GeneralSecurityException | IOException cause) {
+      throw new IllegalStateException("every JDK can check certificates", cause);
+    }
+  }
+
+  /** Shakes hands in memory, and says what went wrong. */
+  private @Nullable String dialSelf(SslContext dialler, String host, boolean asNode) {
+    var near = new EmbeddedChannel(dialler.newHandler(ByteBufAllocator.DEFAULT, host, 1));
+    var far = new EmbeddedChannel(requireNonNull(accepting).newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (pass(near, far) || pass(far, near)) {
+        near.runPendingTasks();
+      }
+      return !asNode || (Tls.peerIsNode(near) && Tls.peerIsNode(far))
+          ? null
+          : "it needs OU=" + Tls.NODE_UNIT + " in its subject, and both server and client use";
+    } catch (DecoderException failure) {
+      return String.valueOf(requireNonNullElse(failure.getCause(), failure).getMessage());
+    } finally {
+      for (EmbeddedChannel end : List.of(near, far)) {
+        end.pipeline().removeFirst();
+        end.releaseOutbound();
+      }
+    }
+  }
+
+  private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
+    Object bytes = from.readOutbound();
+    if (bytes != null) {
+      to.writeInbound(bytes);
+    }
+    return bytes != null;
+  }
+
+  /** Netty checks the host by default too, but a system property can turn that off. */
+  private static SslContextBuilder forDialling() {
+    return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+  }
+
+  private static SslContext build(SslContextBuilder builder, List<X509Certificate> authorities)
+      throws SSLException {
+    return builder.trustManager(authorities).protocols("TLSv1.3", "TLSv1.2").build();
+  }
+
+  private static List<X509Certificate> certificatesIn(Path file) throws IOException {
+    // A file may hold a key beside its certificates, which the JDK's parser would refuse.
+    String pem = Files.readString(file, ISO_8859_1);
+    List<X509Certificate> found = new ArrayList<>();
+    try {
+      for (Matcher block = PEM_CERTIFICATE.matcher(pem); block.find(); ) {
+        var bytes = new ByteArrayInputStream(block.group().getBytes(ISO_8859_1));
+        found.add(
+            (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(bytes));
+      }
+    } catch (CertificateException unreadable) {
+      throw new SSLException(
+          file + " holds a damaged certificate: " + unreadable.getMessage(), unreadable);
+    }
+    if (found.isEmpty()) {
+      throw new SSLException(file + " holds no certificate in PEM form");
+    }
+    return found;
+  }
+}
