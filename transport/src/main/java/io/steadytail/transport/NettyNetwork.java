@@ -32,6 +32,9 @@ public final class NettyNetwork implements Network {
   /** The replies to so many fit the buffer that Linux grants a socket by default. */
   private static final int DATAGRAM_REQUESTS_PER_TURN = 128;
 
+  /** Under trial, see journal/fleet.md: mixed, datagrams, trunk or streams. */
+  static final String WHILE_PACED = System.getProperty("steadytail.paced", "mixed");
+
   private final NettyLoop loop;
   private final List<Codec> codecList;
   private final Codecs codecs;
@@ -200,6 +203,9 @@ public final class NettyNetwork implements Network {
     if (turn != loop.turn()) {
       turn = loop.turn();
       askedInTurn = 0;
+    }
+    if (longGapNanos() > 0 && !WHILE_PACED.equals("mixed")) {
+      return !WHILE_PACED.equals("trunk");
     }
     return ++askedInTurn <= DATAGRAM_REQUESTS_PER_TURN;
   }

@@ -56,6 +56,9 @@ final class ShardLink implements Link {
       trunk.onDatagramSent();
       return true;
     }
+    if (NettyNetwork.WHILE_PACED.equals("trunk")) {
+      trunk.onDatagramSent();
+    }
     return trunk.send(to.lane(), message);
   }
 
@@ -112,7 +115,8 @@ final class ShardLink implements Link {
 
   void tick() {
     ticks++;
-    boolean wanted = need.tick();
+    boolean wanted =
+        need.tick() || (NettyNetwork.WHILE_PACED.equals("streams") && network.longGapNanos() > 0);
     if (!up) {
       if (ticks % TICKS_BETWEEN_WISHES == 0) {
         trunk.open(to.lane());
