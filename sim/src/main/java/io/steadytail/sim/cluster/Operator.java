@@ -9,6 +9,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Operator {
   private final SimLoop loop;
   private final Network network;
   private final List<SimNode> condemned = new ArrayList<>();
+  private final List<SimNetwork.Filter> lastingCuts = new ArrayList<>();
   private int openCommands;
   private int openRemovals;
 
@@ -95,13 +97,21 @@ public final class Operator {
       if (openRemovals == 0
           && cluster.mayHaveForgotten()
           && (node.isRetired()
+              || SimCluster.lingers(node)
               || (condemned.contains(node) && !cluster.map().equals(node.map())))) {
         remove(node);
       }
     }
   }
 
+  /** A cut that outlasts the faults, unless a loss must be accepted. */
+  public void mendBeforeAnyLoss(SimNetwork.Filter cut) {
+    lastingCuts.add(cut);
+  }
+
+  /** The command names the nodes that don't answer, so that their copies can be used. */
   public void acceptLoss(List<SimNode> nodes) {
+    lastingCuts.forEach(cluster.network()::removeFilter);
     insist(
         "accept-loss " + nodes,
         () -> admin().acceptLoss(nodes.stream().map(this::nameOf).toList()));

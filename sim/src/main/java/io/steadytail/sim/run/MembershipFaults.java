@@ -68,6 +68,7 @@ final class MembershipFaults {
       chaos.note("removal of a live node", node);
       SimNetwork.Filter exile = controlCut(node);
       cluster.network().addFilter(exile);
+      cluster.operator().mendBeforeAnyLoss(exile);
       chaos.repeat(
           1000,
           () -> {
