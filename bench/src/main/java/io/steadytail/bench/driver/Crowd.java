@@ -36,9 +36,10 @@ final class Crowd implements Target {
             IntStream.range(0, threads)
                 .mapToObj(i -> new NettyLoop("crowd-" + i, Steadytail::halt))
                 .toList());
+    List<Ticks> ticks = crowd.loops.stream().map(Ticks::new).toList();
     for (int i = 0; i < clients; i++) {
       NettyLoop loop = crowd.loops.get(i % threads);
-      crowd.members.add(new Member(loop::execute, LodgedClient.connect(loop, settings)));
+      crowd.members.add(new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings)));
     }
     return crowd;
   }
