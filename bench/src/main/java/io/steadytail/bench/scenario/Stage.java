@@ -93,7 +93,7 @@ public final class Stage implements AutoCloseable {
     versus.ifPresent(other -> other.turn(second));
     return poller == null
         ? new Sample(List.of(), List.of(), Map.of())
-        : poller.poll(second, target.counters());
+        : poller.pollInTurn(second, target.counters());
   }
 
   boolean isRival() {

@@ -15,13 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.locks.LockSupport;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Asks all nodes for their figures, and keeps the raw answers in a file. */
 public final class Poller implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMillis(800);
+  private static final long TURN_MILLIS = 30;
 
   private final Rig rig;
   private final SteadytailNodes nodes;
@@ -41,8 +42,26 @@ public final class Poller implements AutoCloseable {
     carried = new double[pids.length][];
   }
 
-  public synchronized Sample poll(int second, Map<String, Long> client) throws IOException {
-    var answers = IntStream.range(0, pids.length).mapToObj(this::ask).toList();
+  /** Asks all nodes at once. */
+  public Sample poll(int second, Map<String, Long> client) throws IOException {
+    return poll(second, client, 0);
+  }
+
+  /**
+   * Asks one node after another, as a scraper does. An answer takes a node milliseconds of CPU, and
+   * no hedge can hide what all replicas do at once.
+   */
+  public Sample pollInTurn(int second, Map<String, Long> client) throws IOException {
+    return poll(second, client, TURN_MILLIS);
+  }
+
+  private synchronized Sample poll(int second, Map<String, Long> client, long apartMillis)
+      throws IOException {
+    List<CompletableFuture<Optional<ObjectNode>>> answers = new ArrayList<>();
+    for (int node = 0; node < pids.length; node++) {
+      LockSupport.parkNanos(node == 0 ? 0 : apartMillis * 1_000_000);
+      answers.add(ask(node));
+    }
     List<Boolean> answered = new ArrayList<>();
     for (int node = 0; node < pids.length; node++) {
       Optional<ObjectNode> stats = answers.get(node).join();
