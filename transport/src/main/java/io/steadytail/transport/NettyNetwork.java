@@ -32,9 +32,6 @@ public final class NettyNetwork implements Network {
   /** The replies to so many fit the buffer that Linux grants a socket by default. */
   private static final int DATAGRAM_REQUESTS_PER_TURN = 128;
 
-  /** Under trial, see journal/fleet.md: mixed, datagrams, trunk or streams. */
-  static final String WHILE_PACED = System.getProperty("steadytail.paced", "mixed");
-
   private final NettyLoop loop;
   private final List<Codec> codecList;
   private final Codecs codecs;
@@ -199,15 +196,16 @@ public final class NettyNetwork implements Network {
     return socket;
   }
 
+  /**
+   * A paced loop's turns are long, but it is idle while the replies come. And what overflowed to
+   * the trunks would double the packets that it is short of.
+   */
   boolean mayAskByDatagram() {
     if (turn != loop.turn()) {
       turn = loop.turn();
       askedInTurn = 0;
     }
-    if (longGapNanos() > 0 && !WHILE_PACED.equals("mixed")) {
-      return !WHILE_PACED.equals("trunk");
-    }
-    return ++askedInTurn <= DATAGRAM_REQUESTS_PER_TURN;
+    return ++askedInTurn <= DATAGRAM_REQUESTS_PER_TURN || longGapNanos() > 0;
   }
 
   /** Takes over a connection that has moved to this loop. One that comes too early dials again. */

@@ -56,9 +56,6 @@ final class ShardLink implements Link {
       trunk.onDatagramSent();
       return true;
     }
-    if (NettyNetwork.WHILE_PACED.equals("trunk")) {
-      trunk.onDatagramSent();
-    }
     return trunk.send(to.lane(), message);
   }
 
@@ -115,8 +112,7 @@ final class ShardLink implements Link {
 
   void tick() {
     ticks++;
-    boolean wanted =
-        need.tick() || (NettyNetwork.WHILE_PACED.equals("streams") && network.longGapNanos() > 0);
+    boolean wanted = need.tick();
     if (!up) {
       if (ticks % TICKS_BETWEEN_WISHES == 0) {
         trunk.open(to.lane());
