@@ -85,6 +85,7 @@ public final class Coordinator implements Operations {
         context, Sizes.checkKey(key), null, Expiry.NEVER, background, deadlineNanos, outcome);
   }
 
+  @Override
   public void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
     changes.change(Sizes.checkKey(key), Sizes.checkCommands(commands), deadlineNanos, outcome);

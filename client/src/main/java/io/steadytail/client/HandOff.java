@@ -1,5 +1,8 @@
 package io.steadytail.client;
 
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +74,22 @@ record HandOff(Lanes lanes, boolean background, boolean blocks) implements Opera
         deadlineNanos,
         heard,
         () -> lane.coordinator(background).delete(key, deadlineNanos, heard));
+  }
+
+  @Override
+  public void change(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
+    List<Command> own = Sizes.checkCommands(List.copyOf(commands));
+    Lane lane = lanes.of(Sizes.checkKey(key));
+    var heard = heardOn(lane, outcome);
+    submit(
+        lane,
+        key,
+        1,
+        (int) Commands.bytes(own),
+        deadlineNanos,
+        heard,
+        () -> lane.coordinator(background).change(key, own, deadlineNanos, heard));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.steadytail.client;
 
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,13 @@ public interface Operations {
 
   /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
   void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome);
+
+  /**
+   * Runs commands on one key, in order and at one instant, and succeeds with an answer for each.
+   * The commands' and the answers' arrays stay shared after it has ended.
+   */
+  void change(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome);
 
   /** Lists about {@code count} keys. A whole scan starts and ends at cursor zero. */
   void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome);

@@ -4,6 +4,9 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Command.When;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each operation on one key is linearizable, and ends within its timeout. It fails with a {@link
  * RefusedException} or a {@link ForbiddenException} if it was not applied, and with an {@link
- * UncertainException} if it may have been.
+ * UncertainException} if it may have been. A conditional write applies at most once, and fails with
+ * a {@link WrongValueException} if it does not suit the key's value.
  *
  * <p>Futures complete on the client's threads. What is chained to them should not block: other
  * calls then wait for up to 100 ms, or two fifths of the shortest timeout in use. An array must not
@@ -130,6 +134,120 @@ public final class SteadytailClient implements AutoCloseable {
     return promise.future;
   }
 
+  /** Puts the value only if the key is absent, and returns whether it did. */
+  public boolean putIfAbsent(byte[] key, byte[] value, Expiry expiry) {
+    return await(view -> view.putIfAbsentAsync(key, value, expiry));
+  }
+
+  public CompletableFuture<Boolean> putIfAbsentAsync(byte[] key, byte[] value, Expiry expiry) {
+    return apply(
+        key, Conditionals.put(value, Expiry.lifeOf(expiry), When.ABSENT, false), Answer::isDone);
+  }
+
+  /** Puts the value only if the key exists, and returns whether it did. */
+  public boolean putIfPresent(byte[] key, byte[] value, Expiry expiry) {
+    return await(view -> view.putIfPresentAsync(key, value, expiry));
+  }
+
+  public CompletableFuture<Boolean> putIfPresentAsync(byte[] key, byte[] value, Expiry expiry) {
+    return apply(
+        key, Conditionals.put(value, Expiry.lifeOf(expiry), When.PRESENT, false), Answer::isDone);
+  }
+
+  /** Puts the value only if the key has the expected one, where null means absent. */
+  public boolean compareAndSet(
+      byte[] key, byte @Nullable [] expected, byte[] value, Expiry expiry) {
+    return await(view -> view.compareAndSetAsync(key, expected, value, expiry));
+  }
+
+  public CompletableFuture<Boolean> compareAndSetAsync(
+      byte[] key, byte @Nullable [] expected, byte[] value, Expiry expiry) {
+    return apply(key, Conditionals.swap(expected, value, Expiry.lifeOf(expiry)), Answer::isDone);
+  }
+
+  /** Deletes the key only if it has the expected value, and returns whether it did. */
+  public boolean compareAndDelete(byte[] key, byte[] expected) {
+    return await(view -> view.compareAndDeleteAsync(key, expected));
+  }
+
+  public CompletableFuture<Boolean> compareAndDeleteAsync(byte[] key, byte[] expected) {
+    return apply(key, new Command.Delete(expected.clone(), false), Answer::isDone);
+  }
+
+  /** Puts the value, and returns the one that it replaced, or null. */
+  public byte @Nullable [] getAndPut(byte[] key, byte[] value, Expiry expiry) {
+    return this.<byte @Nullable []>await(view -> view.getAndPutAsync(key, value, expiry));
+  }
+
+  public CompletableFuture<byte @Nullable []> getAndPutAsync(
+      byte[] key, byte[] value, Expiry expiry) {
+    return this.<byte @Nullable []>apply(
+        key,
+        Conditionals.put(value, Expiry.lifeOf(expiry), When.ALWAYS, true),
+        Conditionals::oldValue);
+  }
+
+  /** Deletes the key, and returns its value, or null. Only one of racing callers gets it. */
+  public byte @Nullable [] getAndDelete(byte[] key) {
+    return this.<byte @Nullable []>await(view -> view.getAndDeleteAsync(key));
+  }
+
+  public CompletableFuture<byte @Nullable []> getAndDeleteAsync(byte[] key) {
+    return this.<byte @Nullable []>apply(
+        key, new Command.Delete(null, true), Conditionals::oldValue);
+  }
+
+  /** Gives the key another expiry, and returns its value, or null if it is absent. */
+  public byte @Nullable [] getAndExpire(byte[] key, Expiry expiry) {
+    return this.<byte @Nullable []>await(view -> view.getAndExpireAsync(key, expiry));
+  }
+
+  public CompletableFuture<byte @Nullable []> getAndExpireAsync(byte[] key, Expiry expiry) {
+    return this.<byte @Nullable []>apply(
+        key, new Command.Expire(Expiry.lifeOf(expiry), 0, true), Conditionals::oldValue);
+  }
+
+  /** Gives the key another expiry, and returns whether it exists. */
+  public boolean expire(byte[] key, Expiry expiry) {
+    return await(view -> view.expireAsync(key, expiry));
+  }
+
+  public CompletableFuture<Boolean> expireAsync(byte[] key, Expiry expiry) {
+    return apply(key, new Command.Expire(Expiry.lifeOf(expiry), 0, false), Answer::isDone);
+  }
+
+  /** Adds to an integer in decimal digits, or to zero if absent, and returns the sum. */
+  public long increment(byte[] key, long amount) {
+    return await(view -> view.incrementAsync(key, amount));
+  }
+
+  public CompletableFuture<Long> incrementAsync(byte[] key, long amount) {
+    return apply(key, new Command.Add(amount), Conditionals::sum);
+  }
+
+  /** Adds bytes to the end of the value, and returns its new length. */
+  public int append(byte[] key, byte[] suffix) {
+    return await(view -> view.appendAsync(key, suffix));
+  }
+
+  public CompletableFuture<Integer> appendAsync(byte[] key, byte[] suffix) {
+    return apply(key, new Command.Append(suffix.clone()), answer -> answer.after().valueBytes());
+  }
+
+  /**
+   * Runs commands on one key, in order and at one instant, and returns an answer for each. Nobody
+   * may change the commands' or the answers' arrays, even afterwards.
+   */
+  public List<Answer> change(byte[] key, List<Command> commands) {
+    return await(view -> view.changeAsync(key, commands));
+  }
+
+  public CompletableFuture<List<Answer>> changeAsync(byte[] key, List<Command> commands) {
+    var promise = new Promise<List<Answer>, List<Answer>>(answers -> answers);
+    operations.change(key, commands, deadline(), promise);
+    return promise.future;
+  }
+
   /**
    * Lists about {@code count} keys, and maybe none. A scan starts at cursor zero and ends when it
    * is given zero again. It lists once each key that exists from its start to its end.
@@ -170,6 +288,15 @@ public final class SteadytailClient implements AutoCloseable {
     operations.lanes().close();
   }
 
+  private <R extends @Nullable Object> CompletableFuture<R> apply(
+      byte[] key, Command command, Function<Answer, R> convert) {
+    var promise =
+        new Promise<List<Answer>, R>(
+            answers -> convert.apply(Conditionals.checked(answers.getFirst())));
+    operations.change(key, List.of(command), deadline(), promise);
+    return promise.future;
+  }
+
   private long deadline() {
     return System.nanoTime() + timeoutNanos;
   }
@@ -187,7 +314,9 @@ public final class SteadytailClient implements AutoCloseable {
       if (wrapped.getCause() instanceof SteadytailException failure) {
         throw failure.traceHere();
       }
-      throw wrapped;
+      throw wrapped.getCause() instanceof WrongValueException wrong
+          ? new WrongValueException(Objects.requireNonNull(wrong.getMessage()))
+          : wrapped;
     }
   }
 
@@ -202,7 +331,11 @@ public final class SteadytailClient implements AutoCloseable {
 
     @Override
     public void succeeded(T result) {
-      future.complete(convert.apply(result));
+      try {
+        future.complete(convert.apply(result));
+      } catch (WrongValueException wrong) {
+        future.completeExceptionally(wrong);
+      }
     }
 
     @Override
