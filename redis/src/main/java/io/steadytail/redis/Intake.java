@@ -55,7 +55,7 @@ final class Intake {
   /** All that it holds besides. */
   long queuedBytes() {
     long command = next == null ? parser.heldBytes() : next.heldBytes();
-    return backlog.heldBytes() + Math.max(0, command - grantedBytes);
+    return backlog.heldBytes() + session.heldBytes() + Math.max(0, command - grantedBytes);
   }
 
   /** Adds commands while the pipeline and the loop have room for them. */
@@ -84,6 +84,7 @@ final class Intake {
    */
   boolean refuse(String error) {
     Resp refusal = Resp.error(error);
+    session.abortTransaction(refusal);
     long until = backlog.heldBytes() - REFUSED_AT_ONCE_BYTES;
     while (hasRequests() && backlog.heldBytes() > until && !session.hasEnded()) {
       if (pipeline.awaitsSession()) {
@@ -153,7 +154,7 @@ final class Intake {
   private Call plan(Request request) {
     return switch (request) {
       case Request.Words(byte[][] words) -> session.plan(words);
-      case Request.TooLarge(String error) -> Call.answered(Resp.error(error));
+      case Request.TooLarge(String error) -> session.reject(Resp.error(error));
       case Request.Malformed(String error) -> {
         session.end();
         yield Call.answered(Resp.error(error));

@@ -6,6 +6,10 @@ import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations;
 import io.steadytail.client.quorum.ScanCursor;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.map.Slots;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +67,24 @@ final class MemoryOperations implements Operations {
   @Override
   public void delete(byte[] key, long deadline, Outcome<Boolean> outcome) {
     later(text(key), outcome, () -> outcome.succeeded(values.remove(text(key)) != null));
+  }
+
+  @Override
+  public void change(
+      byte[] key, List<Command> commands, long deadline, Outcome<List<Answer>> outcome) {
+    Failure failure = writeFailures.get(text(key));
+    if (failure != null) {
+      outcome.failed(failure, "injected");
+      return;
+    }
+    later(
+        text(key),
+        outcome,
+        () -> {
+          var applied = Commands.apply(commands, Content.of(values.get(text(key)), 0), 0);
+          values.compute(text(key), (_, _) -> applied.result().value());
+          outcome.succeeded(applied.answers());
+        });
   }
 
   @Override

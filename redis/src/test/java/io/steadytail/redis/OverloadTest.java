@@ -61,14 +61,14 @@ class OverloadTest {
   }
 
   @Test
-  void aRefusedWriteIsNotAppliedAndATransactionStaysRefused() throws Exception {
+  void aRefusedWriteIsNotAppliedAndATransactionStaysOpen() throws Exception {
     flood(20, "GET slow\r\n".repeat(500));
     awaitRefusal("GET quick");
     assertThat(client.pipeline("GET a", "SET b 1", "PING", "MULTI"))
         .map(reply -> reply.split(" ", 2)[0])
         .containsExactly("$-1", "-TRYAGAIN", "+PONG", "+OK");
     server.onLoop(() -> server.store.hold(false));
-    assertThat(client.call("SET", "c", "1")).contains("no transactions");
+    assertThat(client.call("SET", "c", "1")).isEqualTo("+QUEUED");
     assertThat(server.store.values).isEmpty();
   }
 

@@ -118,10 +118,10 @@ class PipeliningTest {
   }
 
   @Test
-  void nothingInATransactionIsApplied() throws IOException {
-    assertThat(client.pipeline("MULTI", "SET a 1", "EXEC", "GET a"))
+  void nothingInATransactionAcrossKeysIsApplied() throws IOException {
+    assertThat(client.pipeline("MULTI", "SET a 1", "SET b 1", "EXEC", "GET a"))
         .map(reply -> reply.split(" ", 2)[0])
-        .containsExactly("+OK", "-ERR", "-EXECABORT", "$-1");
+        .containsExactly("+OK", "+QUEUED", "-ERR", "-EXECABORT", "$-1");
   }
 
   @Test

@@ -19,10 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Every command that has a name here, including those that are refused with a reason. */
 public final class CommandTable {
-  private static final String READ_MODIFY_WRITE =
-      """
-      append copy decr decrby expire expireat getdel getex getset incr incrby incrbyfloat msetnx
-      persist pexpire pexpireat rename renamenx setbit setnx setrange watch""";
+  private static final List<String> UNSUPPORTED_WRITES =
+      List.of("copy", "msetnx", "rename", "renamenx", "setbit", "setrange", "watch");
 
   private final Map<String, Command> byName = new LinkedHashMap<>();
   private final Resp described;
@@ -51,6 +49,24 @@ public final class CommandTable {
     write("del", -2, Keys.ALL, WriteCommands::delete);
     write("unlink", -2, Keys.ALL, WriteCommands::delete);
 
+    write("setnx", 3, Keys.FIRST, ChangeCommands::setIfAbsent);
+    write("getset", 3, Keys.FIRST, ChangeCommands::getAndSet);
+    write("getdel", 2, Keys.FIRST, ChangeCommands::getAndDelete);
+    write("getex", -2, Keys.FIRST, ChangeCommands::getAndExpire);
+    write("delifeq", 3, Keys.FIRST, ChangeCommands::deleteIfEqual);
+    write("expire", -3, Keys.FIRST, words -> ChangeCommands.expire(words, "ex"));
+    write("pexpire", -3, Keys.FIRST, words -> ChangeCommands.expire(words, "px"));
+    write("expireat", -3, Keys.FIRST, words -> ChangeCommands.expire(words, "exat"));
+    write("pexpireat", -3, Keys.FIRST, words -> ChangeCommands.expire(words, "pxat"));
+    write("persist", 2, Keys.FIRST, ChangeCommands::persist);
+    write("incr", 2, Keys.FIRST, words -> ChangeCommands.add(words, 1));
+    write("decr", 2, Keys.FIRST, words -> ChangeCommands.add(words, -1));
+    write("incrby", 3, Keys.FIRST, words -> ChangeCommands.add(words, words.integer(2)));
+    write("decrby", 3, Keys.FIRST, ChangeCommands::subtract);
+    write("incrbyfloat", 3, Keys.FIRST, ChangeCommands::addDecimal);
+    write("append", 3, Keys.FIRST, ChangeCommands::append);
+    write("eval", -3, Keys.OF_SCRIPT, KnownScripts::eval);
+
     add(new Command("hello", -1, Keys.NONE, null, ConnectionCommands::hello));
     add(new Command("auth", -2, Keys.NONE, null, ConnectionCommands::auth));
     anonymous("quit", -1, (session, _) -> session.quit());
@@ -60,8 +76,8 @@ public final class CommandTable {
     local("select", 2, (_, words) -> ConnectionCommands.select(words));
     local("client", -2, ConnectionCommands::client);
     local("multi", 1, (session, _) -> session.beginTransaction());
-    local("exec", 1, (session, _) -> session.endTransaction(true));
-    local("discard", 1, (session, _) -> session.endTransaction(false));
+    add(new Command("exec", 1, Keys.NONE, READ, (session, _) -> session.exec()));
+    local("discard", 1, (session, _) -> session.discard());
     for (String name : List.of("readonly", "readwrite", "asking")) {
       local(name, 1, (_, _) -> Resp.OK);
     }
@@ -73,10 +89,10 @@ public final class CommandTable {
     local("command", -1, (_, words) -> command(words));
 
     // Cluster clients send only commands that COMMAND lists, so these must be listed to be heard.
-    for (String name : READ_MODIFY_WRITE.split("\\s", -1)) {
+    for (String name : UNSUPPORTED_WRITES) {
       Handler refuse =
           (_, _) -> {
-            throw Rejected.needsAtomicity(name.toUpperCase(Locale.ROOT));
+            throw new Rejected("ERR " + name.toUpperCase(Locale.ROOT) + " is not supported");
           };
       add(new Command(name, -2, Keys.FIRST, WRITE, refuse));
     }

@@ -21,11 +21,6 @@ final class Rejected extends RuntimeException {
     return new Rejected("ERR wrong number of arguments for '" + command + "' command");
   }
 
-  static Rejected needsAtomicity(String what) {
-    return new Rejected(
-        "ERR " + what + " needs an atomic read-modify-write, which Steadytail does not offer");
-  }
-
   Resp reply() {
     return Resp.error(error);
   }

@@ -33,7 +33,7 @@ public final class Session {
   private final Redirects redirects;
   private @Nullable Rights rights;
   private BooleanSupplier standing = () -> true;
-  private boolean inTransaction;
+  private @Nullable Transaction transaction;
   private boolean ended;
 
   public Session(Host host, long id, InetSocketAddress local) {
@@ -46,13 +46,33 @@ public final class Session {
 
   public Call plan(byte[][] words) {
     try {
+      // Any node serves any key, and not every client follows a redirect within a transaction.
+      boolean redirectable = transaction == null;
       Call call = dispatch(new Arguments(words));
-      byte[] key = call.firstKey();
+      byte[] key = redirectable ? call.firstKey() : null;
       Resp moved = key == null ? null : redirects.forKey(key);
       return moved == null ? call : Call.answered(moved);
     } catch (Rejected rejected) {
-      return Call.answered(rejected.reply());
+      return reject(rejected.reply());
     }
+  }
+
+  /** Answers a command that can't run. Its transaction must not run without it. */
+  public Call reject(Resp error) {
+    abortTransaction(Transaction.DISCARDED);
+    return Call.answered(error);
+  }
+
+  /** Frees an open transaction's memory. Its {@code EXEC} gets the reply. */
+  public void abortTransaction(Resp reply) {
+    if (transaction != null) {
+      transaction.abort(reply);
+    }
+  }
+
+  /** What an open transaction holds. */
+  public int heldBytes() {
+    return transaction == null ? 0 : transaction.heldBytes();
   }
 
   public void logSlow(SlowLog.Command command, InetSocketAddress client) {
@@ -89,8 +109,13 @@ public final class Session {
     if (needed != null) {
       require(needed, keyword);
     }
-    if (inTransaction && !HEARD_IN_TRANSACTION.contains(keyword)) {
-      throw new Rejected("ERR Steadytail has no transactions, so nothing after MULTI is applied");
+    Transaction open = transaction;
+    if (open != null && !HEARD_IN_TRANSACTION.contains(keyword)) {
+      // Planning a command with no key may already change the session.
+      if (command.keys() == Command.Keys.NONE) {
+        throw Transaction.notOnOneKey();
+      }
+      return Call.answered(open.queue(command.handler().plan(this, words)));
     }
     return command.handler().plan(this, words).named(command.name());
   }
@@ -144,24 +169,34 @@ public final class Session {
     standing = () -> true;
   }
 
-  /**
-   * Clients send a transaction's commands without waiting to hear about MULTI. Refusing MULTI alone
-   * would apply them one by one, so it is they that are refused, as Redis refuses a bad one.
-   */
   Resp beginTransaction() {
-    if (inTransaction) {
-      throw new Rejected("ERR MULTI calls can not be nested");
+    if (transaction != null) {
+      return Resp.error("ERR MULTI calls can not be nested");
     }
-    inTransaction = true;
+    transaction = new Transaction();
     return Resp.OK;
   }
 
-  Resp endTransaction(boolean exec) {
-    if (!inTransaction) {
-      throw new Rejected("ERR " + (exec ? "EXEC" : "DISCARD") + " without MULTI");
+  Call exec() {
+    Call call = endTransaction("EXEC").exec();
+    if (call.writes()) {
+      require(Rights.WRITE, "exec"); // The user may have lost the right since.
     }
-    inTransaction = false;
-    return exec ? Resp.error("EXECABORT Steadytail has no transactions; none applied") : Resp.OK;
+    return call;
+  }
+
+  Resp discard() {
+    endTransaction("DISCARD");
+    return Resp.OK;
+  }
+
+  private Transaction endTransaction(String command) {
+    Transaction ending = transaction;
+    if (ending == null) {
+      throw new Rejected("ERR " + command + " without MULTI");
+    }
+    transaction = null;
+    return ending;
   }
 
   Resp quit() {
@@ -172,7 +207,7 @@ public final class Session {
   Resp reset() {
     resp3 = false;
     name = null;
-    inTransaction = false;
+    transaction = null;
     signOut();
     return new Resp.Status("RESET");
   }

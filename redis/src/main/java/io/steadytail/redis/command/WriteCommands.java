@@ -1,10 +1,13 @@
 package io.steadytail.redis.command;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.change.Life;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.WriteCall;
 import java.util.Arrays;
-import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -18,27 +21,60 @@ final class WriteCommands {
   /** Leaves room to add any clock's reading without overflow. */
   private static final long MAX_RELATIVE_MILLIS = Long.MAX_VALUE / 2;
 
+  private static final Set<String> UNITS = Set.of("ex", "px", "exat", "pxat");
+
   private WriteCommands() {}
 
   static Call set(Arguments words) {
     String unit = "";
+    String condition = "";
     int amount = 0;
+    byte[] expected = null;
+    boolean returnsOld = false;
     for (int i = 3; i < words.count(); i++) {
       String option = words.keyword(i);
-      switch (option) {
-        case "ex", "px", "exat", "pxat" -> {
-          if (i + 1 == words.count() || (amount > 0 && !option.equals(unit))) {
-            throw Rejected.syntax();
-          }
-          unit = option;
-          amount = ++i;
-        }
-        case "nx", "xx", "get", "keepttl", "ifeq", "ifne" ->
-            throw Rejected.needsAtomicity("SET " + option.toUpperCase(Locale.ROOT));
-        default -> throw Rejected.syntax();
+      boolean hasOperand = i + 1 < words.count();
+      if (option.equals("get")) {
+        returnsOld = true;
+      } else if (option.equals("nx") || option.equals("xx")) {
+        condition = onlyOne(condition, option);
+      } else if (option.equals("ifeq") && hasOperand && expected == null) {
+        condition = onlyOne(condition, option);
+        expected = words.bytes(++i);
+      } else if (option.equals("keepttl")) {
+        unit = onlyOne(unit, option);
+      } else if (isUnit(option) && hasOperand) {
+        unit = onlyOne(unit, option);
+        amount = ++i;
+      } else {
+        throw Rejected.syntax();
       }
     }
-    return setOne(words, 2, amount == 0 ? Expiry.NEVER : expiryOf(words, unit, amount));
+    Expiry expiry = amount == 0 ? Expiry.NEVER : expiryOf(words, unit, amount);
+    boolean keepsLife = unit.equals("keepttl");
+    if (condition.isEmpty() && !returnsOld && !keepsLife) {
+      return setOne(words, 2, expiry);
+    }
+    When when =
+        switch (condition) {
+          case "nx" -> When.ABSENT;
+          case "xx" -> When.PRESENT;
+          default -> When.ALWAYS;
+        };
+    Life life = keepsLife ? Life.KEEP : Expiry.lifeOf(expiry);
+    return ChangeCommands.put(words, new Put(words.bytes(2), life, when, expected, returnsOld));
+  }
+
+  /** An option may be repeated, but not joined by a rival. */
+  private static String onlyOne(String earlier, String option) {
+    if (!earlier.isEmpty() && !earlier.equals(option)) {
+      throw Rejected.syntax();
+    }
+    return option;
+  }
+
+  static boolean isUnit(String option) {
+    return UNITS.contains(option);
   }
 
   static Call setExpiring(Arguments words, String unit) {
@@ -68,13 +104,25 @@ final class WriteCommands {
         new byte[][] {words.key(1)}, new byte[][] {words.bytes(valueIndex)}, expiry);
   }
 
-  private static Expiry expiryOf(Arguments words, String unit, int index) {
+  static Expiry expiryOf(Arguments words, String unit, int index) {
+    if (words.integer(index) <= 0) {
+      throw invalidTime(words);
+    }
+    return anyExpiryOf(words, unit, index);
+  }
+
+  static Expiry anyExpiryOf(Arguments words, String unit, int index) {
     long amount = words.integer(index);
     long scale = unit.startsWith("p") ? 1 : 1000;
     boolean absolute = unit.endsWith("at");
-    if (amount <= 0 || amount > (absolute ? Long.MAX_VALUE : MAX_RELATIVE_MILLIS) / scale) {
-      throw new Rejected("ERR invalid expire time in '" + words.keyword(0) + "' command");
+    if (amount < Long.MIN_VALUE / scale
+        || amount > (absolute ? Long.MAX_VALUE : MAX_RELATIVE_MILLIS) / scale) {
+      throw invalidTime(words);
     }
     return absolute ? new Expiry.At(amount * scale) : new Expiry.After(amount * scale);
+  }
+
+  private static Rejected invalidTime(Arguments words) {
+    return new Rejected("ERR invalid expire time in '" + words.keyword(0) + "' command");
   }
 }

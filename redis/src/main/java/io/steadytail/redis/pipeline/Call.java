@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One command, from its arrival until its reply is written. */
 public abstract sealed class Call
-    permits Call.Answered, Call.Deferred, KeyByKey, ScanCall, SetCall, WalkCall {
+    permits Call.Answered, Call.Deferred, ChangeCall, KeyByKey, ScanCall, SetCall, WalkCall {
   static final byte[][] NO_KEYS = {};
   private static final int[] NO_SLOTS = {};
 
@@ -40,7 +40,7 @@ public abstract sealed class Call
   /** Nothing after it is even parsed until it is answered. */
   boolean alone;
 
-  /** Its answer, if an earlier {@link SetCall} has done its work. */
+  /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
 
   /** The command's name, and the moments of its life, for the {@link SlowLog}. */
@@ -101,6 +101,16 @@ public abstract sealed class Call
 
   public final int heldBytes() {
     return heldBytes;
+  }
+
+  /** The same command as a step of a transaction, or null unless it is on one key. */
+  public @Nullable Atom asAtom() {
+    return null;
+  }
+
+  /** Offers the call that is next in this one's slot, and says whether it now rides along. */
+  boolean takeAlong(Call next) {
+    return false;
   }
 
   /** How many values it will bring into memory. */

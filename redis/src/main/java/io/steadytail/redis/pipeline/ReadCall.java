@@ -2,6 +2,9 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.redis.resp.Resp;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -53,8 +56,23 @@ public final class ReadCall extends KeyByKey {
   }
 
   /** The reply if its only key held this. */
-  Resp replyTo(Found only) {
-    return format.apply(new Found[] {only});
+  Resp replyTo(@Nullable Found only) {
+    return format.apply(new @Nullable Found[] {only});
+  }
+
+  @Override
+  public @Nullable Atom asAtom() {
+    return keys.length == 1
+        ? new Atom(new Command.Look(withValues), answer -> replyTo(foundBy(answer)))
+        : null;
+  }
+
+  private static @Nullable Found foundBy(Answer answer) {
+    Content held = answer.before();
+    long ttlMillis = held.expires() ? Math.max(0, held.expiresAtMillis() - answer.nowMillis()) : -1;
+    return held.exists()
+        ? new Found(held.value(), held.valueBytes(), held.expiresAtMillis(), ttlMillis)
+        : null;
   }
 
   private boolean keep(Pipeline pipeline, int index, Found result) {

@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +37,13 @@ final class SetCall extends Call {
     heldBytes += value.length;
   }
 
-  /** Offers the call that is next in this one's slot, and says whether it now rides along. */
+  @Override
+  public Atom asAtom() {
+    var put = new Command.Put(value, Expiry.lifeOf(expiry), Command.When.ALWAYS, null, false);
+    return new Atom(put, _ -> Resp.OK);
+  }
+
+  @Override
   boolean takeAlong(Call next) {
     if (started || next.keys.length != 1 || !Arrays.equals(next.keys[0], keys[0])) {
       return false;

@@ -26,8 +26,8 @@ final class SlotOrder {
   private static final class Unfinished {
     @Nullable Call writer;
 
-    /** The SET that has taken along every call since. */
-    @Nullable SetCall leader;
+    /** The write that has taken along every call since. */
+    @Nullable Call leader;
 
     final List<Call> readers = new ArrayList<>(1);
   }
@@ -61,7 +61,7 @@ final class SlotOrder {
         bySlot.put(slot, earlier);
       }
       if (earlier.leader == null || !earlier.leader.takeAlong(call)) {
-        earlier.leader = call instanceof SetCall set ? set : null;
+        earlier.leader = call.writes ? call : null;
       }
       follow(earlier.writer, call);
       if (call.writes) {

@@ -2,6 +2,7 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.redis.resp.Resp;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,13 @@ public final class WriteCall extends KeyByKey {
 
   public static WriteCall delete(byte[][] keys) {
     return new WriteCall(keys, null, Expiry.NEVER);
+  }
+
+  @Override
+  public @Nullable Atom asAtom() {
+    return keys.length == 1 && values == null
+        ? new Atom(new Command.Delete(null, false), answer -> Resp.of(answer.isDone() ? 1 : 0))
+        : null;
   }
 
   @Override

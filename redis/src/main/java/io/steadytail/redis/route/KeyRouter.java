@@ -3,6 +3,8 @@ package io.steadytail.redis.route;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import java.util.ArrayList;
@@ -101,6 +103,22 @@ public final class KeyRouter implements Operations {
         @Override
         void start() {
           owner.coordinator.delete(key, deadlineNanos, this);
+        }
+      }.leave();
+    }
+  }
+
+  @Override
+  public void change(
+      byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
+    Neighbour owner = ownerOf(key);
+    if (owner == null) {
+      home.coordinator.change(key, commands, deadlineNanos, outcome);
+    } else {
+      new Trip<>(owner, outcome) {
+        @Override
+        void start() {
+          owner.coordinator.change(key, commands, deadlineNanos, this);
         }
       }.leave();
     }

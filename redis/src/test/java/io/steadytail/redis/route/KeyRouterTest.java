@@ -8,6 +8,8 @@ import io.steadytail.client.Operations;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Placement;
@@ -155,6 +157,12 @@ class KeyRouterTest {
     public void delete(byte[] key, long deadline, Outcome<Boolean> outcome) {
       calls++;
       outcome.failed(Failure.UNCERTAIN, "injected");
+    }
+
+    @Override
+    public void change(
+        byte[] key, List<Command> commands, long deadline, Outcome<List<Answer>> outcome) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

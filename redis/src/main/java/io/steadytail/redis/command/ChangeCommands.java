@@ -1,0 +1,154 @@
+package io.steadytail.redis.command;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command.Add;
+import io.steadytail.protocol.change.Command.AddDecimal;
+import io.steadytail.protocol.change.Command.Append;
+import io.steadytail.protocol.change.Command.Delete;
+import io.steadytail.protocol.change.Command.Expire;
+import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Numbers;
+import io.steadytail.redis.pipeline.Atom;
+import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.ChangeCall;
+import io.steadytail.redis.resp.Resp;
+import java.math.BigDecimal;
+import java.util.Objects;
+
+/** The commands whose effect depends on what the key holds. */
+final class ChangeCommands {
+  private ChangeCommands() {}
+
+  static Call put(Arguments words, Put put) {
+    return call(
+        words,
+        new Atom(
+            put,
+            put.returnsOld()
+                ? ChangeCommands::oldValue
+                : answer -> answer.isDone() ? Resp.OK : Resp.NIL));
+  }
+
+  static Call setIfAbsent(Arguments words) {
+    var put = new Put(words.bytes(2), Life.ENDLESS, When.ABSENT, null, false);
+    return call(words, new Atom(put, ChangeCommands::count));
+  }
+
+  static Call getAndSet(Arguments words) {
+    return put(words, new Put(words.bytes(2), Life.ENDLESS, When.ALWAYS, null, true));
+  }
+
+  static Call getAndDelete(Arguments words) {
+    return call(words, new Atom(new Delete(null, true), ChangeCommands::oldValue));
+  }
+
+  static Call deleteIfEqual(Arguments words) {
+    return call(words, new Atom(new Delete(words.bytes(2), false), ChangeCommands::count));
+  }
+
+  static Call getAndExpire(Arguments words) {
+    if (words.count() == 2) {
+      return ReadCommands.get(words);
+    }
+    String unit = words.keyword(2);
+    int amount = 0;
+    for (int i = 2; i < words.count(); i++) {
+      if (!words.keyword(i).equals(unit)) {
+        throw Rejected.syntax();
+      } else if (WriteCommands.isUnit(unit) && i + 1 < words.count()) {
+        amount = ++i;
+      } else if (!unit.equals("persist")) {
+        throw Rejected.syntax();
+      }
+    }
+    Expire expire =
+        amount == 0
+            ? new Expire(Life.ENDLESS, Expire.IF_EXPIRING, true)
+            : new Expire(Expiry.lifeOf(WriteCommands.expiryOf(words, unit, amount)), 0, true);
+    return call(words, new Atom(expire, ChangeCommands::oldValue));
+  }
+
+  static Call persist(Arguments words) {
+    var expire = new Expire(Life.ENDLESS, Expire.IF_EXPIRING, false);
+    return call(words, new Atom(expire, ChangeCommands::count));
+  }
+
+  /** Unlike {@code SET}, it takes a time of zero or less, which removes the key. */
+  static Call expire(Arguments words, String unit) {
+    int conditions = conditionsOf(words);
+    Life life = Expiry.lifeOf(WriteCommands.anyExpiryOf(words, unit, 2));
+    return call(words, new Atom(new Expire(life, conditions, false), ChangeCommands::count));
+  }
+
+  private static int conditionsOf(Arguments words) {
+    int conditions = 0;
+    for (int i = 3; i < words.count(); i++) {
+      conditions |=
+          switch (words.keyword(i)) {
+            case "nx" -> Expire.IF_ENDLESS;
+            case "xx" -> Expire.IF_EXPIRING;
+            case "gt" -> Expire.IF_LATER;
+            case "lt" -> Expire.IF_SOONER;
+            default -> throw new Rejected("ERR Unsupported option " + words.quoted(i));
+          };
+    }
+    if ((conditions & Expire.IF_ENDLESS) != 0 && conditions != Expire.IF_ENDLESS) {
+      throw new Rejected("ERR NX and XX, GT or LT options at the same time are not compatible");
+    } else if ((conditions & Expire.IF_LATER) != 0 && (conditions & Expire.IF_SOONER) != 0) {
+      throw new Rejected("ERR GT and LT options at the same time are not compatible");
+    }
+    return conditions;
+  }
+
+  static Call add(Arguments words, long amount) {
+    return call(words, new Atom(new Add(amount), ChangeCommands::sum));
+  }
+
+  static Call subtract(Arguments words) {
+    if (words.integer(2) == Long.MIN_VALUE) {
+      throw new Rejected("ERR decrement would overflow");
+    }
+    return add(words, -words.integer(2));
+  }
+
+  static Call addDecimal(Arguments words) {
+    BigDecimal amount = Numbers.decimal(words.bytes(2));
+    if (amount == null) {
+      throw new Rejected("ERR value is not a valid float");
+    }
+    return call(words, new Atom(new AddDecimal(amount), answer -> new Resp.Bulk(newValue(answer))));
+  }
+
+  static Call append(Arguments words) {
+    var append = new Append(words.bytes(2));
+    return call(words, new Atom(append, answer -> Resp.of(answer.after().valueBytes())));
+  }
+
+  static Resp sum(Answer answer) {
+    return Resp.of(Objects.requireNonNull(Numbers.integer(newValue(answer))));
+  }
+
+  private static byte[] newValue(Answer answer) {
+    return Objects.requireNonNull(answer.after().value());
+  }
+
+  private static Resp oldValue(Answer answer) {
+    byte[] value = answer.before().value();
+    return value == null ? Resp.NIL : new Resp.Bulk(value);
+  }
+
+  private static Resp count(Answer answer) {
+    return Resp.of(answer.isDone() ? 1 : 0);
+  }
+
+  private static Call call(Arguments words, Atom atom) {
+    if (atom.command().bytes() > Commands.MAX_BYTES) {
+      throw new Rejected("ERR a conditional write takes values of at most 1 MiB");
+    }
+    return ChangeCall.of(words.key(1), atom);
+  }
+}

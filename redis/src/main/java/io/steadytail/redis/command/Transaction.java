@@ -1,0 +1,77 @@
+package io.steadytail.redis.command;
+
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.redis.pipeline.Atom;
+import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.ChangeCall;
+import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands between {@code MULTI} and {@code EXEC}. They become one conditional write, so they
+ * must all name one key. Once any is rejected, none is applied.
+ */
+final class Transaction {
+  static final Resp DISCARDED =
+      Resp.error("EXECABORT Transaction discarded because of previous errors.");
+
+  private static final Resp QUEUED = new Resp.Status("QUEUED");
+
+  /** Each may return the largest value, so this bounds the reply at 32 MiB. */
+  private static final int MAX_VALUES_SHOWN = 8;
+
+  private static final int MAX_BYTES = 2 << 20;
+
+  private final List<Atom> atoms = new ArrayList<>();
+  private byte @Nullable [] key;
+  private int weight;
+  private int valuesShown;
+  private int heldBytes;
+  private @Nullable Resp abortedBy;
+
+  static Rejected notOnOneKey() {
+    return new Rejected("ERR a transaction's commands must each name one key, and all the same");
+  }
+
+  /** Takes a call that has not started, and never will. */
+  Resp queue(Call call) {
+    Atom atom = call.asAtom();
+    if (atom == null || (key != null && !Arrays.equals(key, call.firstKey()))) {
+      throw notOnOneKey();
+    }
+    key = call.firstKey();
+    if (abortedBy == null) {
+      weight += atom.command().weight();
+      valuesShown += atom.showsValue() ? 1 : 0;
+      heldBytes += call.heldBytes();
+      if (weight > Commands.MAX_WEIGHT || valuesShown > MAX_VALUES_SHOWN || heldBytes > MAX_BYTES) {
+        throw new Rejected(
+            "ERR a transaction takes at most 2 MiB and 1,024 commands, of which 8 return a value"
+                + " and an APPEND counts as 32");
+      }
+      atoms.add(atom);
+    }
+    return QUEUED;
+  }
+
+  int heldBytes() {
+    return heldBytes;
+  }
+
+  /** {@code EXEC} will give the first such reply. */
+  void abort(Resp reply) {
+    abortedBy = abortedBy == null ? reply : abortedBy;
+    atoms.clear();
+    heldBytes = 0;
+  }
+
+  Call exec() {
+    if (abortedBy != null) {
+      return Call.answered(abortedBy);
+    }
+    return key == null ? Call.answered(Resp.EMPTY) : ChangeCall.of(key, atoms, Resp.Array::new);
+  }
+}

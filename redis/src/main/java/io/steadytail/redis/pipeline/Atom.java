@@ -1,0 +1,38 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.redis.resp.Resp;
+import java.util.function.Function;
+
+/**
+ * A Redis command on one key, as a step of a conditional write.
+ *
+ * @param format sees only answers that are done or skipped
+ */
+public record Atom(Command command, Function<Answer, Resp> format) {
+  Resp reply(Answer answer) {
+    return switch (answer.status()) {
+      case DONE, SKIPPED -> format.apply(answer);
+      case NOT_AN_INTEGER -> Resp.error("ERR value is not an integer or out of range");
+      case NOT_A_NUMBER -> Resp.error("ERR value is not a valid float");
+      case OVERFLOW ->
+          Resp.error(
+              command instanceof Command.Add
+                  ? "ERR increment or decrement would overflow"
+                  : "ERR increment would produce NaN or Infinity");
+      case TOO_LARGE -> Resp.error("ERR a conditional write takes values of at most 1 MiB");
+    };
+  }
+
+  /** Whether the reply may hold the key's value. */
+  public boolean showsValue() {
+    return switch (command) {
+      case Command.Look look -> look.readsValue();
+      case Command.Put put -> put.returnsOld();
+      case Command.Delete delete -> delete.returnsOld();
+      case Command.Expire expire -> expire.returnsOld();
+      case Command.Add _, Command.AddDecimal _, Command.Append _ -> false;
+    };
+  }
+}

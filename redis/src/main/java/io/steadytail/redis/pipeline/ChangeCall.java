@@ -1,0 +1,151 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A conditional write: one command, or a transaction's. It takes along the conditional writes of
+ * its key that arrive before it starts, so that a pipeline of increments costs one round.
+ */
+public final class ChangeCall extends Call {
+  /** A value can't be dropped and read again once its key has changed, so few come at once. */
+  private static final int WEIGHT_OF_A_VALUE = 16;
+
+  private static final int MAX_RIDING_BYTES = 64 << 10;
+
+  private final List<Atom> atoms;
+  private final Function<List<Resp>, Resp> join;
+  private final int values;
+  private final List<ChangeCall> riders = new ArrayList<>();
+
+  /** Its own, and then its riders'. */
+  private final List<Command> commands;
+
+  private int commandWeight;
+  private long commandBytes;
+  private boolean started;
+
+  private ChangeCall(byte[] key, List<Atom> atoms, Function<List<Resp>, Resp> join) {
+    super(new byte[][] {key}, true);
+    this.atoms = atoms;
+    this.join = join;
+    values = (int) atoms.stream().filter(Atom::showsValue).count();
+    commands = new ArrayList<>(commandsOf(atoms));
+    commandWeight = Commands.weight(commands);
+    commandBytes = Commands.bytes(commands);
+    heldBytes += (int) commandBytes;
+  }
+
+  public static Call of(byte[] key, Atom atom) {
+    return new ChangeCall(key, List.of(atom), List::getFirst);
+  }
+
+  /**
+   * Runs atoms at one instant. If none can change the key, that is a read, with a read's rights.
+   */
+  public static Call of(byte[] key, List<Atom> atoms, Function<List<Resp>, Resp> join) {
+    List<Command> commands = commandsOf(atoms);
+    if (!commands.stream().allMatch(Command.Look.class::isInstance)) {
+      return new ChangeCall(key, atoms, join);
+    }
+    return new ReadCall(
+        new byte[][] {key},
+        Commands.readValue(commands),
+        found -> join.apply(replies(atoms, look(commands, found[0]))));
+  }
+
+  private static List<Answer> look(List<Command> commands, @Nullable Found found) {
+    if (found == null) {
+      return Commands.apply(commands, Content.ABSENT, 0).answers();
+    }
+    var content = new Content(found.value(), found.valueBytes(), found.expiresAtMillis());
+    return Commands.apply(commands, content, found.expiresAtMillis() - found.ttlMillis()).answers();
+  }
+
+  @Override
+  public Atom asAtom() {
+    return atoms.getFirst();
+  }
+
+  @Override
+  int valuesToCome() {
+    return values;
+  }
+
+  @Override
+  int weight() {
+    return Math.max(1, values * WEIGHT_OF_A_VALUE);
+  }
+
+  @Override
+  boolean takeAlong(Call next) {
+    if (started
+        || !(next instanceof ChangeCall rider)
+        || !Arrays.equals(rider.keys[0], keys[0])
+        || commandWeight + rider.commandWeight > Commands.MAX_WEIGHT
+        || commandBytes + rider.commandBytes > MAX_RIDING_BYTES) {
+      return false;
+    }
+    commandWeight += rider.commandWeight;
+    commandBytes += rider.commandBytes;
+    commands.addAll(rider.commands);
+    return riders.add(rider);
+  }
+
+  @Override
+  void start(Pipeline pipeline) {
+    started = true;
+    var outcome =
+        new Step<List<Answer>>() {
+          @Override
+          public void succeeded(List<Answer> answers) {
+            int from = atoms.size();
+            for (ChangeCall rider : riders) {
+              rider.foregone = rider.replyTo(pipeline, answers.subList(from, answers.size()));
+              from += rider.atoms.size();
+            }
+            pipeline.finish(ChangeCall.this, replyTo(pipeline, answers));
+          }
+
+          // After a refusal nothing has changed, so each rider runs by itself.
+          @Override
+          public void failed(Failure failure, String reason) {
+            Resp error = errorFor(failure, reason);
+            if (failure == Failure.UNCERTAIN) {
+              riders.forEach(rider -> rider.foregone = error);
+            }
+            pipeline.finish(ChangeCall.this, error);
+          }
+        };
+    pipeline.operations().change(keys[0], commands, pipeline.deadlineNanos(), outcome);
+  }
+
+  private Resp replyTo(Pipeline pipeline, List<Answer> answers) {
+    Resp answer = join.apply(replies(atoms, answers));
+    if (values > 0 && !pipeline.hold(this, answer.maxBytes())) {
+      pipeline.count(this, answer.maxBytes());
+    }
+    return answer;
+  }
+
+  private static List<Resp> replies(List<Atom> atoms, List<Answer> answers) {
+    return IntStream.range(0, atoms.size())
+        .mapToObj(i -> atoms.get(i).reply(answers.get(i)))
+        .toList();
+  }
+
+  private static List<Command> commandsOf(List<Atom> atoms) {
+    return atoms.stream().map(Atom::command).toList();
+  }
+}

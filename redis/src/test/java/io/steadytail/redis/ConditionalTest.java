@@ -1,0 +1,90 @@
+package io.steadytail.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.core.Limits;
+import io.steadytail.transport.Authenticator;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Conditional writes and transactions, where they differ from Redis's. */
+class ConditionalTest {
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
+  private final TestServer.Client client = server.connect();
+
+  ConditionalTest() throws IOException {}
+
+  @Test
+  void pipelinedIncrementsShareRequestsAndCountInOrder() throws IOException {
+    assertThat(client.pipeline(Collections.nCopies(3000, "INCR k").toArray(String[]::new)))
+        .isEqualTo(IntStream.rangeClosed(1, 3000).mapToObj(i -> ":" + i).toList());
+    assertThat(server.store.started).hasValueLessThan(300);
+  }
+
+  @Test
+  void allWhoShareAnUncertainRequestHearSo() throws IOException {
+    server.store.writeFailures.put("k", Failure.UNCERTAIN);
+    assertThat(client.pipeline("INCR k", "SETNX k 1", "GETDEL k"))
+        .allMatch(reply -> reply.startsWith("-UNCERTAIN"));
+  }
+
+  @Test
+  void aTransactionIsOneOperation() throws IOException {
+    assertThat(client.pipeline("MULTI", "INCR k", "INCR k", "GET k", "EXEC").getLast())
+        .isEqualTo("[:1, :2, 2]");
+    assertThat(server.store.started).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SET b 1", "GET {a}b", "DEL a b", "CLIENT SETNAME x", "SET a 2 EX 0", "WATCH a"})
+  void nothingIsAppliedOfATransactionThatCannotBeAtomic(String command) throws IOException {
+    assertThat(firstWords("MULTI", "SET a 1", command, "SET a 3", "EXEC", "CLIENT GETNAME"))
+        .containsExactly("+OK", "+QUEUED", "-ERR", "+QUEUED", "-EXECABORT", "$-1");
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void aCommandThatIsTooLargeToReadAbortsItsTransaction() throws IOException {
+    client.pipeline("MULTI", "SET a 1");
+    assertThat(client.call("SET", "a", "v".repeat(Limits.MAX_VALUE_BYTES + 1))).startsWith("-ERR");
+    assertThat(client.call("EXEC")).startsWith("-EXECABORT");
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void aTransactionIsBounded() throws IOException {
+    for (var limit :
+        List.of(Collections.nCopies(1024, "INCR a"), Collections.nCopies(8, "GET a"))) {
+      client.call("MULTI");
+      assertThat(client.pipeline(limit.toArray(String[]::new))).containsOnly("+QUEUED");
+      assertThat(firstWords(limit.getFirst(), "EXEC")).containsExactly("-ERR", "-EXECABORT");
+    }
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void aValueThatIsTooLargeChangesNothing() throws IOException {
+    String large = "v".repeat(Limits.MAX_CHANGED_VALUE_BYTES + 1);
+    String largest = "v".repeat(Limits.MAX_VALUE_BYTES);
+    assertThat(client.call("SETNX", "a", large)).contains("at most 1 MiB");
+    assertThat(client.call("SET", "a", largest, "IFEQ", largest)).contains("at most 1 MiB");
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void otherScriptsAreRefused() throws IOException {
+    assertThat(client.call("EVAL", "return 1", "0")).contains("runs no scripts");
+  }
+
+  private List<String> firstWords(String... commands) throws IOException {
+    return client.pipeline(commands).stream().map(reply -> reply.split(" ", 2)[0]).toList();
+  }
+}
