@@ -129,6 +129,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         new Overload(),
         new Rolling(),
         new HotKey(),
+        new Conditional(),
         new Peak(),
         new Spike(),
         new Capacity(),
