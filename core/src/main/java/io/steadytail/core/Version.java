@@ -7,7 +7,8 @@ package io.steadytail.core;
  *     linearizability needs. It is also at least {@link #counterAt} their time, so that it outranks
  *     earlier writes that failed before they reached either
  * @param writer breaks ties; a coordinator never uses one twice
- * @param step odd for the tombstone that expiry leaves; even steps are kept for read-modify-write
+ * @param step odd for the tombstone that expiry leaves; each conditional write takes the next even
+ *     one
  */
 public record Version(long counter, long writer, long step) implements Comparable<Version> {
   /** Ranks below every written version. */
@@ -27,6 +28,10 @@ public record Version(long counter, long writer, long step) implements Comparabl
   /** The version of the tombstone that replaces this one when it expires. */
   public Version expired() {
     return new Version(counter, writer, step | 1);
+  }
+
+  public boolean isExpiry() {
+    return (step & 1) == 1;
   }
 
   public boolean isAtLeast(Version other) {

@@ -4,11 +4,13 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.KeyCopy;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +18,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Refetches damaged values from peers, one at a time. Their versions count meanwhile (R9). */
+/**
+ * Refetches damaged values and hidden records from peers, one at a time. Their versions count
+ * meanwhile (R9).
+ */
 final class Healer {
   /** Damage beyond this is dropped here, and found again by the next read or scrub. */
   private static final int MAX_WAITING = 4096;
@@ -32,22 +38,41 @@ final class Healer {
 
   private record Deadlock(Damage damage, List<Integer> lostDisks, long sinceNanos) {}
 
-  private record Damage(Replica replica, byte[] key, Version version) {}
+  /** The store names the place: a partition, or its hidden one. */
+  private record Damage(Replica replica, int place, byte[] key, Version version) {
+    boolean isOfRecord() {
+      return Records.isRecords(place);
+    }
+  }
+
+  /** A peer's answer: its copy, if it sent one, and whether it otherwise has none. */
+  private record Fetched(KeyCopy copy, boolean complete) {
+    static @Nullable Fetched of(Body answer) {
+      KeyCopy none = new KeyCopy(null, null);
+      return switch (answer) {
+        case Body.Items(List<Item> items, boolean complete) ->
+            new Fetched(items.isEmpty() ? none : new KeyCopy(items.getFirst(), null), complete);
+        case Body.Copies(List<KeyCopy> copies, boolean complete) ->
+            new Fetched(copies.isEmpty() ? none : copies.getFirst(), complete);
+        default -> null;
+      };
+    }
+  }
 
   Healer(ShardContext shard) {
     this.shard = shard;
     this.store = shard.store();
   }
 
-  void report(Replica replica, byte[] key) {
-    Entry entry = store.get(replica.partition.id, key);
+  void report(Replica replica, int place, byte[] key) {
+    Entry entry = store.get(place, key);
     if (entry != null
         && waiting.size() < MAX_WAITING
         && waiting.stream()
             .noneMatch(
                 known ->
                     Arrays.equals(known.key(), key) && known.version().equals(entry.version()))) {
-      waiting.add(new Damage(replica, key, entry.version()));
+      waiting.add(new Damage(replica, place, key, entry.version()));
       tick();
     }
   }
@@ -91,21 +116,26 @@ final class Healer {
       Damage damage, List<Integer> sources, boolean nobodyHasIt, List<Integer> lostDisks) {
     Partition partition = damage.replica().partition;
     if (partition.isClosed()
-        || !store.newestAccepted(partition.id, damage.key()).equals(damage.version())) {
+        || !store.newestAccepted(damage.place(), damage.key()).equals(damage.version())) {
       finish();
     } else if (!sources.isEmpty()) {
       int source = sources.getFirst();
       partition.call(
           source,
-          new Body.Fetch(List.of(damage.key()), Work.REPAIR),
+          damage.isOfRecord()
+              ? new Body.FetchRecords(List.of(damage.key()), Work.REPAIR)
+              : new Body.Fetch(List.of(damage.key()), Work.REPAIR),
           answer -> {
             boolean lacksIt = shard.peers().isRemoved(source);
             boolean isLost = lacksIt || (answer != null && !partition.isGood(answer.standing()));
-            if (answer != null && answer.body() instanceof Body.Items fetched) {
-              Item item = fetched.items().isEmpty() ? null : fetched.items().getFirst();
-              if (item == null || !item.version().isAtLeast(damage.version())) {
+            Fetched fetched = answer == null ? null : Fetched.of(answer.body());
+            if (answer != null && fetched != null) {
+              KeyCopy copy = fetched.copy();
+              if (!(damage.isOfRecord() ? copy.rank() : copy.version())
+                  .isAtLeast(damage.version())) {
                 lacksIt = fetched.complete();
-              } else if (partition.take(item, answer.standing(), Work.REPAIR)) {
+              } else if (partition.mayTakeFrom(answer.standing())
+                  && partition.records.put(copy, Work.REPAIR) == Store.Put.ACCEPTED) {
                 shard.counters().add(Event.VALUES_HEALED, 1);
                 finish();
                 return;
@@ -118,12 +148,12 @@ final class Healer {
                 isLost ? with(lostDisks, source) : lostDisks);
           });
     } else if (nobodyHasIt && lostDisks.isEmpty()) {
-      if (store.integrity().isValueLost(partition.id, damage.key())) {
+      if (store.integrity().isValueLost(damage.place(), damage.key())) {
         forget(damage);
       }
       finish();
     } else {
-      if (nobodyHasIt && store.integrity().isValueLost(partition.id, damage.key())) {
+      if (nobodyHasIt && store.integrity().isValueLost(damage.place(), damage.key())) {
         deadlocks.merge(
             partition.id,
             new Deadlock(damage, lostDisks, shard.now()),
@@ -146,7 +176,9 @@ final class Healer {
     // The lost item may have replaced an older one, which must be pulled again.
     partition.state.markDamaged();
     partition.save();
-    store.integrity().forget(partition.id, damage.key());
+    // A record must not outlive its item (C7).
+    partition.records.dropAll();
+    store.integrity().forget(damage.place(), damage.key());
     damage.replica().startOver();
   }
 

@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -59,7 +60,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   static boolean hasItems(Store store, int partition) {
     Store.PartitionSize size = store.size(partition);
-    return size.values() + size.tombstones() > 0;
+    return size.values() + size.tombstones() + store.size(Records.of(partition)).values() > 0;
   }
 
   @Nullable Replica of(int partition) {
@@ -230,6 +231,10 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     boolean damaged = store.integrity().hasLostKeys();
     for (int partition = shardIndex; partition < byPartition.length; partition += shardCount) {
       byte[] saved = store.replication().recoveredStates().get(partition);
+      if (damaged && store.size(Records.of(partition)).values() > 0) {
+        // A record may have outlived the item that it must come with (C7).
+        store.replication().drop(Records.of(partition));
+      }
       Placement mapped = map.placements().get(partition);
       if (saved != null) {
         PartitionState state = PartitionState.decode(saved);

@@ -39,7 +39,7 @@ final class Replica {
     this.seal = new Seal(partition, lastShown);
     this.sealPull = new SealPull(partition, seal);
     this.repair = new Repair(partition, lastShown);
-    this.purge = new Purge(partition, lastShown);
+    this.purge = new Purge(partition, lastShown, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
   }
 

@@ -26,6 +26,11 @@ public final class ReplicaCounters {
     VALUES_HEALED,
     KEYS_EXPIRED,
     TOMBSTONES_PURGED,
+    RECORDS_PURGED,
+    CHANGES,
+    CHANGES_REFUSED,
+    ROUNDS,
+    ROUNDS_FAILED,
     STALE_KEYS_DROPPED
   }
 

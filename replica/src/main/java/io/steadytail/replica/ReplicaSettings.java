@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param pageEntries the most keys in one listing
  * @param missingKeysBudget how many lacking keys a shard tracks so as to vote before it is whole
  * @param pairPurgesAt the share of the index from which a sealed pair purges without the third
+ * @param receipts how many coordinators' last conditional writes a key remembers; at most 1,024
  */
 public record ReplicaSettings(
     Duration pingInterval,
@@ -24,7 +25,8 @@ public record ReplicaSettings(
     Duration rescanInterval,
     int pageEntries,
     int missingKeysBudget,
-    double pairPurgesAt) {
+    double pairPurgesAt,
+    int receipts) {
   public static ReplicaSettings defaults() {
     return new ReplicaSettings(
         Duration.ofMillis(200),
@@ -35,6 +37,7 @@ public record ReplicaSettings(
         Duration.ofHours(12),
         256,
         1_500_000,
-        0.8);
+        0.8,
+        1024);
   }
 }

@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Pacer;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -14,6 +15,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.catchup.RebuildForecast;
 import io.steadytail.replica.catchup.Source;
+import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
@@ -39,6 +41,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
   private final int shardIndex;
   private final ShardContext shard;
+  private final Rounds rounds;
   private final Desk desk;
   private final Source source;
   private final RebuildForecast forecast;
@@ -72,7 +75,8 @@ public final class Shard implements ShardReplicas, Receiver {
             settings.sealAfter().toNanos());
     this.shardIndex = shardIndex;
     this.shard = ShardContext.of(nodeId, loop, store, pacer, settings, peers, moves);
-    this.desk = new Desk(shard);
+    this.rounds = new Rounds(shard);
+    this.desk = new Desk(shard, rounds);
     this.source = new Source(shard);
     this.forecast = new RebuildForecast(shard);
     this.healer = new Healer(shard);
@@ -222,7 +226,9 @@ public final class Shard implements ShardReplicas, Receiver {
       link.send(shard.peers().judge(claim));
     } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
       Replica replica = held.learn(call);
-      if (replica != null) {
+      if (replica != null && call.body() instanceof Body.Step step) {
+        rounds.serve(link, replica.partition, call, step);
+      } else if (replica != null) {
         forecast.note(call, held.shardCount());
         source.serve(link, replica.partition, replica.catchUp, call);
       } else if (!(call.body() instanceof Body.News)) {
@@ -244,9 +250,9 @@ public final class Shard implements ShardReplicas, Receiver {
           .integrity()
           .onDamage(
               (partition, key) -> {
-                Replica replica = held.of(partition);
+                Replica replica = held.of(Records.owner(partition));
                 if (replica != null) {
-                  healer.report(replica, key);
+                  healer.report(replica, partition, key);
                 }
               });
       shard.loop().execute(() -> tick(0, 1));
@@ -273,6 +279,7 @@ public final class Shard implements ShardReplicas, Receiver {
         replicas.get(i).catchUp.acceptLoss(givenUp);
       }
       replicas.get(i).tick();
+      rounds.tick(replicas.get(i).partition);
     }
     if (slice == 0) {
       fitness.tick(replicas);

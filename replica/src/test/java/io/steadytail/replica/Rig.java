@@ -50,7 +50,8 @@ final class Rig {
           Duration.ofHours(1),
           4,
           100,
-          0.9);
+          0.9,
+          4);
 
   final SimWorld world = new SimWorld(1);
   final SimNetwork network = new SimNetwork(world);
@@ -107,7 +108,8 @@ final class Rig {
             FAST.rescanInterval(),
             pageEntries,
             FAST.missingKeysBudget(),
-            FAST.pairPurgesAt());
+            FAST.pairPurgesAt(),
+            FAST.receipts());
     network.useCodecs(List.of(new QuorumCodec(), new PeerCodec()));
     TreeMap<Integer, Member> members = new TreeMap<>();
     hosts().forEach(host -> members.put(host.id, host.member(Member.Status.ACTIVE)));

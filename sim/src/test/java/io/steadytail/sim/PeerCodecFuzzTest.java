@@ -13,12 +13,15 @@ import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Fitness;
+import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.Standing;
@@ -37,6 +40,9 @@ class PeerCodecFuzzTest {
   static Stream<byte[]> frames() {
     byte[] key = {'k'};
     Version version = new Version(3, 4, 0);
+    Item record = new Item(key, new Ballot(1, 2, 3).rank(Ballot.Stage.PIN), 1, key);
+    KeyCopy copy = new KeyCopy(Item.tombstone(key, version), record);
+    Stamp stamp = new Stamp(1, 2, 3);
     Placement moving = Placement.stable(1, List.of(1, 2, 3)).copying(3, 4);
     Standing standing =
         new Standing(
@@ -60,7 +66,19 @@ class PeerCodecFuzzTest {
                 new Body.Fetch(List.of(key, key), Work.FOREGROUND),
                 new Body.ListVersions(List.of(key, key)),
                 new Body.Versions(List.of(new Entry(key, version, 9, 2))),
-                new Body.Listing(List.of(new Entry(key, version, 9, 2)), Position.START, true),
+                new Body.Listing(
+                    List.of(new Entry(key, version, 9, 2)),
+                    List.of(new Entry(key, version, 1, 7)),
+                    Position.START,
+                    true),
+                new Body.FetchRecords(List.of(key), Work.REPAIR),
+                new Body.Copies(List.of(copy, new KeyCopy(null, record)), true),
+                new Body.Prepare(key, new Ballot(1, 2, 3)),
+                new Body.Accept(record, 4),
+                new Body.Commit(copy, 4),
+                new Body.Promise(stamp, new Eras(5, 4, 3, 2, 1), copy, 9),
+                new Body.Voted(stamp),
+                new Body.Outbid(7),
                 new Body.Items(
                     List.of(new Item(key, version, 9, key), Item.tombstone(key, version)), true))
             .map(body -> new PeerMessage.Exchange(1, 7, 8, standing, body));

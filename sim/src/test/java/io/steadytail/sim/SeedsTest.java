@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
   @Test
   void everyPromiseHoldsUnderFaults() {
-    assertThat(reachedBy(1500, false))
+    assertThat(reachedBy(1500, false, false))
         .contains(
             "replica: seals",
             "replica: competing seals",
@@ -37,7 +37,7 @@ class SeedsTest {
 
   @Test
   void everyPromiseHoldsWhileMembersChange() {
-    assertThat(reachedBy(500, true))
+    assertThat(reachedBy(500, true, false))
         .contains(
             "map: moves finished",
             "map: moves aborted while COPYING",
@@ -47,6 +47,21 @@ class SeedsTest {
             "fault: silence past the timer",
             "fault: wrong map",
             "fault: old control folder");
+  }
+
+  @Test
+  void conditionalWritesKeepEveryPromiseUnderFaults() {
+    assertThat(reachedBy(500, false, true))
+        .contains(
+            "client: conditional writes done",
+            "replica: rounds failed",
+            "replica: changes refused",
+            "replica: records purged");
+  }
+
+  @Test
+  void conditionalWritesKeepEveryPromiseWhileMembersChange() {
+    assertThat(reachedBy(150, true, true)).contains("map: moves finished", "replica: rounds");
   }
 
   @Test
@@ -77,14 +92,14 @@ class SeedsTest {
     assertThat(replay.waitFor()).isZero();
   }
 
-  private static String reachedBy(int seeds, boolean membership) {
+  private static String reachedBy(int seeds, boolean membership, boolean conditional) {
     Coverage reached = new Coverage();
     List<Coverage> runs =
         LongStream.rangeClosed(1, seeds)
             .parallel()
             .mapToObj(
                 seed -> {
-                  SeedRun run = SeedRun.of(seed, membership);
+                  SeedRun run = SeedRun.of(seed, membership, conditional, false);
                   assertThat(run.failure()).withFailMessage(run::report).isNull();
                   return run.coverage();
                 })

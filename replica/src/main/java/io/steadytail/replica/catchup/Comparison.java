@@ -1,7 +1,6 @@
 package io.steadytail.replica.catchup;
 
 import io.steadytail.core.pace.Work;
-import io.steadytail.engine.Store;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
@@ -24,7 +23,6 @@ final class Comparison {
   private static final long RETRY_NANOS = 2_000_000;
 
   private final Partition partition;
-  private final Store store;
   private final int source;
   private final BooleanSupplier wanted;
   private final Runnable differs;
@@ -43,7 +41,6 @@ final class Comparison {
       Runnable differs,
       Consumer<@Nullable Standing> done) {
     this.partition = partition;
-    this.store = partition.shard.store();
     this.source = source;
     this.wanted = wanted;
     this.differs = differs;
@@ -52,7 +49,7 @@ final class Comparison {
 
   void start() {
     tries++;
-    ownWhenAsked = store.replication().fingerprint(partition.id);
+    ownWhenAsked = partition.fingerprint();
     partition.call(
         source,
         new Body.ListChanges(
@@ -67,7 +64,7 @@ final class Comparison {
         || partition.missedPurge(answer.standing())) {
       done.accept(null);
     } else if (summary.fingerprint() == ownWhenAsked
-        || summary.fingerprint() == store.replication().fingerprint(partition.id)) {
+        || summary.fingerprint() == partition.fingerprint()) {
       partition.state.cursors.put(
           source, new Cursor(summary.head(), answer.standing().fence().rank()));
       partition.starved = false;

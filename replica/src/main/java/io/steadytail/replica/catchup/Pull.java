@@ -39,7 +39,7 @@ final class Pull {
 
   private static final int MANY_KEYS_BYTES = 16 << 10;
 
-  private static final long BUSY_RETRY_NANOS = 2_000_000;
+  static final long BUSY_RETRY_NANOS = 2_000_000;
 
   private final Partition partition;
   private final ShardContext shard;
@@ -136,7 +136,8 @@ final class Pull {
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (listOnly == null) {
         fetchNext(page);
-      } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)) {
+      } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)
+          && lackingRecords(page).stream().allMatch(listOnly::addRecord)) {
         endPage(page);
       } else {
         done.accept(null);
@@ -175,7 +176,7 @@ final class Pull {
         page.standing(),
         () -> {
           if (values.isEmpty()) {
-            endPage(page);
+            fetchRecords(page);
           } else {
             shard.debt().note(work, false, partition.isWhole());
             shard.pacer().submit(work, cost, () -> fetch(values, page));
@@ -214,6 +215,29 @@ final class Pull {
                 }
               });
         });
+  }
+
+  private List<Entry> lackingRecords(Page page) {
+    return RecordPull.lacking(partition, page.listing().records(), rescanning);
+  }
+
+  private void fetchRecords(Page page) {
+    new RecordPull(
+            partition,
+            source,
+            work,
+            wanted,
+            outcome -> {
+              skipped |= outcome == RecordPull.Outcome.INCOMPLETE;
+              if (outcome == RecordPull.Outcome.NO_ROOM) {
+                starve();
+              } else if (outcome == RecordPull.Outcome.FAILED || (skipped && !lossAccepted)) {
+                done.accept(null);
+              } else {
+                endPage(page);
+              }
+            })
+        .fetch(lackingRecords(page));
   }
 
   private void storeValues(List<Item> items, Standing from, Runnable then) {

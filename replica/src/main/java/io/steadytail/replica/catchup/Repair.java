@@ -6,8 +6,10 @@ import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Standing;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ public final class Repair {
   private final Partition partition;
   private final ShardContext shard;
   private final Map<Integer, Standing> lastShown;
+  private final Map<Integer, Standing> lastPulled = new TreeMap<>();
   private long dueNanos;
   private long rescanDueNanos;
   private int life;
@@ -55,6 +58,11 @@ public final class Repair {
     }
     int mine = life;
     shard.repairTurns().take(release -> pullFrom(partition.sources(), mine, release));
+  }
+
+  /** What each peer showed when its log was last pulled to the head. The view stays current. */
+  public Map<Integer, Standing> lastPulled() {
+    return Collections.unmodifiableMap(lastPulled);
   }
 
   public void cancel() {
@@ -111,12 +119,13 @@ public final class Repair {
       }
     }
     // Purges go by the standings that come with listings.
-    return shard.store().size(partition.id).tombstones() == 0;
+    return !partition.awaitsPurge();
   }
 
   private void noteHead(int source, Standing shown) {
     Peer peer = partition.peer(source);
     if (peer != null && !partition.missedPurge(shown)) {
+      lastPulled.put(source, shown);
       peer.sawHead(partition.state.cursorInto(source).position());
     }
   }

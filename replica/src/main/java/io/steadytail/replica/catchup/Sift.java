@@ -64,6 +64,8 @@ final class Sift {
     Invariant.check(missed.missedPurge(), "only a copy that missed a purge is sifted");
     partition.state.markDamaged();
     partition.save();
+    // One may propose a value that has since been deleted. Peers hold those that count (C7).
+    partition.records.dropAll();
     nextPage(0);
   }
 

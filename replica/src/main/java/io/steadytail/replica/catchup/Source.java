@@ -5,6 +5,7 @@ import io.steadytail.core.Limits;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.net.Link;
@@ -86,6 +87,9 @@ public final class Source {
       case Body.Fetch fetch when fetch.keys().size() <= Body.Fetch.MAX_KEYS ->
           paced(
               copy, call, fetch.work(), costOf(copy, fetch), () -> fetch(link, copy, call, fetch));
+      case Body.FetchRecords fetch
+          when copy.replica() != null && fetch.keys().size() <= Body.Fetch.MAX_KEYS ->
+          fetchRecords(link, copy, copy.replica(), fetch);
       default ->
           paced(
               copy,
@@ -109,13 +113,40 @@ public final class Source {
   }
 
   private Body.Answer changes(Copy copy, Body.ListChanges list, int limit) {
-    if (list.purpose() == Body.Purpose.COMPARE) {
-      return new Body.Summary(
-          store.replication().head(), store.replication().fingerprint(copy.id()));
+    Partition replica = copy.replica();
+    if (list.purpose() == Body.Purpose.COMPARE && replica != null) {
+      return new Body.Summary(store.replication().head(), replica.fingerprint());
     }
     long after = store.replication().hasReached(list.after()) ? list.after().sequence() : 0;
     Replication.Changes changes = store.replication().changesAfter(copy.id(), after, limit);
-    return new Body.Listing(changes.entries(), changes.next(), changes.last());
+    if (replica == null) {
+      // A kept copy's records may be from before a purge, and none holds an acknowledged write.
+      return new Body.Listing(changes.entries(), List.of(), changes.next(), changes.last());
+    }
+    Replication.Changes records =
+        store.replication().changesAfter(replica.records.id, after, limit);
+    // The next page starts where the shorter of the two ended.
+    Position next =
+        (changes.next().sequence() <= records.next().sequence() ? changes : records).next();
+    return new Body.Listing(
+        changes.entries(), records.entries(), next, changes.last() && records.last());
+  }
+
+  private void fetchRecords(Link link, Copy copy, Partition replica, Body.FetchRecords fetch) {
+    Exchange call = copy.call();
+    paced(
+        copy,
+        call,
+        fetch.work(),
+        RecordSource.costOf(replica, fetch),
+        () -> {
+          Standing standing = copy.standing();
+          RecordSource.read(
+              replica,
+              fetch,
+              copies ->
+                  link.send(new Exchange(shard.self(), copy.id(), call.call(), standing, copies)));
+        });
   }
 
   private List<Entry> held(Copy copy, List<byte[]> keys) {

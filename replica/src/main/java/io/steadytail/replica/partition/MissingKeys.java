@@ -32,16 +32,25 @@ public final class MissingKeys {
 
   /** Returns false if the budget is spent. */
   public boolean add(Entry listed) {
+    return add(listed.key(), listed.version().counter());
+  }
+
+  /** No item makes up for a key's hidden record, so the key waits until the replica is whole. */
+  public boolean addRecord(Entry listed) {
+    return add(listed.key(), Long.MAX_VALUE);
+  }
+
+  private boolean add(byte[] key, long counter) {
     if (isFull()) {
       return false;
     }
     if (counters == null) {
       counters = new Long2LongHashMap(NONE);
     }
-    long hash = slot(listed.key());
+    long hash = slot(key);
     long known = counters.get(hash);
     budget.keysLeft -= known == NONE ? 1 : 0;
-    counters.put(hash, Math.max(known, listed.version().counter()));
+    counters.put(hash, Math.max(known, counter));
     return true;
   }
 

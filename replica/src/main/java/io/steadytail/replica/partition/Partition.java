@@ -4,6 +4,7 @@ import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Replication;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
@@ -40,6 +41,8 @@ public final class Partition {
   /** What it is known to lack, while it votes but is not whole. */
   public final MissingKeys missing;
 
+  public final HeldRecords records;
+
   /** Whether a pull has found no room in the store, since one last reached a peer's head. */
   public boolean starved;
 
@@ -56,6 +59,7 @@ public final class Partition {
   /** Its place among the members. A newcomer stands in its leaver's. */
   private int place;
 
+  private long expiries;
   private int savesInFlight;
   private boolean closed;
 
@@ -69,6 +73,7 @@ public final class Partition {
     this.shard = shard;
     this.onAnswer = onAnswer;
     this.missing = new MissingKeys(shard.missingBudget());
+    this.records = new HeldRecords(this);
     this.stamp = new Stamp(0, 0, 0);
     derive();
   }
@@ -112,15 +117,40 @@ public final class Partition {
 
   /** The tombstone is durable and outranks the value, so no clock can bring the key back (R7). */
   public boolean expire(Entry entry, Work work) {
+    Invariant.check(!records.pins(entry.key()), "a pinned key is not expired");
     shard.counters().add(Event.KEYS_EXPIRED, 1);
+    expiries++;
     Item tombstone = Item.tombstone(entry.key(), entry.version().expired());
     return shard.store().put(id, tombstone, work) == Store.Put.ACCEPTED;
   }
 
   public Store.Put put(Item item, Work work) {
+    expiries += item.version().isExpiry() ? 1 : 0;
     Store store = shard.store();
     boolean isReadFirst = Placement.firstToRead(Slots.of(item.key()), MEMBERS) == place;
     return isReadFirst ? store.put(id, item, work) : store.putStandby(id, item, work);
+  }
+
+  /** Rises whenever an expiry tombstone is put, for any key. */
+  public long expiries() {
+    return expiries;
+  }
+
+  public int place() {
+    return place;
+  }
+
+  /** A sum over the items and the records. Copies that hold the same have the same. */
+  public long fingerprint() {
+    Replication replication = shard.store().replication();
+    return replication.fingerprint(id) + 3 * replication.fingerprint(records.id);
+  }
+
+  /** Whether it has something to purge, or a floor to settle (C9). */
+  public boolean awaitsPurge() {
+    return shard.store().size(id).tombstones() > 0
+        || !records.isEmpty()
+        || !state.eras.hasSettledItsPurges();
   }
 
   /** The other members. Newcomers are never pulled from. */

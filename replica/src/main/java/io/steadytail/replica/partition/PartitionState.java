@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * later term is reserved, and that the disk is not known bad.
  */
 public final class PartitionState {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   public Placement placement;
   public int since;
@@ -152,7 +152,7 @@ public final class PartitionState {
     state.sealed = in.readBoolean();
     state.fence = PeerFields.readFence(in);
     state.reserved = in.readInt();
-    state.eras = PeerFields.readEras(in);
+    state.eras = PeerFields.readEras(in, format > 2);
     state.caughtUpRank = in.readLong();
     for (int left = in.readUnsignedByte(); left > 0; left--) {
       state.cursors.put(in.readInt(), PeerFields.readCursor(in));

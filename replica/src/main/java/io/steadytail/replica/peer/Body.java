@@ -4,6 +4,8 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Stamped;
 import java.util.List;
 
 /** What an exchange says besides the sender's standing. */
@@ -47,7 +49,8 @@ public sealed interface Body {
   record Noted() implements Answer {}
 
   /** A page of changes, oldest first. The last one reaches the head of the sender's history. */
-  record Listing(List<Entry> entries, Position next, boolean last) implements Answer {}
+  record Listing(List<Entry> entries, List<Entry> records, Position next, boolean last)
+      implements Answer {}
 
   /**
    * Fetched items.
@@ -55,4 +58,41 @@ public sealed interface Body {
    * @param complete whether every key left out is absent, rather than unreadable or too much
    */
   record Items(List<Item> items, boolean complete) implements Answer {}
+
+  /** A body about the hidden records of conditional writes. */
+  sealed interface OfRecords extends Body {}
+
+  /** Asks for the current records of some keys. */
+  record FetchRecords(List<byte[]> keys, Work work) implements OfRecords {}
+
+  /** Fetched records, with {@code complete} as for {@link Items}. */
+  record Copies(List<KeyCopy> copies, boolean complete) implements OfRecords, Answer {}
+
+  /** One step of a round (C4). A replica that abstains answers with {@link Noted}. */
+  sealed interface Step extends OfRecords {}
+
+  /** Answered by a {@link Promise}. */
+  record Prepare(byte[] key, Ballot ballot) implements Step {}
+
+  /**
+   * A pin or a proposal. Answered by {@link Voted}.
+   *
+   * @param era the lower of the promises' (C10)
+   */
+  record Accept(Item record, int era) implements Step {}
+
+  /** The result, and the record that it has spent. Answered by {@link Voted}. */
+  record Commit(KeyCopy copy, int era) implements Step {}
+
+  /** A vote for a step. */
+  sealed interface Vote extends OfRecords, Answer, Stamped {}
+
+  /** Its fields are all from the moment of the promise, which the standing may not be. */
+  record Promise(Stamp stamp, Eras eras, KeyCopy copy, long nowMillis) implements Vote {}
+
+  /** What the step carried is durable. */
+  record Voted(Stamp stamp) implements Vote {}
+
+  /** The step came too late. A new round with a higher number may do. */
+  record Outbid(long number) implements OfRecords, Answer {}
 }

@@ -6,14 +6,21 @@ package io.steadytail.replica.peer;
  * @param admission stores based on replies more than one era before it are refused
  * @param clean the last era that the replica entered while it was whole, and not left out
  * @param purged the era of the last purge that it knows of
- * @param floor at or above the counter of every purged version
+ * @param floor every new write must exceed it. It is at least {@code settled}
+ * @param settled at or above the counter of every purged version, and below every write that is
+ *     still in flight (C9). Zero until the first purge
  */
-public record Eras(int admission, int clean, int purged, long floor) {
-  public static final Eras FIRST = new Eras(0, 0, 0, 0);
+public record Eras(int admission, int clean, int purged, long floor, long settled) {
+  public static final Eras FIRST = new Eras(0, 0, 0, 0, 0);
 
   /** Whether the copy may hold values whose tombstones are gone elsewhere. */
   public boolean missedPurge() {
     return clean < purged;
+  }
+
+  /** False after a purge by a release that settled no floor, until the next purge (C9). */
+  public boolean hasSettledItsPurges() {
+    return purged == 0 || settled > 0;
   }
 
   public boolean admits(int era) {
@@ -26,18 +33,24 @@ public record Eras(int admission, int clean, int purged, long floor) {
         Math.max(admission, peer.admission),
         clean,
         Math.max(purged, peer.purged),
-        Math.max(floor, peer.floor));
+        Math.max(floor, peer.floor),
+        Math.max(settled, peer.settled));
   }
 
   public Eras withClean(int era) {
-    return new Eras(admission, era, purged, floor);
+    return new Eras(admission, era, purged, floor, settled);
   }
 
   public Eras next() {
-    return new Eras(admission + 1, admission + 1, purged, floor);
+    return new Eras(admission + 1, admission + 1, purged, floor, settled);
   }
 
-  public Eras purging(int era, long highestCounter) {
-    return new Eras(admission, clean, Math.max(purged, era), Math.max(floor, highestCounter));
+  public Eras withFloor(long higher) {
+    return new Eras(admission, clean, purged, Math.max(floor, higher), settled);
+  }
+
+  public Eras purging(int era, long settledFloor) {
+    return new Eras(
+        admission, clean, Math.max(purged, era), floor, Math.max(settled, settledFloor));
   }
 }

@@ -148,6 +148,7 @@ public final class PeerCodec implements Codec {
 
   private static void writeBody(ByteBuf out, Body body) {
     switch (body) {
+      case Body.OfRecords ofRecords -> RoundCodec.write(out, ofRecords);
       case Body.Hello _ -> out.writeByte(HELLO);
       case Body.News _ -> out.writeByte(NEWS);
       case Body.Noted _ -> out.writeByte(NOTED);
@@ -169,6 +170,7 @@ public final class PeerCodec implements Codec {
       }
       case Body.Listing listing -> {
         Wire.writeList(out.writeByte(LISTING), listing.entries(), PeerCodec::writeEntry);
+        Wire.writeList(out, listing.records(), PeerCodec::writeEntry);
         PeerFields.writePosition(out, listing.next());
         out.writeBoolean(listing.last());
       }
@@ -197,14 +199,15 @@ public final class PeerCodec implements Codec {
       case LISTING ->
           new Body.Listing(
               Wire.readList(in, PeerCodec::readEntry),
+              Wire.readList(in, PeerCodec::readEntry),
               PeerFields.readPosition(in),
               in.readBoolean());
       case ITEMS -> new Body.Items(Wire.readList(in, Wire::readItem), in.readBoolean());
-      default -> throw new IllegalArgumentException("unknown exchange " + kind);
+      default -> RoundCodec.read(kind, in);
     };
   }
 
-  private static Work readWork(ByteBuf in) {
+  static Work readWork(ByteBuf in) {
     return Work.values()[in.readUnsignedByte()];
   }
 

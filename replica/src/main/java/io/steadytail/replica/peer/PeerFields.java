@@ -20,11 +20,17 @@ public final class PeerFields {
     out.writeInt(eras.admission())
         .writeInt(eras.clean())
         .writeInt(eras.purged())
-        .writeLong(eras.floor());
+        .writeLong(eras.floor())
+        .writeLong(eras.settled());
   }
 
   public static Eras readEras(ByteBuf in) {
-    return new Eras(in.readInt(), in.readInt(), in.readInt(), in.readLong());
+    return readEras(in, true);
+  }
+
+  public static Eras readEras(ByteBuf in, boolean withSettled) {
+    return new Eras(
+        in.readInt(), in.readInt(), in.readInt(), in.readLong(), withSettled ? in.readLong() : 0);
   }
 
   public static void writeCursor(ByteBuf out, Cursor cursor) {

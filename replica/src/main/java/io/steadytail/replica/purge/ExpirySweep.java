@@ -56,6 +56,11 @@ public final class ExpirySweep {
   }
 
   private List<Entry> expired() {
-    return shard.store().expired(partition.id, partition.time.agreedMillis(), KEYS_PER_SLICE);
+    return shard
+        .store()
+        .expired(partition.id, partition.time.agreedMillis(), KEYS_PER_SLICE)
+        .stream()
+        .filter(entry -> !partition.records.pins(entry.key()))
+        .toList();
   }
 }

@@ -1,11 +1,12 @@
 package io.steadytail.replica.purge;
 
+import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
-import io.steadytail.engine.Store;
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Placement;
-import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
@@ -16,40 +17,40 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes a whole replica's tombstones, on proof and never on age (R7).
- *
- * <p>The proof costs no message: a peer's cursor into our history says that it holds everything of
- * ours up to there. Two eras later, no store that began without seeing those tombstones is admitted
- * anywhere. Eras advance only while some tombstone waits for them.
+ * Removes a whole replica's tombstones and spent records, on {@link Proof} and never on age (R7,
+ * C10). Eras advance only while a proof waits for them.
  *
  * <p>A sealed pair needs no word from the third, whose votes count for nothing until it has caught
  * up, and which then finds that it missed a purge (R8). That makes its disk known bad for a while.
  * So a pair readies a proof as the index fills, and uses it only when room is short.
  */
 public final class Purge {
-  private static final int TOMBSTONES_PER_SLICE = 256;
+  private static final int ENTRIES_PER_SLICE = 256;
 
   private final Partition partition;
   private final PartitionState state;
   private final ShardContext shard;
   private final Map<Integer, Standing> lastShown;
+  private final Map<Integer, Standing> lastPulled;
   private @Nullable Proof proof;
 
-  /** The newest proof whose two eras have passed. */
+  /** The newest proof that is complete. */
   private @Nullable Proof ripe;
 
   private boolean purging;
   private int era;
   private long eraSinceNanos;
 
-  /** All who vote held our tombstones up to a sequence number, under one epoch and fence. */
-  private record Proof(long sequence, int purgeEra, Stamp stamp, boolean ofPair) {}
-
-  public Purge(Partition partition, Map<Integer, Standing> lastShown) {
+  /**
+   * @param lastPulled what each peer showed when its log was last pulled to the head
+   */
+  public Purge(
+      Partition partition, Map<Integer, Standing> lastShown, Map<Integer, Standing> lastPulled) {
     this.partition = partition;
     this.state = partition.state;
     this.shard = partition.shard;
     this.lastShown = lastShown;
+    this.lastPulled = lastPulled;
     this.eraSinceNanos = shard.now();
   }
 
@@ -63,36 +64,44 @@ public final class Purge {
       era = state.eras.admission();
       eraSinceNanos = shard.now();
     }
-    proof = proof != null && stillHolds(proof) ? proof : null;
-    ripe = ripe != null && stillHolds(ripe) ? ripe : null;
-    if (purging || partition.isSaving() || shard.store().size(partition.id).tombstones() == 0) {
+    proof = proof != null && proof.stillHolds() ? proof : null;
+    ripe = ripe != null && ripe.stillHolds() ? ripe : null;
+    if (purging || partition.isSaving() || !partition.awaitsPurge()) {
       return;
     }
-    List<Standing> peers = confirmations();
+    List<Standing> peers = confirmations(lastShown);
     double pairPurgesAt = shard.settings().pairPurgesAt();
     if (state.sealed ? peers.size() == 1 && needsRoom(pairPurgesAt / 2) : peers.size() == 2) {
       ripen(peers);
     }
-    if (ripe != null && (!ripe.ofPair() || needsRoom(pairPurgesAt))) {
+    if (ripe != null && (!ripe.ofPair || needsRoom(pairPurgesAt))) {
       begin(ripe);
     }
   }
 
   private void ripen(List<Standing> peers) {
-    int confirmedEra = state.eras.clean();
-    for (Standing peer : peers) {
-      confirmedEra = Math.min(confirmedEra, peer.eras().clean());
-    }
     if (proof == null) {
-      proof = prove(peers);
-    } else if (confirmedEra >= proof.purgeEra()) {
+      proof = new Proof(partition, peers);
+    }
+    if (proof.floor > state.eras.floor()) {
+      state.eras = state.eras.withFloor(proof.floor);
+      partition.save();
+      return;
+    }
+    proof.advance(peers, confirmations(lastPulled));
+    if (proof.isRipe()) {
       ripe = proof;
       proof = null;
-    } else if (confirmedEra == era
-        && shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos()) {
+    } else if (proof.waitsForEra() && mayEndEra(peers)) {
       state.eras = state.eras.next();
       partition.save();
     }
+  }
+
+  private boolean mayEndEra(List<Standing> peers) {
+    return state.eras.clean() == era
+        && peers.stream().allMatch(peer -> peer.eras().clean() == era)
+        && shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos();
   }
 
   /** For a pair. Nothing is gained by waiting for a third that is removed. */
@@ -101,15 +110,16 @@ public final class Purge {
   }
 
   /** What whole peers have shown under our own fence (R5), outside any move. */
-  private List<Standing> confirmations() {
+  private List<Standing> confirmations(Map<Integer, Standing> standings) {
     List<Standing> peers = new ArrayList<>();
     for (int node : partition.sources()) {
-      Standing shown = lastShown.get(node);
+      Standing shown = standings.get(node);
       if (state.placement.phase() == Placement.Phase.STABLE
           && shown != null
           && shown.whole()
           && shown.sealed() == state.sealed
           && shown.fence().equals(state.fence)
+          && shown.placement().equals(state.placement)
           && shard.store().replication().hasReached(shown.cursor().position())) {
         peers.add(shown);
       }
@@ -117,31 +127,10 @@ public final class Purge {
     return peers;
   }
 
-  private Proof prove(List<Standing> peers) {
-    long sequence = Long.MAX_VALUE;
-    int tag = era;
-    for (Standing peer : peers) {
-      sequence = Math.min(sequence, peer.cursor().position().sequence());
-      tag = Math.max(tag, peer.eras().admission());
-    }
-    return new Proof(sequence, tag + 2, partition.stamp(), state.sealed);
-  }
-
-  /** A pair's proof ends with its seal, as soon as the third reserves a term. */
-  private boolean stillHolds(Proof made) {
-    Stamp now = partition.stamp();
-    return partition.isWhole()
-        && state.sealed == made.ofPair()
-        && now.epoch() == made.stamp().epoch()
-        && now.fence() == made.stamp().fence();
-  }
-
-  /** The floor and the purge's era are saved before anything is forgotten (R8). */
+  /** The settled floor and the purge's era are saved before anything is forgotten (R8). */
   private void begin(Proof made) {
     purging = true;
-    state.eras =
-        state.eras.purging(
-            made.purgeEra(), shard.store().size(partition.id).highestTombstoneCounter());
+    state.eras = state.eras.purging(made.purgeEra(), made.floor);
     partition.save();
     partition.whenSaved(() -> purgeSlice(made));
   }
@@ -153,20 +142,40 @@ public final class Purge {
             Work.COMPACTION,
             Cost.CPU_ONLY,
             () -> {
-              Store store = shard.store();
-              int purged =
-                  made.equals(ripe) && stillHolds(made) && store.replication().hasRoomToPurge()
-                      ? store
-                          .replication()
-                          .purgeTombstones(partition.id, made.sequence(), TOMBSTONES_PER_SLICE)
-                      : 0;
-              shard.counters().add(Event.TOMBSTONES_PURGED, purged);
-              if (purged > 0) {
+              if (made.equals(ripe)
+                  && made.stillHolds()
+                  && shard.store().replication().hasRoomToPurge()
+                  && (purgeRecords(made) || purgeTombstones(made))) {
                 purgeSlice(made);
               } else {
                 purging = false;
                 ripe = null;
               }
             });
+  }
+
+  private boolean purgeRecords(Proof made) {
+    Replication replication = shard.store().replication();
+    int purged =
+        replication.purge(
+            partition.records.id,
+            made.sequence,
+            ENTRIES_PER_SLICE,
+            record -> !HeldRecords.isOpen(record));
+    shard.counters().add(Event.RECORDS_PURGED, purged);
+    return purged > 0;
+  }
+
+  /** Without its tombstone, a record would look like a proposal that is yet to be committed. */
+  private boolean purgeTombstones(Proof made) {
+    Replication replication = shard.store().replication();
+    int purged =
+        replication.purgeTombstones(
+            partition.id,
+            made.sequence,
+            ENTRIES_PER_SLICE,
+            tombstone -> partition.records.newestRank(tombstone.key()).equals(Version.ABSENT));
+    shard.counters().add(Event.TOMBSTONES_PURGED, purged);
+    return purged > 0;
   }
 }

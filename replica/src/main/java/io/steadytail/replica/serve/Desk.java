@@ -5,6 +5,7 @@ import io.steadytail.protocol.quorum.LoadMeter;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.HotKeys;
+import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.List;
@@ -27,18 +28,21 @@ public final class Desk implements Inbox.Server {
   private final WriteBacks writeBacks;
   private final Acknowledgements acknowledgements;
   private final Scans scans;
+  private final Rounds rounds;
   private final HotKeys hotKeys;
   private final Inbox inbox;
   private @Nullable Partitions held;
 
-  public Desk(ShardContext shard) {
+  public Desk(ShardContext shard, Rounds rounds) {
+    this.rounds = rounds;
+    Pins pins = new Pins(shard, rounds);
     this.shard = shard;
     Holdups holdups = new Holdups(shard);
     voice = new Voice(shard, new LoadMeter(shard.now()));
-    votes = new Votes(shard, holdups, voice);
+    votes = new Votes(shard, holdups, voice, pins);
     writeBacks = new WriteBacks(shard, holdups, votes);
     acknowledgements = new Acknowledgements(shard, holdups, voice);
-    scans = new Scans(shard.store(), holdups);
+    scans = new Scans(shard.store(), holdups, pins);
     hotKeys = new HotKeys(shard.loop().random());
     inbox = new Inbox(shard.loop(), shard.store(), this);
   }
@@ -50,9 +54,8 @@ public final class Desk implements Inbox.Server {
 
   public void onRequest(Link link, Request request) {
     switch (request) {
-      case Request.Read _, Request.Write _, Request.Settle _, Request.Scan _ ->
+      case Request.Read _, Request.Write _, Request.Settle _, Request.Scan _, Request.Change _ ->
           inbox.add(link, request);
-      case Request.Change change -> Holdups.decline(link, change.id(), Reply.Reason.ABSTAINS);
       case Request.Latency latency -> shard.pacer().reportClientLatency(latency.micros());
     }
   }
@@ -69,6 +72,7 @@ public final class Desk implements Inbox.Server {
           case Request.Read read -> held.partitionOf(read.key());
           case Request.Write write -> held.partitionOf(write.item().key());
           case Request.Settle settle -> held.partitionOf(settle.key());
+          case Request.Change change -> held.partitionOf(change.key());
           case Request.Scan scan -> held.partitionAt(scan.partition());
           default -> null;
         };
@@ -90,11 +94,14 @@ public final class Desk implements Inbox.Server {
           acknowledgements.write(link, partition, write);
       case Request.Settle settle when partition != null ->
           writeBacks.settle(link, partition, settle);
-      case Request.Scan scan when partition != null -> scans.scan(link, partition, scan);
+      case Request.Scan scan when partition != null ->
+          scans.scan(link, partition, scan, voice.nowNanos());
+      case Request.Change change when partition != null -> rounds.change(link, partition, change);
       case Request.Read read -> decline(link, read.id());
       case Request.Write write -> decline(link, write.id());
       case Request.Settle settle -> decline(link, settle.id());
       case Request.Scan scan -> decline(link, scan.id());
+      case Request.Change change -> decline(link, change.id());
       default -> throw new AssertionError("only requests that are answered wait in the inbox");
     }
   }

@@ -1,5 +1,6 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.net.Link;
@@ -15,20 +16,23 @@ final class Scans {
 
   private final Store store;
   private final Holdups holdups;
+  private final Pins pins;
 
-  Scans(Store store, Holdups holdups) {
+  Scans(Store store, Holdups holdups, Pins pins) {
+    this.pins = pins;
     this.store = store;
     this.holdups = holdups;
   }
 
-  void scan(Link link, Partition partition, Request.Scan scan) {
+  void scan(Link link, Partition partition, Request.Scan scan, long arrivedNanos) {
     if (!Holdups.mayVote(link, partition, scan.id())) {
       return;
     }
     if (!partition.isWhole()) {
       Holdups.decline(link, scan.id(), Reason.CATCHING_UP);
     } else if (partition.isSaving()) {
-      holdups.await(link, scan.id(), partition::whenSaved, () -> scan(link, partition, scan));
+      holdups.await(
+          link, scan.id(), partition::whenSaved, () -> scan(link, partition, scan, arrivedNanos));
     } else if (holdups.admitRead(link, scan.id(), false, false)) {
       Store.Page page =
           store.scan(
@@ -36,6 +40,12 @@ final class Scans {
               Math.clamp(scan.fromPlace(), 0, KeyOrder.END - 1),
               Math.clamp(scan.limit(), 1, MAX_SCAN_KEYS));
       long now = partition.time.agreedMillis();
+      for (Entry entry : page.entries()) {
+        if (Pins.hides(partition, entry, entry.hasExpiredBy(now))) {
+          awaitRound(link, partition, scan, entry.key(), arrivedNanos);
+          return;
+        }
+      }
       List<Reply.Listed> keys =
           page.entries().stream()
               .map(
@@ -47,6 +57,16 @@ final class Scans {
                           !entry.isTombstone() && !entry.hasExpiredBy(now)))
               .toList();
       link.send(new Reply.Keys(scan.id(), partition.stamp(), keys, page.nextPlace()));
+    }
+  }
+
+  private void awaitRound(
+      Link link, Partition partition, Request.Scan scan, byte[] key, long arrivedNanos) {
+    if (pins.isWorthWaiting(partition, key, arrivedNanos)) {
+      holdups.await(
+          link, scan.id(), pins.aMomentLater(), () -> scan(link, partition, scan, arrivedNanos));
+    } else {
+      Holdups.decline(link, scan.id(), Reason.ABSTAINS);
     }
   }
 }

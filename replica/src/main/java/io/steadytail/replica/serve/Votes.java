@@ -34,10 +34,12 @@ final class Votes {
   private final ReplicaCounters counters;
   private final Holdups holdups;
   private final Voice voice;
+  private final Pins pins;
   private final DiskReads disk;
   private boolean hasVoted;
 
-  Votes(ShardContext shard, Holdups holdups, Voice voice) {
+  Votes(ShardContext shard, Holdups holdups, Voice voice, Pins pins) {
+    this.pins = pins;
     this.shard = shard;
     this.store = shard.store();
     this.pacer = shard.pacer();
@@ -80,10 +82,12 @@ final class Votes {
     }
     boolean expires = entry != null && entry.hasExpiry();
     long now = expires || isToWrite(read) ? partition.time.shownMillis() : 0;
+    boolean due = entry != null && expires && entry.hasExpiredBy(partition.time.agreedMillis());
     if (partition.lacks(read.key(), entry)) {
-      counters.add(Event.ABSTENTIONS, 1);
-      Holdups.decline(link, read.id(), Reason.ABSTAINS);
-    } else if (entry != null && expires && entry.hasExpiredBy(partition.time.agreedMillis())) {
+      abstain(link, read);
+    } else if (entry != null && Pins.hides(partition, entry, due)) {
+      awaitRound(link, partition, read, arrivedNanos);
+    } else if (entry != null && due) {
       expireAndLookUp(link, partition, read, entry, arrivedNanos);
     } else if (isToWrite(read)) {
       admitWrite(link, partition, read, entry, now);
@@ -161,6 +165,19 @@ final class Votes {
       Link link, Partition partition, Request.Read read, long arrivedNanos) {
     store.hurry();
     lookUpAfter(partition::whenSaved, link, partition, read, arrivedNanos);
+  }
+
+  private void awaitRound(Link link, Partition partition, Request.Read read, long arrivedNanos) {
+    if (pins.isWorthWaiting(partition, read.key(), arrivedNanos)) {
+      lookUpAfter(pins.aMomentLater(), link, partition, read, arrivedNanos);
+    } else {
+      abstain(link, read);
+    }
+  }
+
+  private void abstain(Link link, Request.Read read) {
+    counters.add(Event.ABSTENTIONS, 1);
+    Holdups.decline(link, read.id(), Reason.ABSTAINS);
   }
 
   private void expireAndLookUp(

@@ -41,7 +41,8 @@ public record Blueprint(
             Duration.ofHours(1),
             4,
             1000,
-            ReplicaSettings.defaults().pairPurgesAt()),
+            ReplicaSettings.defaults().pairPurgesAt(),
+            4),
         engine(4 * KIB, 16 * KIB, 8 * KIB, 256 * KIB, 500 * MILLI),
         SchedulerSettings.defaults());
   }
@@ -60,7 +61,8 @@ public record Blueprint(
             oneOf(random, 1, 3, 64),
             oneOf(random, 2, 1000, 1000),
             // Seeds have too few keys to fill an index.
-            oneOf(random, 0, 1, 1, 1));
+            oneOf(random, 0, 1, 1, 1),
+            oneOf(random, 0, 1, 64, 64));
     return new Blueprint(
         nodes,
         oneOf(random, 1, 1, 1, 2),
@@ -89,7 +91,8 @@ public record Blueprint(
             replica.rescanInterval(),
             replica.pageEntries(),
             replica.missingKeysBudget(),
-            0);
+            0,
+            replica.receipts());
     return new Blueprint(nodes, maxShards, throughCodecs, cluster, eager, engine, scheduler);
   }
 

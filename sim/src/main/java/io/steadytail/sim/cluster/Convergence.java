@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -54,7 +55,10 @@ final class Convergence {
     return Optional.empty();
   }
 
-  /** The same, and the three copies are equal, with no tombstone, and no other node has one. */
+  /**
+   * The same, and the three copies are equal, with no tombstone or record, and no other node has
+   * one.
+   */
   Optional<String> whatIsNotSettled() {
     Optional<String> trouble = whatIsNotWhole();
     for (int p = 0; trouble.isEmpty() && p < cluster.map().placements().size(); p++) {
@@ -97,6 +101,9 @@ final class Convergence {
     List<Integer> holders = cluster.map().placements().get(partition).members();
     Map<String, List<String>> copies = new TreeMap<>();
     for (SimNode node : cluster.members()) {
+      if (node.storeOf(partition).size(Records.of(partition)).values() > 0) {
+        return Optional.of(node + " keeps records of partition " + partition);
+      }
       List<String> copy = new ArrayList<>();
       for (Entry entry : entries(node.storeOf(partition), partition)) {
         String held = Values.decode(entry.key()) + " " + entry.version();

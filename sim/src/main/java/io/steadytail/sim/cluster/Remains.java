@@ -1,8 +1,10 @@
 package io.steadytail.sim.cluster;
 
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Records;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.Violation;
 import java.util.ArrayList;
@@ -53,7 +55,8 @@ final class Remains {
             anyGood && entry.version().counter() <= floor && copies(clean, entry).isEmpty();
         if (mayBeDeleted) {
           dropped.add(entry);
-        } else if (copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))) {
+        } else if (copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))
+            && running.stream().noneMatch(holder -> hasOpenRecord(holder, entry))) {
           kept.add(entry);
           if (!holders.contains(node) && copies(holders, entry).isEmpty()) {
             cluster.coverage().count("accept-loss: values that no member had");
@@ -83,6 +86,11 @@ final class Remains {
   /** Whether one copy of a key may rightly leave nothing of another. A newcomer's counts too. */
   private static boolean mayEnd(Entry other, Entry entry) {
     return other.version().isAtLeast(entry.version()) && (other.isTombstone() || other.hasExpiry());
+  }
+
+  /** An uncertain conditional write may then still delete the key, or make it expire. */
+  private boolean hasOpenRecord(SimNode node, Entry entry) {
+    return HeldRecords.isOpen(node.storeOf(partition).get(Records.of(partition), entry.key()));
   }
 
   private static Violation violation(String what, Entry entry) {

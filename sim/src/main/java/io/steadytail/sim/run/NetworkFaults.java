@@ -38,6 +38,17 @@ final class NetworkFaults {
           body(Body.Fetch.class),
           body(Body.Items.class));
 
+  private static final List<Kind> ROUND_KINDS =
+      List.of(
+          kind(Request.Change.class),
+          kind(Reply.Changed.class),
+          body(Body.Prepare.class),
+          body(Body.Promise.class),
+          body(Body.Accept.class),
+          body(Body.Voted.class),
+          body(Body.Commit.class),
+          body(Body.Copies.class));
+
   private final Chaos chaos;
   private final Dice dice;
   private final SimNetwork network;
@@ -56,7 +67,7 @@ final class NetworkFaults {
     chaos.offer(faults::cutOneWay);
     chaos.offer(faults::splitSeals);
     chaos.offer(faults::blindClient);
-    chaos.offer(() -> faults.intercept(chaos.dice.pick(KINDS)));
+    chaos.offer(() -> faults.intercept(faults.anyKind()));
     chaos.offer(faults::ambush);
     chaos.offerBlow(faults::isolate);
     chaos.offerBlow(faults::reset);
@@ -64,6 +75,31 @@ final class NetworkFaults {
     if (chaos.dice.oneIn(2)) {
       faults.scatterWrites();
     }
+    if (workload.isConditional() && !chaos.dice.oneIn(3)) {
+      faults.scatterRounds();
+    }
+  }
+
+  private Kind anyKind() {
+    return dice.pick(workload.isConditional() && dice.oneIn(2) ? ROUND_KINDS : KINDS);
+  }
+
+  /** Rounds then stall midway, rivals start, and their steps cross. */
+  private void scatterRounds() {
+    int oneIn = dice.between(3, 20);
+    chaos.note("scattered rounds", "one message in " + oneIn);
+    SimNetwork.Filter filter =
+        (_, _, message, release) -> {
+          boolean caught =
+              ROUND_KINDS.stream().anyMatch(kind -> kind.matches.test(message))
+                  && dice.oneIn(oneIn);
+          if (caught && !dice.oneIn(3)) {
+            chaos.after(dice.millis(1, 500), release);
+          }
+          return !caught;
+        };
+    network.addFilter(filter);
+    chaos.undoAfter(Duration.ofDays(1), () -> network.removeFilter(filter));
   }
 
   private void storm() {
@@ -190,7 +226,7 @@ final class NetworkFaults {
 
   /** Strikes the node at one end of the next message of some kind, just after it is sent. */
   private void ambush() {
-    Kind kind = dice.pick(KINDS);
+    Kind kind = anyKind();
     boolean[] sprung = {false};
     SimNetwork.Filter trap =
         (from, to, message, _) -> {

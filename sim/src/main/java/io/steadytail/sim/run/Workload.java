@@ -58,6 +58,10 @@ final class Workload {
     startClient();
   }
 
+  boolean isConditional() {
+    return conditional != null;
+  }
+
   void stop() {
     stopped = true;
   }

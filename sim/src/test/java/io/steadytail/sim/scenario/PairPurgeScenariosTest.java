@@ -40,10 +40,10 @@ class PairPurgeScenariosTest extends Scene {
     Gate missed = stop(Request.Write.class).to(c);
     delete(KEY);
     missed.lift();
-    Predicate<Message> inPurgeEra = Gate.exchange(call -> call.standing().eras().admission() >= 3);
+    Predicate<Message> inPurgeEra = Gate.exchange(call -> call.standing().eras().admission() >= 2);
     Gate unconfirmed = stop(inPurgeEra).from(a, b).to(a, b);
-    // C's last standing takes them to era 1. Both make their proofs there, and purge in era 3.
-    Gate nextEra = stop(Gate.exchange(call -> call.standing().eras().admission() == 2));
+    // Both make their proofs in era 0, and purge in era 2.
+    Gate nextEra = stop(Gate.exchange(call -> call.standing().eras().admission() == 1));
     await(() -> a.isSealed() && b.isSealed());
     pass(1000);
     nextEra.deliver();

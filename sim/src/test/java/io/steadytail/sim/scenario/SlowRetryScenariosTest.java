@@ -26,7 +26,8 @@ class SlowRetryScenariosTest extends Scene {
             pace.rescanInterval(),
             pace.pageEntries(),
             pace.missingKeysBudget(),
-            pace.pairPurgesAt()),
+            pace.pairPurgesAt(),
+            pace.receipts()),
         usual.engine(),
         usual.scheduler());
   }

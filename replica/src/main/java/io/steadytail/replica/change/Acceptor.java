@@ -1,0 +1,174 @@
+package io.steadytail.replica.change;
+
+import io.steadytail.core.Invariant;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Store;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.change.KeyRecord.Bounds;
+import io.steadytail.replica.partition.HeldRecords;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Ballot;
+import io.steadytail.replica.peer.Ballot.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Eras;
+import io.steadytail.replica.peer.KeyCopy;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's votes in rounds, its own included. Like all votes, they show durable state only. */
+final class Acceptor {
+  private static final Body.Answer ABSTAINS = new Body.Noted();
+
+  final Partition partition;
+  final Promises promises = new Promises();
+
+  private final Store store;
+  private final HeldRecords records;
+
+  Acceptor(Partition partition) {
+    this.partition = partition;
+    this.store = partition.shard.store();
+    this.records = partition.records;
+  }
+
+  /** Only ballots that differ from this one in their number alone are served (C5). */
+  Ballot reign() {
+    return new Ballot(partition.state.fence.rank(), partition.state.placement.epoch(), 0);
+  }
+
+  /** The answer may come within this call. */
+  void serve(Body.Step step, Consumer<Body.Answer> answer) {
+    partition.whenSaved(
+        () -> {
+          switch (step) {
+            case Body.Prepare prepare -> promise(prepare.key(), prepare.ballot(), answer);
+            case Body.Accept accept -> accept(accept, answer);
+            case Body.Commit commit -> commit(commit, answer);
+          }
+        });
+  }
+
+  private void promise(byte[] key, Ballot ballot, Consumer<Body.Answer> answer) {
+    if (!serves(key, ballot)) {
+      answer.accept(ABSTAINS);
+      return;
+    }
+    Ballot bar = bar(key);
+    if (bar.isAtLeast(ballot)) {
+      answer.accept(new Body.Outbid(bar.number()));
+      return;
+    }
+    Version shown = heldVersion(key);
+    boolean steady = shown.equals(store.newestAccepted(partition.id, key));
+    promises.add(
+        key,
+        new Promises.Promise(
+            ballot.number(), steady ? shown : null, partition.expiries(), partition.shard.now()));
+    // The vote is cast now. The disk only delays it, as the network might.
+    Stamp stamp = partition.stamp();
+    Eras eras = partition.state.eras;
+    long nowMillis = partition.time.shownMillis();
+    records.read(
+        key,
+        Work.FOREGROUND,
+        copy ->
+            answer.accept(
+                copy == null ? ABSTAINS : new Body.Promise(stamp, eras, checked(copy), nowMillis)));
+  }
+
+  private void accept(Body.Accept accept, Consumer<Body.Answer> answer) {
+    Item record = accept.record();
+    Body.Answer refusal = refusal(accept);
+    if (refusal != null) {
+      answer.accept(refusal);
+      return;
+    }
+    boolean pins = Bounds.of(record).pins(heldVersion(record.key()));
+    long mark = pins ? HeldRecords.PINNING : HeldRecords.OPEN;
+    Item marked = new Item(record.key(), record.version(), mark, record.value());
+    // A higher ballot may be promised during the sync, on the strength of the older record.
+    acknowledge(records.put(marked, Work.FOREGROUND), () -> refusal(accept), answer);
+  }
+
+  private void commit(Body.Commit commit, Consumer<Body.Answer> answer) {
+    if (partition.votes() && partition.state.eras.admits(commit.era())) {
+      acknowledge(records.put(checked(commit.copy()), Work.FOREGROUND), () -> null, answer);
+    } else {
+      answer.accept(ABSTAINS);
+    }
+  }
+
+  private void acknowledge(
+      Store.Put put, Supplier<Body.@Nullable Answer> refusal, Consumer<Body.Answer> answer) {
+    if (put != Store.Put.ACCEPTED) {
+      answer.accept(ABSTAINS);
+      return;
+    }
+    int attempt = partition.attempt();
+    store.commitSoon();
+    store.whenDurable(
+        () ->
+            partition.whenSaved(
+                () -> {
+                  boolean counts = attempt == partition.attempt() && partition.votes();
+                  Body.Answer refused = counts ? refusal.get() : ABSTAINS;
+                  answer.accept(refused == null ? new Body.Voted(partition.stamp()) : refused);
+                }));
+  }
+
+  private Body.@Nullable Answer refusal(Body.Accept accept) {
+    Item record = accept.record();
+    Ballot ballot = Ballot.of(record.version());
+    if (!serves(record.key(), ballot) || !partition.state.eras.admits(accept.era())) {
+      return ABSTAINS;
+    }
+    Ballot bar = bar(record.key());
+    boolean allowed =
+        ballot.isAtLeast(bar)
+            && (Stage.of(record.version()) != Stage.PIN
+                || mayPin(record.key(), ballot, Bounds.of(record).pin()));
+    return allowed ? null : new Body.Outbid(bar.number());
+  }
+
+  /** Whether no reader can have had the base's expiry tombstone from this replica (C8). */
+  private boolean mayPin(byte[] key, Ballot ballot, Version base) {
+    Promises.Promise promise = promises.of(key);
+    return base.isAtLeast(heldVersion(key))
+        || (promise != null
+            && promise.number() == ballot.number()
+            && promise.shown() != null
+            && base.isAtLeast(promise.shown())
+            && promise.expiries() == partition.expiries());
+  }
+
+  private boolean serves(byte[] key, Ballot ballot) {
+    return partition.votes()
+        && ballot.withNumber(0).equals(reign())
+        && !partition.lacks(key, store.get(partition.id, key));
+  }
+
+  private Ballot bar(byte[] key) {
+    Ballot promised = reign().withNumber(promises.bar(key));
+    Ballot accepted = Ballot.of(records.newestRank(key));
+    return promised.isAtLeast(accepted) ? promised : accepted;
+  }
+
+  private Version heldVersion(byte[] key) {
+    Entry entry = store.get(partition.id, key);
+    return entry == null ? Version.ABSENT : entry.version();
+  }
+
+  private static KeyCopy checked(KeyCopy copy) {
+    Item record = copy.record();
+    Invariant.check(
+        record == null
+            || !Stage.of(record.version()).isSpent()
+            || Bounds.of(record).isClosedBy(copy.version()),
+        "a spent record comes with an item that closes it");
+    return copy;
+  }
+}

@@ -1,0 +1,132 @@
+package io.steadytail.replica.change;
+
+import io.steadytail.core.Loop;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Body;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of a round. It goes to all three replicas, so that one which is slow or dead costs
+ * nothing, and it ends with two votes that combine or with a failure.
+ */
+final class Poll {
+  private static final int MOST_SENDS = 4;
+
+  /** With a rival about, or a fence moving, a new round is quicker than waiting for the rest. */
+  private static final int PATIENCE_PER_GRACE = 20;
+
+  private final Acceptor own;
+  private final Partition partition;
+  private final Loop loop;
+  private final Body.Step step;
+  private final BiConsumer<Body.Vote, Body.Vote> carried;
+  private final Runnable failed;
+  private final Map<Integer, Body.Vote> votes = new LinkedHashMap<>();
+  private long patienceNanos;
+  private Loop.@Nullable Timer timer;
+  private int sends;
+  private int unanswered;
+  private int refusals;
+  private boolean troubled;
+  private boolean over;
+
+  /** One of the two tasks runs, once, and never within {@link #send}. */
+  Poll(
+      Acceptor own,
+      Body.Step step,
+      long patienceNanos,
+      BiConsumer<Body.Vote, Body.Vote> carried,
+      Runnable failed) {
+    this.own = own;
+    this.partition = own.partition;
+    this.loop = partition.shard.loop();
+    this.step = step;
+    this.patienceNanos = patienceNanos;
+    this.carried = carried;
+    this.failed = failed;
+  }
+
+  void send() {
+    int mine = ++sends;
+    int self = partition.shard.self();
+    unanswered = partition.sources().size() + 1;
+    refusals = 0;
+    wakeIn(patienceNanos);
+    for (int node : partition.sources()) {
+      partition.call(node, step, got -> hear(node, mine, got == null ? null : got.body()));
+    }
+    own.serve(step, answer -> loop.execute(() -> hear(self, mine, answer)));
+  }
+
+  private void hear(int node, int send, @Nullable Body answer) {
+    if (over) {
+      return;
+    }
+    if (answer instanceof Body.Vote vote && isPromise(vote) == step instanceof Body.Prepare) {
+      votes.remove(node);
+      for (Body.Vote earlier : votes.values()) {
+        if (earlier.stamp().combinesWith(vote.stamp())) {
+          end();
+          carried.accept(earlier, vote);
+          return;
+        }
+        trouble();
+      }
+      votes.put(node, vote);
+    } else {
+      refusals += send == sends ? 1 : 0;
+      if (answer instanceof Body.Outbid outbid) {
+        own.promises.see(outbid.number());
+        trouble();
+      }
+    }
+    if (send == sends && (--unanswered == 0 || refusals >= 2)) {
+      fail();
+    }
+  }
+
+  private static boolean isPromise(Body.Vote vote) {
+    return vote instanceof Body.Promise;
+  }
+
+  private void trouble() {
+    if (!troubled) {
+      troubled = true;
+      wakeIn(patienceNanos / PATIENCE_PER_GRACE);
+    }
+  }
+
+  /** A ballot is promised only once, so a prepare is not worth repeating. */
+  private void onSilence() {
+    if (troubled || step instanceof Body.Prepare || sends == MOST_SENDS || !partition.votes()) {
+      fail();
+    } else {
+      patienceNanos *= 2;
+      send();
+    }
+  }
+
+  private void wakeIn(long nanos) {
+    cancelTimer();
+    timer = loop.schedule(nanos, this::onSilence);
+  }
+
+  private void fail() {
+    end();
+    failed.run();
+  }
+
+  private void end() {
+    over = true;
+    cancelTimer();
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}

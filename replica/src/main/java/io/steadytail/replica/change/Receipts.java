@@ -1,0 +1,74 @@
+package io.steadytail.replica.change;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.change.ChangeWire;
+import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.net.Wire;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each coordinator's last applied request, so that none is applied twice (C6).
+ *
+ * <p>Invariant: an applied request has a receipt, or a later one of its coordinator has, or its
+ * result is at or below {@code forgotten}. Its mark is always below its result.
+ */
+final class Receipts {
+  /** Oldest first. */
+  private final SequencedMap<Long, Receipt> byCoordinator = new LinkedHashMap<>();
+
+  private Version forgotten = Version.ABSENT;
+
+  record Receipt(long number, Version result, Seen seen) {}
+
+  @Nullable Receipt of(long coordinator) {
+    return byCoordinator.get(coordinator);
+  }
+
+  /** Whether a request with this mark may have been applied, though no receipt says so. */
+  boolean mayHaveForgotten(Version mark) {
+    return !mark.isAtLeast(forgotten);
+  }
+
+  void add(long coordinator, Receipt receipt) {
+    byCoordinator.putLast(coordinator, receipt);
+  }
+
+  /** Drops the oldest, but none of the round that has this result. */
+  void trim(int most, Version result) {
+    while (byCoordinator.size() > most
+        && !byCoordinator.firstEntry().getValue().result().isAtLeast(result)) {
+      forgotten = byCoordinator.pollFirstEntry().getValue().result();
+    }
+  }
+
+  Receipts copy() {
+    Receipts copy = new Receipts();
+    copy.byCoordinator.putAll(byCoordinator);
+    copy.forgotten = forgotten;
+    return copy;
+  }
+
+  void write(ByteBuf out) {
+    Wire.writeVersion(out, forgotten);
+    out.writeInt(byCoordinator.size());
+    byCoordinator.forEach(
+        (coordinator, receipt) -> {
+          out.writeLong(coordinator).writeLong(receipt.number());
+          Wire.writeVersion(out, receipt.result());
+          ChangeWire.writeSeen(out, receipt.seen());
+        });
+  }
+
+  static Receipts read(ByteBuf in) {
+    Receipts receipts = new Receipts();
+    receipts.forgotten = Wire.readVersion(in);
+    for (int left = in.readInt(); left > 0; left--) {
+      receipts.add(
+          in.readLong(), new Receipt(in.readLong(), Wire.readVersion(in), ChangeWire.readSeen(in)));
+    }
+    return receipts;
+  }
+}

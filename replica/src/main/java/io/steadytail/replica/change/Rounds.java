@@ -1,0 +1,136 @@
+package io.steadytail.replica.change;
+
+import io.steadytail.core.Version;
+import io.steadytail.engine.Entry;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's conditional writes: it hands each message to its key's proposer or acceptor. */
+public final class Rounds {
+  private static final long MOST_WAITING_BYTES = 32 << 20;
+  private static final int BYTES_PER_REQUEST = 1024;
+  private static final int OPEN_RECORDS_PER_TICK = 64;
+
+  private final ShardContext shard;
+  private final Int2ObjectHashMap<Chamber> chambers = new Int2ObjectHashMap<>();
+  private long waitingBytes;
+
+  /** What one replica keeps in memory for rounds. Most partitions never need one. */
+  private static final class Chamber {
+    final Acceptor acceptor;
+    final Map<ByteBuffer, Proposer> proposers = new HashMap<>();
+    Map<ByteBuffer, Version> openAtLastLook = Map.of();
+    long lookedNanos;
+
+    Chamber(Partition partition) {
+      acceptor = new Acceptor(partition);
+      lookedNanos = partition.shard.now();
+    }
+
+    Proposer proposerOf(byte[] key) {
+      return proposers.computeIfAbsent(
+          ByteBuffer.wrap(key), name -> new Proposer(acceptor, key, () -> proposers.remove(name)));
+    }
+  }
+
+  public Rounds(ShardContext shard) {
+    this.shard = shard;
+  }
+
+  /** Takes a coordinator's request. */
+  public void change(Link link, Partition partition, Request.Change request) {
+    long bytes = BYTES_PER_REQUEST + Commands.bytes(request.commands());
+    Reason refusal = refusal(link, partition);
+    if (refusal != null) {
+      link.send(new Reply.Declined(request.id(), refusal));
+      return;
+    }
+    waitingBytes += bytes;
+    chamberOf(partition)
+        .proposerOf(request.key())
+        .add(
+            new Proposer.Waiting(
+                request,
+                shard.now() + request.budgetMicros() * 1000L,
+                reply -> {
+                  waitingBytes -= bytes;
+                  link.send(reply);
+                }));
+  }
+
+  /** Takes a step of a peer's round. */
+  public void serve(Link link, Partition partition, Exchange call, Body.Step step) {
+    chamberOf(partition)
+        .acceptor
+        .serve(
+            step,
+            answer ->
+                partition.whenSaved(
+                    () -> link.send(partition.exchange(call.from(), call.call(), answer))));
+  }
+
+  /** Finishes whatever round has left a key's record open. */
+  public void close(Partition partition, byte[] key) {
+    chamberOf(partition).proposerOf(key).close();
+  }
+
+  /** Once in a retry interval, it evicts old promises and closes the records that stay open. */
+  public void tick(Partition partition) {
+    if (!chambers.containsKey(partition.id) && partition.records.isEmpty()) {
+      return;
+    }
+    Chamber chamber = chamberOf(partition);
+    if (shard.now() - chamber.lookedNanos < shard.settings().retryInterval().toNanos()) {
+      return;
+    }
+    chamber.acceptor.promises.evictBefore(chamber.lookedNanos);
+    chamber.lookedNanos = shard.now();
+    Map<ByteBuffer, Version> open = new HashMap<>();
+    for (Entry record : partition.records.open(OPEN_RECORDS_PER_TICK)) {
+      ByteBuffer name = ByteBuffer.wrap(record.key());
+      open.put(name, record.version());
+      if (record.version().equals(chamber.openAtLastLook.get(name))) {
+        close(partition, record.key());
+      }
+    }
+    chamber.openAtLastLook = open;
+  }
+
+  private @Nullable Reason refusal(Link link, Partition partition) {
+    if (!link.rights().include(Rights.WRITE)) {
+      return Reason.FORBIDDEN;
+    }
+    if (!partition.votes()) {
+      return partition.isVoter() ? Reason.CATCHING_UP : Reason.NOT_VOTER;
+    }
+    if (waitingBytes >= MOST_WAITING_BYTES) {
+      shard.pacer().reportFull();
+      return Reason.BUSY;
+    }
+    return null;
+  }
+
+  /** A partition that returns to this node takes a new fence, so its promises may start anew. */
+  @SuppressWarnings("ReferenceEquality")
+  private Chamber chamberOf(Partition partition) {
+    Chamber chamber = chambers.get(partition.id);
+    if (chamber == null || chamber.acceptor.partition != partition) {
+      chamber = new Chamber(partition);
+      chambers.put(partition.id, chamber);
+    }
+    return chamber;
+  }
+}

@@ -1,0 +1,108 @@
+package io.steadytail.replica.purge;
+
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Eras;
+import io.steadytail.replica.peer.Standing;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The case for one purge, made step by step from what peers show under one epoch and fence. It
+ * costs no message: a peer's cursor into our history says that it holds all of ours up to there.
+ *
+ * <p>Once it is ripe its floor is <i>settled</i> (C9): no write at or below the floor is in flight,
+ * and every replica has those that any has. So a conditional write that finds a key absent can rank
+ * just above the floor.
+ */
+final class Proof {
+  private enum Stage {
+    /** All raise their floor, so that later writes outrank it. */
+    FLOOR,
+    /** All enter the era that refuses stores from before that (R7). */
+    ERA,
+    /** This replica pulls what the others had stored by then. */
+    PULL,
+    /** They pull from it in turn. */
+    SPREAD,
+    RIPE
+  }
+
+  /** All who vote held our tombstones and records up to here. */
+  final long sequence;
+
+  /** At or above the counter of each of those tombstones. */
+  final long floor;
+
+  final boolean ofPair;
+
+  private final Partition partition;
+  private final Stamp stamp;
+  private Stage stage = Stage.FLOOR;
+  private int purgeEra;
+  private long head;
+
+  Proof(Partition partition, List<Standing> peers) {
+    this.partition = partition;
+    this.sequence = leastCursor(peers);
+    long highest = partition.shard.store().size(partition.id).highestTombstoneCounter();
+    // Zero would mean that nothing is settled.
+    this.floor = Math.max(1, Math.max(highest, partition.floor()));
+    this.ofPair = partition.state.sealed;
+    this.stamp = partition.stamp();
+  }
+
+  /** A pair's proof ends with its seal, as soon as the third reserves a term. */
+  boolean stillHolds() {
+    Stamp now = partition.stamp();
+    return partition.isWhole()
+        && partition.state.sealed == ofPair
+        && now.epoch() == stamp.epoch()
+        && now.fence() == stamp.fence();
+  }
+
+  int purgeEra() {
+    return purgeEra;
+  }
+
+  boolean waitsForEra() {
+    return stage == Stage.ERA;
+  }
+
+  boolean isRipe() {
+    return stage == Stage.RIPE;
+  }
+
+  /**
+   * Takes every step that is due. This replica's state must be saved.
+   *
+   * @param peers what all the others who vote last showed
+   * @param pulled what they showed at the head of their logs, as far as it has pulled them
+   */
+  void advance(List<Standing> peers, Collection<Standing> pulled) {
+    Eras own = partition.state.eras;
+    if (stage == Stage.FLOOR && peers.stream().allMatch(peer -> peer.eras().floor() >= floor)) {
+      // Peers' eras are inherited on first contact, so ours is the highest.
+      purgeEra = own.admission() + 2;
+      stage = Stage.ERA;
+    }
+    if (stage == Stage.ERA && own.clean() >= purgeEra && peers.stream().allMatch(this::isInEra)) {
+      stage = Stage.PULL;
+    }
+    if (stage == Stage.PULL && pulled.stream().filter(this::isInEra).count() == peers.size()) {
+      head = partition.shard.store().replication().head().sequence();
+      stage = Stage.SPREAD;
+    }
+    if (stage == Stage.SPREAD && leastCursor(peers) >= head) {
+      stage = Stage.RIPE;
+    }
+  }
+
+  private boolean isInEra(Standing peer) {
+    return peer.eras().clean() >= purgeEra;
+  }
+
+  private static long leastCursor(List<Standing> peers) {
+    return peers.stream().mapToLong(peer -> peer.cursor().position().sequence()).min().orElse(0);
+  }
+}

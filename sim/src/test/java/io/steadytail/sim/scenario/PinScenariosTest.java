@@ -1,0 +1,212 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.sim.history.Operation;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A conditional write and its base's expiry take effect in one order for everyone (C8). */
+class PinScenariosTest extends RoundScene {
+  private static final Command PERSIST = new Command.Expire(Life.ENDLESS, 0, false);
+
+  /** Shorter than a step's wait for its votes. */
+  private static final int LEFT_MILLIS = 60;
+
+  private long deadlineMillis;
+
+  @Scenario("model: ttl,no_pin")
+  void aKeyThatIsBeingRenewedDoesNotExpire() {
+    String value = putShortLived();
+    stopRepair();
+    Gate others = stop(PREPARE).from(b, c);
+    Gate slow = stop(PROPOSAL).from(a);
+    Write persist = persistJustInTime();
+    slow.awaitCatch();
+    passDeadline();
+
+    assertRefused(tryRead(b, c, KEY));
+    assertThat(valueOn(b, KEY)).isEqualTo(value);
+    slow.deliver();
+    others.lift();
+    assertThat(saved(persist.operation()).found().exists()).isTrue();
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aReadOfAPinnedKeyFinishesTheRoundOfADeadProposer() {
+    putShortLived();
+    Gate lost = stop(PROPOSAL).from(a);
+    Write persist = persistJustInTime();
+    lost.awaitCatch();
+    persist.client().crash();
+    a.crash();
+    passDeadline();
+
+    Operation read = client.get(KEY, true, Duration.ofMillis(400), NOTHING);
+    assertThat(saved(read).value()).isNull();
+  }
+
+  @Scenario
+  void aKeyThatWasReadAsExpiredIsNotRenewed() {
+    putShortLived();
+    stopRepair();
+    Gate slow = stop(PIN).from(a);
+    Write persist = persistJustInTime();
+    slow.awaitCatch();
+    passDeadline();
+    assertThat(read(b, c, KEY)).isNull();
+    slow.deliver();
+
+    assertThat(saved(persist.operation()).found().exists()).isFalse();
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario("model: ttl,pin_past_base and ttl,pin_after_expiry")
+  void aReplicaThatHasHeldTheTombstoneRefusesThePinEvenOnceItHasMovedOn() {
+    putShortLived();
+    stopRepair();
+    Gate slow = stop(PIN).from(a);
+    persistJustInTime();
+    slow.awaitCatch();
+    passDeadline();
+    await(() -> valueOn(b, KEY) == null && valueOn(c, KEY) == null);
+    putMissing(a, KEY);
+    stop(PREPARE);
+    AtomicInteger fromB = count(VOTED, b, a);
+    AtomicInteger fromC = count(VOTED, c, a);
+    slow.deliver();
+    pass(20);
+
+    assertThat(fromB.get() + fromC.get()).isZero();
+  }
+
+  @Scenario
+  void aPlainWriteDoesNotFailThePinOfAKeyThatHasNotExpired() {
+    saved(client.put(KEY, 20, new Expiry.After(30_000), PATIENT, NOTHING));
+    Gate slow = stop(PIN).from(a);
+    Write persist = hold(a, _ -> PERSIST).release();
+    slow.awaitCatch();
+    String newer = put(KEY);
+    pass(5);
+    stop(PREPARE);
+    slow.deliver();
+
+    assertThat(saved(persist.operation()).found().expires()).isTrue();
+    assertEveryPairReads(KEY, newer);
+  }
+
+  @Scenario("model: ttl,show_pinned")
+  void aTombstoneFromAReplicaThatMissedThePinIsNotShown() {
+    String value = putShortLived();
+    stop(Gate.body(Body.Listing.class)).to(a, c);
+    Gate others = stop(PREPARE).from(b, c);
+    stop(PIN).to(c);
+    Gate slow = stop(PROPOSAL).from(a);
+    Write persist = persistJustInTime();
+    slow.awaitCatch();
+    passDeadline();
+    await(() -> valueOn(b, KEY) == null);
+
+    assertRefused(tryRead(b, c, KEY));
+    slow.deliver();
+    others.lift();
+    assertThat(saved(persist.operation()).found().exists()).isTrue();
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario("model: ttl,pin_not_kept")
+  void theProposalKeepsThePinUntilItIsCommitted() {
+    String value = putShortLived();
+    stopRepair();
+    Gate others = stop(PREPARE).from(b, c);
+    Gate slow = stop(COMMIT).from(a);
+    Write persist = persistJustInTime();
+    slow.awaitCatch();
+    passDeadline();
+
+    assertRefused(tryRead(b, c, KEY));
+    slow.deliver();
+    others.lift();
+    saved(persist.operation());
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario("model: ttl,pin_not_kept")
+  void aLaterRoundKeepsThePinOfAnEarlierOne() {
+    putShortLived();
+    stopRepair();
+    Write second = holdAppend(b);
+    Gate unheard = stop(VOTED).to(a);
+    Gate proposal = stop(PROPOSAL).from(a);
+    persistJustInTime();
+    unheard.awaitCatch().deliver();
+    proposal.awaitCatch();
+    stop(VOTED).to(a);
+    proposal.deliver();
+    pass(8);
+    stop(PREPARE).from(a, c);
+    Gate later = stop(PROPOSAL).from(b);
+    second.release();
+    later.awaitCatch();
+    stop(VOTED).to(b);
+    later.deliver();
+    passDeadline();
+
+    assertRefused(tryRead(a, c, KEY));
+  }
+
+  @Scenario("model: ttl,late_clock")
+  void aBaseIsJudgedByTheTimeBeforeThePrepare() {
+    putShortLived();
+    Gate slow = stop(PROMISE).to(a);
+    Write append = justInTime(holdAppend(a));
+    slow.awaitCatch();
+    pass(3);
+    put(KEY);
+    passDeadline();
+    slow.deliver();
+
+    assertThat(foundBy(append)).isPositive();
+  }
+
+  @Scenario("model: ttl,trust_expiry")
+  void theTombstoneOfAReplicaThatMissedARenewalIsNoBase() {
+    putShortLived();
+    stopRepair();
+    stop(PREPARE).from(a).to(b);
+    Gate slow = stop(PREPARE).from(a).to(c);
+    Write append = justInTime(holdAppend(a));
+    slow.awaitCatch();
+    pass(3);
+    int renewed = lengthOf(putMissing(c, KEY));
+    passDeadline();
+    await(() -> valueOn(c, KEY) == null);
+    slow.deliver();
+
+    assertThat(foundBy(append)).isEqualTo(renewed);
+  }
+
+  private String putShortLived() {
+    deadlineMillis = cluster.world().wallMillis() + 5000;
+    return saved(client.put(KEY, 20, new Expiry.At(deadlineMillis), PATIENT, NOTHING)).value();
+  }
+
+  private Write persistJustInTime() {
+    return justInTime(hold(a, _ -> PERSIST));
+  }
+
+  private Write justInTime(Write write) {
+    pass((int) (deadlineMillis - cluster.world().wallMillis()) - LEFT_MILLIS);
+    return write.release();
+  }
+
+  private void passDeadline() {
+    assertThat(cluster.world().wallMillis()).as("the script is in time").isLessThan(deadlineMillis);
+    pass((int) (deadlineMillis - cluster.world().wallMillis()) + 5);
+  }
+}

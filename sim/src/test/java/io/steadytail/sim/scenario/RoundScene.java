@@ -1,0 +1,167 @@
+package io.steadytail.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Records;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ReplicaSettings;
+import io.steadytail.replica.peer.Ballot.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * The stage for conditional writes. A step waits 100 ms for its votes, and an open record is left
+ * alone for a second, so a script has time to act within a round.
+ *
+ * <p>Scripts append, since a value's length then says which writes it is made of.
+ */
+abstract class RoundScene extends Scene {
+  static final Predicate<Message> PREPARE = Gate.body(Body.Prepare.class);
+  static final Predicate<Message> PROMISE = Gate.body(Body.Promise.class);
+  static final Predicate<Message> PIN = accept(Stage.PIN);
+  static final Predicate<Message> PROPOSAL = accept(Stage.PROPOSAL);
+  static final Predicate<Message> COMMIT = Gate.body(Body.Commit.class);
+  static final Predicate<Message> VOTED = Gate.body(Body.Voted.class);
+  static final Predicate<Message> STEP = Gate.body(Body.Step.class);
+
+  /** A conditional write that only one replica is asked to propose. */
+  record Write(SimClient client, Operation operation, int bytes, Gate gate) {
+    Write release() {
+      gate.deliver();
+      return this;
+    }
+  }
+
+  @Override
+  Blueprint blueprint() {
+    Blueprint usual = Blueprint.onePartition();
+    ReplicaSettings pace = usual.replica();
+    return new Blueprint(
+        usual.nodes(),
+        usual.maxShards(),
+        usual.throughCodecs(),
+        usual.cluster(),
+        new ReplicaSettings(
+            pace.pingInterval(),
+            Duration.ofSeconds(1),
+            pace.repairInterval(),
+            pace.sealAfter(),
+            pace.eraInterval(),
+            pace.rescanInterval(),
+            pace.pageEntries(),
+            pace.missingKeysBudget(),
+            pace.pairPurgesAt(),
+            pace.receipts()),
+        usual.engine(),
+        usual.scheduler());
+  }
+
+  /** A, B and C are then in the order in which coordinators try them. */
+  @BeforeEach
+  void nameTheFirstProposerA() {
+    int first = Placement.firstToRead(Slots.of(KEY.getBytes(UTF_8)), 3);
+    List<Integer> members = placement().members();
+    a = cluster.withId(members.get(first));
+    b = cluster.withId(members.get((first + 1) % 3));
+    c = cluster.withId(members.get((first + 2) % 3));
+  }
+
+  /** Returns once the request is about to reach the proposer, to which the gate then lets it. */
+  Write hold(SimNode proposer, Function<SimClient, Command> command) {
+    SimClient writer = newClient();
+    stop(Request.Change.class).from(writer).to(allBut(proposer));
+    Gate gate = stop(Request.Change.class).from(writer).to(proposer);
+    Command made = command.apply(writer);
+    Operation operation = writer.change(KEY, List.of(made), PATIENT, NOTHING);
+    return new Write(writer, operation, made.bytes(), gate.awaitCatch());
+  }
+
+  Write holdAppend(SimNode proposer) {
+    return hold(proposer, writer -> new Command.Append(writer.newValue(KEY, 20)));
+  }
+
+  Write startAppend(SimNode proposer) {
+    return holdAppend(proposer).release();
+  }
+
+  Write append(SimNode proposer) {
+    Write append = startAppend(proposer);
+    saved(append.operation());
+    return append;
+  }
+
+  /** The length of the value that it found, or -1. */
+  int foundBy(Write append) {
+    return saved(append.operation()).found().valueBytes();
+  }
+
+  int putBytes() {
+    return lengthOf(put(KEY));
+  }
+
+  static int lengthOf(String name) {
+    return Integer.parseInt(name.substring(1));
+  }
+
+  void assertEveryPairReads(int bytes) {
+    assertThat(List.of(lengthRead(a, b), lengthRead(b, c), lengthRead(c, a))).containsOnly(bytes);
+  }
+
+  int lengthRead(SimNode one, SimNode other) {
+    return saved(tryRead(one, other, KEY)).found().valueBytes();
+  }
+
+  /** Its client is gone, but a repeat of its request is still on its way. */
+  Gate appendOnceWithARepeatFor(Write append, SimNode proposer) {
+    Gate lostAnswer = stop(Reply.Changed.class).to(append.client());
+    append.release();
+    lostAnswer.awaitCatch();
+    Gate repeat = stop(Request.Change.class).from(append.client()).to(proposer).awaitCatch();
+    append.client().crash();
+    return repeat;
+  }
+
+  Entry recordOn(SimNode node) {
+    return node.storeOf(0).get(Records.of(0), KEY.getBytes(UTF_8));
+  }
+
+  /** Counts such messages from one node to another from now on, and lets them pass. */
+  AtomicInteger count(Predicate<Message> kind, SimNode sender, SimNode receiver) {
+    AtomicInteger seen = new AtomicInteger();
+    cluster
+        .network()
+        .addFilter(
+            (from, to, message, _) -> {
+              if (kind.test(message)
+                  && from.host().equals(sender.name())
+                  && to.host().equals(receiver.name())) {
+                seen.incrementAndGet();
+              }
+              return true;
+            });
+    return seen;
+  }
+
+  private static Predicate<Message> accept(Stage stage) {
+    return Gate.exchange(
+        call ->
+            call.body() instanceof Body.Accept accept
+                && Stage.of(accept.record().version()) == stage);
+  }
+}
