@@ -68,3 +68,9 @@ stopped can be started again for the purpose. A keeper that falls silent is neve
 The simulator again accepts losses during forks, and `Remains` counts every running node. In 1,500 membership seeds from 3,000,000, four had values that no member held, and all were kept.
 
 One limit is left. A former member that is down when the command runs is named in the cost, and drops its copy if it returns after the members are whole.
+
+## An acceptance reaches every partition
+
+The command's names go to every replica that is catching up. One that was rebuilding an unnamed disk then skipped any value that a named source could not read, and answered
+"absent" for a write that only those two had. The operator had given up one of those disks, not both. It was found by reading, and `aWriteOfTwoDisksIsNotGivenUpWhenOnlyOneIsNamed`
+reproduced it. A bad disk now skips a value only if it is named too.

@@ -33,6 +33,14 @@ final class Coverage {
     return acceptedLosses.contains(node);
   }
 
+  /**
+   * Whether a value that a source can't give may be left out. A bad disk here may have had it too.
+   */
+  boolean mayLoseWith(int source) {
+    return isAccepted(source)
+        && (!partition.state.bad || partition.isNewcomer() || isAccepted(partition.shard.self()));
+  }
+
   /** The members whose disks are known bad or gone, given those that answered. */
   List<Integer> lostDisks(Map<Integer, Standing> answered) {
     List<Integer> lost = new ArrayList<>();

@@ -69,7 +69,7 @@ final class Round {
             source,
             order.work(),
             order.listOnly(),
-            coverage.isAccepted(source),
+            coverage.mayLoseWith(source),
             wanted,
             last -> {
               load.ended(source);

@@ -195,6 +195,26 @@ class DiskScenariosTest extends Scene {
     assertEveryPairReads("another key", other);
   }
 
+  /** The command reaches every partition, also those that it was not meant for. */
+  @Scenario
+  void aWriteOfTwoDisksIsNotGivenUpWhenOnlyOneIsNamed() {
+    Gate noRepair = stopRepair();
+    putMissing(c, KEY);
+    putMany("seals the segment", 40, 500);
+    b.crash();
+    dataOf(b).wipe();
+    damageValueOf(a, KEY);
+    b.start();
+    await(b::hasStarted);
+    cluster.operator().acceptLoss(List.of(a));
+    pass(5000);
+
+    assertRefused(tryRead(b, c, KEY));
+    noRepair.lift();
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b));
+  }
+
   @Scenario("pitfall 18: a failed sync is retried and believed")
   void nothingIsAcknowledgedOnTheStrengthOfAFailedSync() {
     stopRepair();
