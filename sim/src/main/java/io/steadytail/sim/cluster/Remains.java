@@ -46,7 +46,7 @@ final class Remains {
     for (int i = 0; i < holders.size(); i++) {
       if (shown.get(i).eras().clean() >= purged) {
         clean.add(holders.get(i));
-        anyGood |= !shown.get(i).bad();
+        anyGood |= !shown.get(i).bad() && !isKnownBad(holders.get(i));
       }
     }
     for (SimNode node : running) {
@@ -119,6 +119,12 @@ final class Remains {
     return cluster.running().stream()
         .map(SimNode::map)
         .anyMatch(map -> map != null && map.isRemoved(node.id()));
+  }
+
+  /** A replica whose peers are all removed has had nobody to show that to. */
+  private boolean isKnownBad(SimNode node) {
+    return node.behind().stream()
+        .anyMatch(copy -> copy.partition() == partition && copy.knownBad());
   }
 
   private boolean waitsForOperator(ShardStatus.Behind copy) {
