@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect the scrape job to be named "steadytail".
+# Prometheus alert rules. They expect the scrape job of the nodes to be named "steadytail".
 # docs/operations.md says what to do about each.
 groups:
   - name: steadytail
@@ -59,3 +59,16 @@ groups:
         expr: increase(steadytail_disk_errors_total[10m]) + increase(steadytail_damaged_values_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} returned errors or damaged data"}
+      - alert: SteadytailCertificateExpiring
+        expr: steadytail_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"}
+      - alert: SteadytailAuthorityExpiring
+        expr: steadytail_authority_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "An authority that {{ $labels.instance }} trusts expires in {{ $value | humanizeDuration }}"}
+      - alert: SteadytailSecurityFilesRefused
+        expr: steadytail_security_files_refused > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} can't use its new certificates or users"}
