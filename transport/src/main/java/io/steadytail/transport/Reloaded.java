@@ -60,7 +60,7 @@ public final class Reloaded<T> {
     lock.lock();
     try {
       reload();
-    } catch (IOException | IllegalArgumentException unusable) {
+    } catch (IOException | RuntimeException unusable) {
       String reason =
           unusable.getMessage()
               + (unusable instanceof NoSuchFileException ? " does not exist" : "");

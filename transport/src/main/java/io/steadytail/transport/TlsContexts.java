@@ -122,7 +122,8 @@ record TlsContexts(
       return String.valueOf(requireNonNullElse(failure.getCause(), failure).getMessage());
     } finally {
       for (EmbeddedChannel end : List.of(near, far)) {
-        end.pipeline().removeFirst();
+        var unused =
+            end.pipeline().close(); // The channel's own close would throw the failure again.
         end.releaseOutbound();
       }
     }

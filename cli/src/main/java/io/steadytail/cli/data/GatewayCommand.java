@@ -77,10 +77,11 @@ public final class GatewayCommand implements Subcommand {
       System.out.println("Serving the Redis protocol on " + listen.host() + ":" + listener.port());
       Tls dialling = access.tls();
       while (true) {
-        // Not only before it dials, so that its log and its metrics show a new authority at once.
+        // Not only before it dials, so that its log and its metrics show new files at once.
         Thread.sleep(1000);
         if (dialling != null) {
           dialling.refresh();
+          var _ = access.credentials();
         }
       }
     }

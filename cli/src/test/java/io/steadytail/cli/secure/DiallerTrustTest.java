@@ -13,7 +13,9 @@ import io.steadytail.transport.Listener;
 import io.steadytail.transport.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +53,28 @@ class DiallerTrustTest implements Authenticator {
   void nobodyDoesWithoutTls() throws Exception {
     dial(null, false, "a password are required");
     assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void aKeyThatIsNotItsCertificatesIsNeverTakenUp() throws Exception {
+    Tls gateway = certified("127.0.0.1", true);
+    Tls node =
+        Tls.ofNode(
+            dir.resolve("ca.pem"), dir.resolve("it.pem"), dir.resolve("it.key"), "127.0.0.1");
+    Authority.in(dir).issue("other", List.of("127.0.0.1"), true);
+    Files.copy(
+        dir.resolve("other.key"), dir.resolve("it.key"), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(gateway.refresh()).isFalse();
+    assertThat(node.refresh()).isFalse();
+    assertThatThrownBy(
+            () -> Tls.serving(dir.resolve("ca.pem"), dir.resolve("it.pem"), dir.resolve("it.key")))
+        .hasMessageContaining("the certificate and key don't work");
+    dial(node, true, "password is wrong");
+
+    Files.copy(
+        dir.resolve("other.pem"), dir.resolve("it.pem"), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(gateway.refresh()).isTrue();
+    assertThat(node.refresh()).isTrue();
   }
 
   @Override
