@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rig implements AutoCloseable {
   private static final long DISK_BYTES_PER_SECOND = 60L << 20;
-  private static final long DISK_OPERATIONS_PER_SECOND = 10_000;
 
   private final RigOptions options;
   private final Layout layout;
@@ -73,7 +72,7 @@ public final class Rig implements AutoCloseable {
     diskCaps
         .get(node)
         .set(
-            Math.round(DISK_OPERATIONS_PER_SECOND * share),
+            Math.round(options.iops * share),
             Math.round(DISK_BYTES_PER_SECOND * share));
   }
 

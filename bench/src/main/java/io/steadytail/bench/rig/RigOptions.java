@@ -43,6 +43,11 @@ public final class RigOptions {
   int gatewayCores;
 
   @Option(
+      names = "--iops",
+      description = "A capped disk's operations a second, each way (default: 10000).")
+  int iops = 10_000;
+
+  @Option(
       names = "--set",
       description = "A line for each node's configuration, such as background=unthrottled.")
   Map<String, String> settings = new LinkedHashMap<>();
