@@ -189,6 +189,11 @@ public final class LsmStore implements Store, AutoCloseable {
     parts.refill.start(isReadHere, done);
   }
 
+  /** Call it just before {@link #close}. A disk that hangs never runs {@code done}. */
+  public void saveCache(Runnable done) {
+    parts.refill.save(done);
+  }
+
   @Override
   public Replication replication() {
     return replication;

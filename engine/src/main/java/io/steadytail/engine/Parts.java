@@ -6,6 +6,7 @@ import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.clean.Cleaner;
 import io.steadytail.engine.clean.CleaningDebt;
 import io.steadytail.engine.clean.Refill;
+import io.steadytail.engine.clean.SavedCache;
 import io.steadytail.engine.clean.Scrub;
 import io.steadytail.engine.format.Catalog;
 import io.steadytail.engine.format.Change;
@@ -70,7 +71,8 @@ final class Parts {
     cleaner = new Cleaner(device, settings, index, segments, supply, log, space, onDamage);
     debt = new CleaningDebt(device, settings, index.tally, segments, cleaner, log, space);
     scrub = new Scrub(device, settings, catalog, index, segments, runs, onDamage);
-    refill = new Refill(device, index, segments, settings.sliceBytes());
+    var saved = new SavedCache(device, catalog, index, space, settings.sliceBytes());
+    refill = new Refill(device, index, segments, saved, settings.sliceBytes());
     checkup = new Checkup(this);
   }
 

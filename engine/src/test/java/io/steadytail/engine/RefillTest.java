@@ -49,6 +49,57 @@ class RefillTest {
     IntStream.range(0, KEYS).forEach(key -> assertCached(key, -key - 1));
   }
 
+  @Test
+  void anOrderlyStopKeepsWhatWasCached() {
+    restartWithCache(1 << 20);
+    List<Integer> read = IntStream.range(0, KEYS).filter(key -> key % 7 == 1).boxed().toList();
+    read.forEach(key -> rig.read(0, "" + key));
+    save();
+    rig.kill();
+    rig.open();
+    refill();
+    rig.rest(1);
+
+    assertThat(cachedKeys()).isEqualTo(read).allSatisfy(key -> assertCached(key, key));
+    assertThat(rig.disk.snapshot().files()).doesNotContainKey("cache");
+  }
+
+  @Test
+  void anOldSavedCacheBringsNoOldValueBackAndTheLogMakesUpForIt() {
+    restartWithCache(1 << 20);
+    IntStream.range(0, KEYS).forEach(key -> rig.read(0, "" + key));
+    save();
+    IntStream.range(0, KEYS / 2).forEach(key -> rig.put(0, "" + key, value(-1, VALUE_BYTES)));
+    rig.sync();
+    rig.kill();
+    rig.open();
+    refill();
+
+    assertThat(cachedKeys())
+        .contains(0, KEYS - 1)
+        .doesNotContain(1)
+        .allSatisfy(key -> assertCached(key, key < KEYS / 2 ? -1 : key));
+  }
+
+  @Test
+  void aDamagedSavedCacheIsPassedOver() {
+    restartWithCache(1 << 20);
+    IntStream.range(0, KEYS).forEach(key -> rig.read(0, "" + key));
+    save();
+    rig.kill();
+    rig.disk.flipBit("cache", 800);
+    rig.open();
+    refill();
+
+    assertThat(cachedKeys()).hasSize(KEYS / 3).allSatisfy(key -> assertCached(key, key));
+  }
+
+  private void save() {
+    boolean[] saved = {false};
+    rig.store.saveCache(() -> saved[0] = true);
+    rig.await(() -> saved[0]);
+  }
+
   private void restartWithCache(long bytes) {
     rig.settings = rig.settings.withMemory(bytes, rig.settings.indexBytes());
     rig.open();

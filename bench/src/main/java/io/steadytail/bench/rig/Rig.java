@@ -71,9 +71,7 @@ public final class Rig implements AutoCloseable {
   public void capDisk(int node, double share) throws IOException {
     diskCaps
         .get(node)
-        .set(
-            Math.round(options.iops * share),
-            Math.round(DISK_BYTES_PER_SECOND * share));
+        .set(Math.round(options.iops * share), Math.round(DISK_BYTES_PER_SECOND * share));
   }
 
   public Lan lan() {

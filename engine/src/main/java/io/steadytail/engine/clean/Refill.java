@@ -15,7 +15,8 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the empty cache of a store that has just opened, from its own log, newest values first.
+ * Fills the empty cache of a store that has just opened: from the {@link SavedCache} if there is
+ * one, and else from its own log, newest values first.
  *
  * <p>Clients would fill it too, but at one disk operation a value, and while peers carry the reads
  * that this disk can't. Here one operation brings dozens. It stops when the cache is full.
@@ -29,12 +30,15 @@ public final class Refill {
   private final Device device;
   private final Index index;
   private final Segments segments;
+  private final SavedCache saved;
   private final int sliceBytes;
   private final ArrayDeque<Segment> unread = new ArrayDeque<>();
   private BiPredicate<Integer, byte[]> wanted = (_, _) -> false;
   private Runnable done = () -> {};
+  private boolean filling;
 
-  public Refill(Device device, Index index, Segments segments, int sliceBytes) {
+  public Refill(Device device, Index index, Segments segments, SavedCache saved, int sliceBytes) {
+    this.saved = saved;
     this.device = device;
     this.index = index;
     this.segments = segments;
@@ -47,9 +51,25 @@ public final class Refill {
   public void start(BiPredicate<Integer, byte[]> isReadHere, Runnable whenDone) {
     done = whenDone;
     wanted = isReadHere;
-    segments.all().forEach(unread::addFirst);
+    filling = true;
     device.reportDebt(WORK, URGENCY);
-    surveyNext();
+    saved.load(
+        device.paced(WORK),
+        warm -> {
+          if (!warm) {
+            segments.all().forEach(unread::addFirst);
+          }
+          surveyNext();
+        });
+  }
+
+  /** Saves the cache for the next start, unless that would pass a cold one off as warm. */
+  public void save(Runnable whenDone) {
+    if (filling) {
+      whenDone.run();
+    } else {
+      saved.save(whenDone);
+    }
   }
 
   private void surveyNext() {
@@ -63,6 +83,7 @@ public final class Refill {
     }
     if (group.isEmpty() || !index.cached.hasRoomToRefill()) {
       unread.clear();
+      filling = false;
       device.reportDebt(WORK, 0);
       done.run();
     } else {

@@ -31,6 +31,11 @@ public final class CachedValues {
     return entries.cacheRef(ref) != ValueCache.NONE;
   }
 
+  /** Whether it has the value in its own right, and not on probation or as a guest. */
+  public boolean isProven(int ref) {
+    return holds(ref) && cache.isProven(entries.cacheRef(ref));
+  }
+
   /** Takes a value that a client had to read from the disk. */
   public void offer(int ref, byte[] value) {
     if (!holds(ref)) {

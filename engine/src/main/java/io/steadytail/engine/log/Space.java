@@ -94,6 +94,11 @@ public final class Space {
     return freeBytes + blankBytes < 2 * reserveBytes();
   }
 
+  /** What a passing file may take, without making the disk nearly full. */
+  public long spareBytes() {
+    return Math.max(0, freeBytes - 3 * reserveBytes());
+  }
+
   /** Nothing is latched: the store is full only for as long as this finds it so. */
   public void measure(Runnable done) {
     awaitingMeasure.add(done);

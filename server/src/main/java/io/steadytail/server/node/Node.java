@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,30 +78,15 @@ public final class Node {
    * to come, so the caller sets a limit.
    */
   public void leave(Runnable done) {
-    int[] staying = {shards.size()};
-    Runnable left =
-        () ->
-            control
-                .loop()
-                .execute(
-                    () -> {
-                      if (--staying[0] == 0) {
-                        done.run();
-                      }
-                    });
-    shards.forEach(shard -> shard.loop().execute(() -> shard.leave(left)));
+    onEveryShard(ShardLane::leave, done);
   }
 
   /** Runs {@code done} on the control loop, after which the loops may be ended. */
   public void stop(Runnable done) {
-    Function<ShardLane, Optional<Boolean>> close =
-        shard -> {
-          shard.close();
-          return Optional.empty();
-        };
     control
         .loop()
-        .execute(() -> requireNonNull(controlLane).stop(() -> gather(close, _ -> done.run())));
+        .execute(
+            () -> requireNonNull(controlLane).stop(() -> onEveryShard(ShardLane::close, done)));
   }
 
   /** {@link Member#NONE} until the node is in a cluster. */
@@ -169,6 +155,20 @@ public final class Node {
             settings.cluster(),
             new Local());
     controlLane.start(settings.founders());
+  }
+
+  /** Runs a step on each shard's loop, and once all have ended, a task on the control loop. */
+  private void onEveryShard(BiConsumer<ShardLane, Runnable> step, Runnable done) {
+    int[] left = {shards.size()};
+    Runnable countOne =
+        () -> {
+          if (--left[0] == 0) {
+            done.run();
+          }
+        };
+    for (ShardLane shard : shards) {
+      shard.loop().execute(() -> step.accept(shard, () -> control.loop().execute(countOne)));
+    }
   }
 
   private <T> void gatherOpen(Function<ShardLane.Open, T> question, Consumer<List<T>> done) {

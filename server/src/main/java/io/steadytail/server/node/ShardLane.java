@@ -18,6 +18,7 @@ import io.steadytail.scheduler.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ final class ShardLane {
 
   /** A disk that clients keep busy must not hold up a rolling restart for ever. */
   private static final Duration LONGEST_WARMING = Duration.ofMinutes(3);
+
+  private static final Duration LONGEST_SAVING = Duration.ofSeconds(10);
 
   private final int index;
   private final Lane lane;
@@ -117,14 +120,25 @@ final class ShardLane {
     }
   }
 
-  /** Whatever was acknowledged is durable already, so nothing has to be written. */
-  void close() {
+  /** Whatever was acknowledged is durable already, so only the cache is worth writing. */
+  void close(Runnable done) {
     closed = true;
     coordinator.close();
-    if (open != null) {
-      open.store().close();
-      open = null;
+    Open closing = open;
+    if (closing == null) {
+      done.run();
+      return;
     }
+    AtomicBoolean ended = new AtomicBoolean();
+    Runnable end =
+        () -> {
+          if (!ended.getAndSet(true)) {
+            closing.store().close();
+            done.run();
+          }
+        };
+    loop().schedule(LONGEST_SAVING.toNanos(), end);
+    closing.store().saveCache(end);
   }
 
   private void warmUp(LsmStore store, int nodeId) {

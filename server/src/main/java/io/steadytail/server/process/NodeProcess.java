@@ -129,7 +129,8 @@ public final class NodeProcess {
     observer.close();
     listener.close();
     node.stop(stopped::countDown);
-    LOG.info(stopped.await(8, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
+    LOG.info(
+        stopped.await(13, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
   }
 
   private void openShardPorts(InetSocketAddress own, List<Listener.Front> entrances)

@@ -118,7 +118,8 @@ public final class SimNode {
     if (node != null && !stopping) {
       stopping = true;
       cluster.history().note(name + " begins to stop");
-      node.leave(this::crash);
+      Node leaving = node;
+      node.leave(() -> leaving.stop(this::crash));
       Duration patience = cluster.blueprint().replica().sealAfter().multipliedBy(4);
       loops.getFirst().schedule(patience.toNanos(), this::crash);
     }
