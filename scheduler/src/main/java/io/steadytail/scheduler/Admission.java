@@ -1,5 +1,6 @@
 package io.steadytail.scheduler;
 
+import io.steadytail.core.Spell;
 import io.steadytail.scheduler.SchedulerStats.Event;
 
 /**
@@ -47,12 +48,16 @@ final class Admission {
   private final DiskMeter disk;
   private final Demand demand;
   private final Tally tally;
+
+  /** In windows, however long they take, so that a pause counts once. */
+  private final Spell overload = new Spell(OVERLOADED_WINDOWS - 1, OVERLOADED_WINDOWS);
+
   private long windowStartNanos;
   private int ticks;
   private int busyTicks;
   private int overloadedTicks;
   private int stalledTicks;
-  private int overloadedWindows;
+  private long windows;
   private int windowsStillFull;
   private long commitsSeen;
   private int writesBehindCommit;
@@ -151,10 +156,8 @@ final class Admission {
   }
 
   private void closeWindow(Orders orders) {
-    overloadedWindows =
-        Math.clamp(
-            overloadedWindows + (2 * overloadedTicks > ticks ? 1 : -1), 0, OVERLOADED_WINDOWS);
-    boolean lagging = overloadedWindows == OVERLOADED_WINDOWS;
+    overload.note(2 * overloadedTicks > ticks, ++windows);
+    boolean lagging = overload.isAcute(windows);
     lagShare = Math.clamp(lagShare + (lagging ? STEP : -STEP / 2), 0, 1 + MOST_REFUSED);
 
     if (lagShare > 1 || orders.readsSaturated()) {

@@ -1,5 +1,6 @@
 package io.steadytail.scheduler;
 
+import io.steadytail.core.Spell;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -36,9 +37,9 @@ final class DeviceModel {
   private final double[][] history = new double[limits.length][HISTORY_WINDOWS];
   private final Rates calmPeak = new Rates(0);
   private final Rates usual = new Rates(0);
-  private final int[] saturatedWindows = new int[Direction.values().length];
-  private final int[] calmWindows = new int[Direction.values().length];
-  private int windows;
+  private final Spell[] saturation = forEachDirection(SUSTAINED_WINDOWS - 1, 3);
+  private final Spell[] stalls = forEachDirection(0, SUSTAINED_WINDOWS);
+  private long windows;
 
   /**
    * @param spent what background work has lately used in a second
@@ -47,9 +48,10 @@ final class DeviceModel {
   void observe(
       Tally window, double seconds, Rates foreground, Rates spent, Rates allowed, boolean urgent) {
     for (Resource resource : Resource.DISK) {
-      history[resource.ordinal()][windows] = window.usedInAll(resource) / seconds;
+      history[resource.ordinal()][(int) (windows % HISTORY_WINDOWS)] =
+          window.usedInAll(resource) / seconds;
     }
-    windows = (windows + 1) % HISTORY_WINDOWS;
+    windows++;
     for (Direction direction : Direction.values()) {
       trackSaturation(direction, window);
       Resource[] pair = {direction.ops, direction.bytes};
@@ -59,7 +61,7 @@ final class DeviceModel {
         double rate = recent(resource);
         usual.add(resource, USUAL_WEIGHT * (rate - usual.get(resource)));
         if (!isHit(direction, window)) {
-          if (calmWindows[direction.ordinal()] >= SUSTAINED_WINDOWS) {
+          if (!hasLatelyStalled(direction)) {
             calmPeak.set(resource, Math.max(rate, PEAK_DECAY * calmPeak.get(resource)));
             boolean binding = spent.get(resource) >= 0.7 * room(resource, foreground);
             limit(resource).calm(rate, binding, urgent, seconds);
@@ -79,12 +81,12 @@ final class DeviceModel {
 
   /** Whether more has been asked of a direction than it can do, for some time. */
   boolean isSaturated(Direction direction) {
-    return saturatedWindows[direction.ordinal()] >= SUSTAINED_WINDOWS;
+    return saturation[direction.ordinal()].hasLasted(windows);
   }
 
   /** Whether a direction has been blocked in the last half second. */
   boolean hasLatelyStalled(Direction direction) {
-    return calmWindows[direction.ordinal()] < SUSTAINED_WINDOWS;
+    return stalls[direction.ordinal()].isOn(windows);
   }
 
   /** What background work may use in a second without nearing the limit. */
@@ -119,13 +121,16 @@ final class DeviceModel {
   }
 
   private void trackSaturation(Direction direction, Tally window) {
-    int at = direction.ordinal();
-    calmWindows[at] = isHit(direction, window) ? 0 : Math.min(calmWindows[at] + 1, HISTORY_WINDOWS);
-    if (window.blockedShare(direction) < SATURATED_SHARE) {
-      saturatedWindows[at] = Math.max(0, saturatedWindows[at] - 2);
-    } else if (window.usedInAll(direction.ops) > 0) {
-      saturatedWindows[at] = Math.min(saturatedWindows[at] + 1, HISTORY_WINDOWS);
+    stalls[direction.ordinal()].note(isHit(direction, window), windows);
+    boolean blocked = window.blockedShare(direction) >= SATURATED_SHARE;
+    // A disk that completes nothing is frozen, which says nothing of how much is asked of it.
+    if (!blocked || window.usedInAll(direction.ops) > 0 || isSaturated(direction)) {
+      saturation[direction.ordinal()].note(blocked, windows);
     }
+  }
+
+  private static Spell[] forEachDirection(int lasting, int memory) {
+    return new Spell[] {new Spell(lasting, memory), new Spell(lasting, memory)};
   }
 
   /** A short stall says something about the disk only if the cores were not crowded as well. */

@@ -1,5 +1,7 @@
 package io.steadytail.client.quorum;
 
+import io.steadytail.core.Spell;
+
 /**
  * Tells a passing spell of "busy" from lasting overload, once the budget for retries is spent.
  *
@@ -14,17 +16,11 @@ final class BusySpell {
   private static final long OVER_AFTER_NANOS = 5_000_000_000L;
   private static final int FEW_OPERATIONS = 64;
 
-  private boolean begun;
-  private long beganNanos;
-  private long lastNanos;
+  private final Spell spell = new Spell(PASSING_NANOS, OVER_AFTER_NANOS);
 
   /** Hears that an operation found the budget spent. */
   boolean mayWait(int operationsInProgress, long now) {
-    if (!begun || now - lastNanos > OVER_AFTER_NANOS) {
-      begun = true;
-      beganNanos = now;
-    }
-    lastNanos = now;
-    return operationsInProgress <= FEW_OPERATIONS && now - beganNanos < PASSING_NANOS;
+    spell.note(true, now);
+    return operationsInProgress <= FEW_OPERATIONS && !spell.hasLasted(now);
   }
 }

@@ -1,5 +1,7 @@
 package io.steadytail.client.tail;
 
+import io.steadytail.core.Spell;
+
 /**
  * How long this client's own requests queue for one shard, in sockets where the node can't see
  * them.
@@ -11,15 +13,14 @@ package io.steadytail.client.tail;
 final class Backlog {
   private static final long WINDOW_NANOS = 100_000_000;
   private static final long SLOW_NANOS = 50_000_000;
-  private static final int STANDING_WINDOWS = 5;
 
   /** Fewer wait behind other clients, or for a slow network. */
   private static final int QUEUE = 64;
 
+  private final Spell slow = new Spell(4 * WINDOW_NANOS, 5 * WINDOW_NANOS);
   private long windowStartNanos;
   private long quickestNanos = Long.MAX_VALUE;
   private int replies;
-  private int slowWindows;
   private long nanosPerReply;
 
   Backlog(long now) {
@@ -31,9 +32,9 @@ final class Backlog {
     quickestNanos = Math.min(quickestNanos, latencyNanos);
     long lengthNanos = now - windowStartNanos;
     if (lengthNanos >= WINDOW_NANOS) {
-      boolean slow = quickestNanos > SLOW_NANOS && isFresh(now);
-      slowWindows = slow ? Math.min(slowWindows + 1, STANDING_WINDOWS) : 0;
-      nanosPerReply += (lengthNanos / replies - nanosPerReply) / (slowWindows > 1 ? 4 : 1);
+      boolean isSlow = quickestNanos > SLOW_NANOS && lengthNanos < 5 * WINDOW_NANOS;
+      nanosPerReply += (lengthNanos / replies - nanosPerReply) / (isSlow && slow.isOn(now) ? 4 : 1);
+      slow.note(isSlow, now);
       windowStartNanos = now;
       quickestNanos = Long.MAX_VALUE;
       replies = 0;
@@ -42,12 +43,6 @@ final class Backlog {
 
   /** The wait of a request that is sent now behind so many, or zero if no queue stands. */
   long waitNanos(int inFlight, long now) {
-    return slowWindows == STANDING_WINDOWS && inFlight >= QUEUE && isFresh(now)
-        ? inFlight * nanosPerReply
-        : 0;
-  }
-
-  private boolean isFresh(long now) {
-    return now - windowStartNanos < 5 * WINDOW_NANOS;
+    return inFlight >= QUEUE && slow.isAcute(now) ? inFlight * nanosPerReply : 0;
   }
 }

@@ -1,5 +1,7 @@
 package io.steadytail.protocol.quorum;
 
+import io.steadytail.core.Spell;
+
 /** Works out one shard's {@link Load} from the requests of all its clients. */
 public final class LoadMeter {
   private static final long MILLI = 1_000_000;
@@ -12,7 +14,6 @@ public final class LoadMeter {
   private static final long STALLED_SYNC_NANOS = 50 * MILLI;
   private static final long LEAST_SPELL_NANOS = 200 * MILLI;
 
-  /** What clients do about a shortage hides it for a while. */
   private static final long SPELL_MEMORY_NANOS = 2000 * MILLI;
 
   private static final long WARM_UP_NANOS = 8000 * MILLI;
@@ -21,16 +22,13 @@ public final class LoadMeter {
   private static final long SETBACK_NANOS = 50 * MILLI;
 
   private final Peak reads = new Peak();
+  private final Spell stalls = new Spell(LEAST_SPELL_NANOS, SPELL_MEMORY_NANOS);
   private int waitingReads;
   private long progressNanos;
-  private long spellBeganNanos;
-  private long stalledNanos;
   private long warmAtNanos;
   private long setBackNanos;
 
   public LoadMeter(long now) {
-    stalledNanos = now - SPELL_MEMORY_NANOS;
-    spellBeganNanos = stalledNanos;
     warmAtNanos = now;
     setBackNanos = now;
   }
@@ -42,7 +40,7 @@ public final class LoadMeter {
         diskMicros(now),
         (int) (Load.WARM * progress * progress),
         dropsHedges,
-        isInSpell(now) && stalledNanos - spellBeganNanos >= LEAST_SPELL_NANOS);
+        stalls.hasLasted(now));
   }
 
   /** The longest recent wait for a value, or how long the disk has given none if that is longer. */
@@ -62,13 +60,13 @@ public final class LoadMeter {
     progressNanos = now;
     reads.record(now - beganNanos, now);
     if (now - beganNanos > STALLED_READ_NANOS) {
-      stalled(now);
+      stalls.note(true, now);
     }
   }
 
   public void synced(long beganNanos, long now) {
     if (now - beganNanos > STALLED_SYNC_NANOS) {
-      stalled(now);
+      stalls.note(true, now);
     }
   }
 
@@ -85,16 +83,5 @@ public final class LoadMeter {
     long stepNanos = Math.min(SETBACK_NANOS, (now - setBackNanos) * 3 / 2);
     setBackNanos = now;
     warmAtNanos = now + Math.min(WARM_UP_NANOS, Math.max(0, warmAtNanos - now) + stepNanos);
-  }
-
-  private void stalled(long now) {
-    if (!isInSpell(now)) {
-      spellBeganNanos = now;
-    }
-    stalledNanos = now;
-  }
-
-  private boolean isInSpell(long now) {
-    return now - stalledNanos < SPELL_MEMORY_NANOS;
   }
 }

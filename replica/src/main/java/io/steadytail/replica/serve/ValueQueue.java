@@ -1,5 +1,7 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.core.Spell;
+
 /**
  * Bounds the clients' reads that wait in the store for their turn at the disk.
  *
@@ -13,17 +15,13 @@ final class ValueQueue {
   private static final long STANDING_NANOS = 500_000_000;
   private static final long RELIEVED_NANOS = 1_000_000_000;
 
+  private final Spell slow = new Spell(STANDING_NANOS, RELIEVED_NANOS);
   private int waiting;
-  private boolean slow;
-  private long slowSinceNanos;
-  private boolean bounded;
-  private long metAtNanos;
 
   /** Counts a read in, unless it should be refused. */
   boolean tryEnter(long now) {
-    bounded = bounded && now - metAtNanos < RELIEVED_NANOS;
-    if (bounded && waiting >= BOUND) {
-      metAtNanos = now;
+    if (waiting >= BOUND && slow.hasLasted(now)) {
+      slow.note(true, now);
       return false;
     }
     waiting++;
@@ -32,14 +30,6 @@ final class ValueQueue {
 
   void leave(long enteredNanos, long now) {
     waiting--;
-    if (now - enteredNanos < SLOW_NANOS) {
-      slow = false;
-    } else if (!slow) {
-      slow = true;
-      slowSinceNanos = now;
-    } else if (now - slowSinceNanos >= STANDING_NANOS) {
-      bounded = true;
-      metAtNanos = now;
-    }
+    slow.note(now - enteredNanos >= SLOW_NANOS, now);
   }
 }
