@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class SharedReads {
   private final Reader reader;
   private final Runnable onShared;
   private final Map<OwnKey, Flight> flights = new HashMap<>();
+  private final Function<OwnKey, Flight> newFlight = Flight::new;
   private int waiting;
 
   /** Starts one quorum read of a value. */
@@ -43,7 +45,7 @@ final class SharedReads {
   }
 
   void read(byte[] key, long deadlineNanos, Outcome<@Nullable Found> outcome) {
-    Flight flight = flights.computeIfAbsent(new OwnKey(key), Flight::new);
+    Flight flight = flights.computeIfAbsent(new OwnKey(key), newFlight);
     boolean hasRoom = flight.reads < MOST_AT_ONCE;
     // A caller waits for another read only if that must end by the caller's own deadline.
     if (flight.reads == 0
@@ -54,6 +56,9 @@ final class SharedReads {
       if (hasRoom && flight.next.isEmpty()) {
         loop.execute(flight::startNext);
       }
+      if (flight.next.isEmpty()) {
+        flight.next = new ArrayList<>();
+      }
       waiting++;
       flight.next.add(new Caller<>(deadlineNanos, outcome));
     }
@@ -62,7 +67,7 @@ final class SharedReads {
   /** The reads of one key that are under way. */
   private final class Flight {
     private final OwnKey key;
-    private List<Caller<@Nullable Found>> next = new ArrayList<>();
+    private List<Caller<@Nullable Found>> next = List.of();
     private int reads;
     private long lastDeadlineNanos;
 
@@ -109,7 +114,7 @@ final class SharedReads {
     void startNext() {
       if (!next.isEmpty()) {
         List<Caller<@Nullable Found>> callers = next;
-        next = new ArrayList<>();
+        next = List.of();
         waiting -= callers.size();
         for (int i = 1; i < callers.size(); i++) {
           onShared.run();

@@ -37,6 +37,22 @@ class ReadTest {
   }
 
   @Test
+  void aFirstRoundThatDisagreesIsCarriedOnAndNotRepeated() {
+    rig.hold(2, 1, 2);
+    assertThat(rig.get()).isEqualTo("v2");
+    assertThat(rig.voters()).allMatch(node -> node.heard(Request.Read.class).size() == 1);
+  }
+
+  @Test
+  void closingFailsAReadInItsFirstRound() {
+    var heard = rig.new Heard<Found>();
+    rig.coordinator.read(KEY, true, rig.deadline(), heard);
+    rig.coordinator.close();
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(heard.reason).contains("closed");
+  }
+
+  @Test
   void onlyASlowReadSaysWhichReplicaKeptItWaiting() {
     var unhedged = new Rig(IN_ORDER.withHedging(CoordinatorSettings.Hedging.OFF));
     unhedged.hold(1, 1, 1);

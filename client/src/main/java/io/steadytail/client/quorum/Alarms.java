@@ -18,7 +18,7 @@ final class Alarms {
   private static final int MOST_WAKES_AT_ONCE = 256;
 
   private final Loop loop;
-  private final @Nullable Operation<?>[] heads = new Operation<?>[SLOTS];
+  private final @Nullable Alarmed[] heads = new Alarmed[SLOTS];
   private final BitSet occupied = new BitSet(SLOTS);
   private final Runnable ring = this::ring;
 
@@ -34,7 +34,7 @@ final class Alarms {
     this.loop = loop;
   }
 
-  void set(Operation<?> operation, long atNanos, long now) {
+  void set(Alarmed operation, long atNanos, long now) {
     if (timer == null && !ringing) {
       firstTick = (now >> TICK_SHIFT) + 1;
     }
@@ -45,7 +45,7 @@ final class Alarms {
     }
     unlink(operation);
     boolean alone = occupied.isEmpty();
-    Operation<?> head = heads[slot];
+    Alarmed head = heads[slot];
     operation.alarmSlot = slot;
     operation.nextAlarm = head;
     if (head == null) {
@@ -61,7 +61,7 @@ final class Alarms {
   }
 
   /** A quiet client would otherwise be woken for nothing after each operation. */
-  void cancel(Operation<?> operation) {
+  void cancel(Alarmed operation) {
     unlink(operation);
     if (timer != null && occupied.isEmpty()) {
       timer.cancel();
@@ -69,12 +69,12 @@ final class Alarms {
     }
   }
 
-  private void unlink(Operation<?> operation) {
+  void unlink(Alarmed operation) {
     if (operation.alarmSlot < 0) {
       return;
     }
-    Operation<?> previous = operation.previousAlarm;
-    Operation<?> next = operation.nextAlarm;
+    Alarmed previous = operation.previousAlarm;
+    Alarmed next = operation.nextAlarm;
     if (next != null) {
       next.previousAlarm = previous;
     }
@@ -92,7 +92,7 @@ final class Alarms {
   }
 
   /** Any operation in progress. */
-  @Nullable Operation<?> any() {
+  @Nullable Alarmed any() {
     return occupied.isEmpty() ? null : heads[occupied.nextSetBit(0)];
   }
 
@@ -125,7 +125,7 @@ final class Alarms {
         return;
       }
       firstTick = tick;
-      Operation<?> due = Objects.requireNonNull(heads[slotOf(tick)]);
+      Alarmed due = Objects.requireNonNull(heads[slotOf(tick)]);
       unlink(due);
       due.wake(now);
     }

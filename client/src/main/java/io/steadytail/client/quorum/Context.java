@@ -76,7 +76,7 @@ public final class Context {
   /** Fails what is in progress, and refuses what comes later. */
   public void close() {
     closed = true;
-    for (Operation<?> operation = alarms.any(); operation != null; operation = alarms.any()) {
+    for (Alarmed operation = alarms.any(); operation != null; operation = alarms.any()) {
       operation.failNow(Failure.REFUSED, CLOSED);
     }
     routes.close();
@@ -101,6 +101,10 @@ public final class Context {
         pending > settings.maxPending()
             || (bytes > 0 && pendingBytes - bytes >= settings.maxPendingBytes());
     return full ? "too many operations are in progress in this client" : null;
+  }
+
+  boolean hasRoomForRead() {
+    return !closed && pending < settings.maxPending();
   }
 
   boolean tryHoldValue(int bytes) {

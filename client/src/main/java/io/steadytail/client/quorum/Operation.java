@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * <p>It reacts to state, not to events. A reply, a lost link and an alarm all lead to {@link
  * #plan}, which looks at the seats and sends what is missing, so no order of events can strand it.
  */
-abstract class Operation<T extends @Nullable Object> {
+abstract class Operation<T extends @Nullable Object> extends Alarmed {
   private static final long MILLI = 1_000_000;
 
-  private static final long SLOW_NANOS = 5 * MILLI;
+  static final long SLOW_NANOS = 5 * MILLI;
 
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
@@ -52,10 +52,6 @@ abstract class Operation<T extends @Nullable Object> {
   private long pausedUntilNanos;
   private int stampRetries;
   private long stampRetryNanos;
-
-  int alarmSlot = -1;
-  @Nullable Operation<?> previousAlarm;
-  @Nullable Operation<?> nextAlarm;
 
   Operation(Context context, int slot, boolean background, long deadlineNanos, Outcome<T> outcome) {
     this.context = context;
@@ -144,10 +140,21 @@ abstract class Operation<T extends @Nullable Object> {
     }
   }
 
+  /** In place of {@link #start}, for one that has been counted in and admitted on this route. */
+  final Seats takeOver(Route route, long sinceNanos, long alarmNanos, long now) {
+    startNanos = sinceNanos;
+    dueNanos = alarmNanos;
+    admitted = true;
+    Seats seats = new Seats(this, route, now);
+    current = seats;
+    return seats;
+  }
+
   /**
    * Judges the calls that are awaited. A reply never leads here, because after a stall of this loop
    * the other replies may be unread rather than late.
    */
+  @Override
   final void wake(long now) {
     Seats seats = current;
     if (!done && seats != null && now - deadlineNanos < 0) {
@@ -232,6 +239,10 @@ abstract class Operation<T extends @Nullable Object> {
   }
 
   final int budgetMicros(long now) {
+    return budgetMicros(deadlineNanos, now);
+  }
+
+  static int budgetMicros(long deadlineNanos, long now) {
     return Math.clamp((deadlineNanos - now) / 1000, 1, Integer.MAX_VALUE);
   }
 
@@ -269,6 +280,7 @@ abstract class Operation<T extends @Nullable Object> {
     }
   }
 
+  @Override
   final void failNow(Failure failure, String reason) {
     if (!done) {
       accountIfSlow();

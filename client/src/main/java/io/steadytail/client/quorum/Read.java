@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Read extends Operation<@Nullable Found> {
   private final byte[] key;
   private final boolean withValue;
-  private final ValueRequests values;
+  final ValueRequests values;
 
   private Want voteWant = Want.VERSION;
   private @Nullable BiConsumer<Held, ReadTally> onReply;
@@ -31,15 +31,16 @@ public final class Read extends Operation<@Nullable Found> {
   private int heldBytes;
   private boolean compared;
 
-  private Read(
+  Read(
       Context context,
       byte[] key,
+      int slot,
       boolean withValue,
       int callers,
       boolean background,
       long deadlineNanos,
       Outcome<@Nullable Found> outcome) {
-    super(context, Slots.of(key), background, deadlineNanos, outcome);
+    super(context, slot, background, deadlineNanos, outcome);
     this.key = key;
     this.withValue = withValue;
     values = new ValueRequests(this, callers);
@@ -58,7 +59,13 @@ public final class Read extends Operation<@Nullable Found> {
     long now = context.loop.nowNanos();
     context.counters.add(Count.READS);
     context.hedges.earn(now);
-    new Read(context, key, withValue, callers, background, deadlineNanos, outcome).start(now);
+    int slot = Slots.of(key);
+    if (!withValue
+        || background
+        || !FirstRound.tryStart(context, key, slot, callers, deadlineNanos, outcome, now)) {
+      new Read(context, key, slot, withValue, callers, background, deadlineNanos, outcome)
+          .start(now);
+    }
   }
 
   /**
@@ -77,7 +84,8 @@ public final class Read extends Operation<@Nullable Found> {
       Outcome<@Nullable Found> outcome) {
     long now = context.loop.nowNanos();
     context.hedges.earn(now);
-    var read = new Read(context, key, withValue, 1, background, deadlineNanos, outcome);
+    var read =
+        new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, outcome);
     read.voteWant = want;
     read.onReply = onReply;
     read.values.waitForVersions();
@@ -242,7 +250,7 @@ public final class Read extends Operation<@Nullable Found> {
     }
   }
 
-  private static @Nullable Found found(Held held) {
+  static @Nullable Found found(Held held) {
     if (held.valueBytes() < 0) {
       return null;
     }

@@ -72,8 +72,8 @@ final class Seat implements Call.Caller {
       call = null;
     }
     unanswered = call == null ? 0 : 1;
-    if (now - answered.sentNanos() >= longestNanos) {
-      longestNanos = now - answered.sentNanos();
+    if (answered.tookNanos() >= longestNanos) {
+      longestNanos = answered.tookNanos();
       longestKind = answered.kind();
     }
     seats.operation.answered(seats, this, reply, now);

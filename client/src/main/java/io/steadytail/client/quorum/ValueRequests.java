@@ -6,6 +6,7 @@ import static io.steadytail.protocol.quorum.Request.Read.CACHE_ONLY;
 import io.steadytail.client.Count;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.ReplicaChoice.Errand;
+import io.steadytail.client.tail.Route;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 
@@ -28,6 +29,28 @@ final class ValueRequests {
     this.callers = callers;
   }
 
+  /**
+   * Whether a read would begin with one request for the value and one for the version. Otherwise
+   * {@link #askEarly} has something better.
+   */
+  static boolean beginsPlainly(Context context, Route route, int slot, int callers, long now) {
+    return !needsVersionsFirst(context, route, slot, now)
+        && !asksAll(context, route, slot, callers);
+  }
+
+  private static boolean needsVersionsFirst(Context context, Route route, int slot, long now) {
+    return (context.flux.wasLately(slot) || !context.hedges.hasSpare()) && route.disksAreShort(now);
+  }
+
+  private static boolean asksAll(Context context, Route route, int slot, int callers) {
+    return context.flux.isOften(slot) && (callers >= 3 || route.hasOwn());
+  }
+
+  /** Counts a request that the read's {@link FirstRound} sent. */
+  void onFirstSent() {
+    sent++;
+  }
+
   void waitForVersions() {
     versionsFirst = true;
   }
@@ -38,13 +61,11 @@ final class ValueRequests {
       return false;
     }
     int free = seats.free(now);
-    Flux flux = read.context.flux;
     if (sent > 0 || read.background) {
       askOneOf(seats, free, now);
-    } else if ((flux.wasLately(read.slot) || !read.context.hedges.hasSpare())
-        && seats.route.disksAreShort(now)) {
+    } else if (needsVersionsFirst(read.context, seats.route, read.slot, now)) {
       askVersionsFirst(seats, free, now);
-    } else if (flux.isOften(read.slot) && (callers >= 3 || seats.route.hasOwn())) {
+    } else if (asksAll(read.context, seats.route, read.slot, callers)) {
       askAll(seats, free, now);
     } else if (asksOwnCache(seats, free, now)) {
       return true;

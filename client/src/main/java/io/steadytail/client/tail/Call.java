@@ -31,6 +31,7 @@ public final class Call {
 
   @Nullable Caller caller;
 
+  long tookNanos;
   boolean open = true;
   boolean hedge;
 
@@ -52,6 +53,15 @@ public final class Call {
   /** Whether a reply would still be heard. */
   public boolean isOpen() {
     return open;
+  }
+
+  /** Zero until it is answered. */
+  public long tookNanos() {
+    return tookNanos;
+  }
+
+  public void handTo(Caller next) {
+    caller = next;
   }
 
   public void abandon() {

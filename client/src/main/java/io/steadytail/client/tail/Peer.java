@@ -161,6 +161,7 @@ public final class Peer {
     if (call == null) {
       return;
     }
+    call.tookNanos = now - call.sentNanos;
     condition.answered(call, reply, now);
     if (call.kind != Kind.UNTIMED) {
       time(call, reply, now);
@@ -172,7 +173,7 @@ public final class Peer {
 
   /** What the disk took is the replica's to say. The rest is its loop, the network and queues. */
   private void time(Call call, Reply reply, long now) {
-    long tookNanos = now - call.sentNanos;
+    long tookNanos = call.tookNanos;
     long diskNanos = call.kind == Kind.VALUE ? condition.diskNanos(now) : 0;
     long waitNanos =
         Math.max(0, tookNanos - (diskNanos > ReplicaChoice.SLACK_NANOS ? diskNanos : 0));

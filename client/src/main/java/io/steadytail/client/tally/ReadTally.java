@@ -41,6 +41,13 @@ public final class ReadTally {
     this.withValue = withValue;
   }
 
+  /** Whether two voters' first replies end a read of the value, with the first as its answer. */
+  public static boolean agree(Held withValue, Held other) {
+    return (withValue.valueBytes() < 0 || withValue.value() != null)
+        && withValue.stamp().combinesWith(other.stamp())
+        && withValue.version().equals(other.version());
+  }
+
   public void add(int voter, Held held) {
     boolean whole = !withValue || held.valueBytes() < 0 || held.value() != null;
     Shown earlier = votes.of(voter);
