@@ -42,6 +42,14 @@ public interface Operations {
 
     /** May come just before the end of a slow operation, to say what each replica did. */
     default void waited(String account) {}
+
+    /**
+     * Whether reads are likely to wait for this write, as they do where replies leave in order.
+     * Replicas then commit it about 2 ms sooner, which costs them CPU and padding.
+     */
+    default boolean holdsUpReads() {
+      return false;
+    }
   }
 
   /** Why an operation failed. */

@@ -103,6 +103,11 @@ final class SharedPuts {
             public void waited(String account) {
               outcome.waited(account);
             }
+
+            @Override
+            public boolean holdsUpReads() {
+              return outcome.holdsUpReads();
+            }
           });
     }
 

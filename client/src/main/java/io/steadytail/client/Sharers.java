@@ -64,6 +64,11 @@ final class Sharers<T extends @Nullable Object> implements Outcome<T> {
     callers.subList(first, callers.size()).forEach(caller -> caller.outcome().waited(account));
   }
 
+  @Override
+  public boolean holdsUpReads() {
+    return callers.stream().anyMatch(caller -> caller.outcome().holdsUpReads());
+  }
+
   private List<Caller<T>> allButOwner() {
     if (timer != null) {
       timer.cancel();

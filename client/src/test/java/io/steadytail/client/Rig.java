@@ -170,6 +170,7 @@ final class Rig {
     Failure failure;
     String reason;
     String account;
+    boolean aheadOfReads;
 
     @Override
     public void succeeded(T value) {
@@ -187,6 +188,11 @@ final class Rig {
     @Override
     public void waited(String what) {
       account = what;
+    }
+
+    @Override
+    public boolean holdsUpReads() {
+      return aheadOfReads;
     }
 
     T success() {

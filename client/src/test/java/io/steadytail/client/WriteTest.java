@@ -32,6 +32,19 @@ class WriteTest {
   }
 
   @Test
+  void onlyAWriteThatHoldsUpReadsIsPrompt() {
+    rig.put("plain").success();
+    assertThat(rig.heard(Request.Write.class)).isNotEmpty().noneMatch(Request.Write::prompt);
+
+    rig.<Boolean>run(
+        heard -> {
+          heard.aheadOfReads = true;
+          rig.coordinator.put(KEY, Rig.bytes("prompt"), Expiry.NEVER, rig.deadline(), heard);
+        });
+    assertThat(rig.node(1).heard(Request.Write.class).getLast().prompt()).isTrue();
+  }
+
+  @Test
   void itOutranksTheFloorAndCarriesTheLowestEra() {
     rig.node(2).floor = 40_000_000;
     rig.node(1).stamp = new Stamp(1, 1, 2);

@@ -14,6 +14,7 @@ import io.steadytail.protocol.map.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +30,7 @@ final class MemoryOperations implements Operations {
   final Map<String, byte[]> values = new ConcurrentSkipListMap<>();
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
   final Map<String, Failure> writeFailures = new ConcurrentHashMap<>();
+  final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
 
@@ -56,6 +58,9 @@ final class MemoryOperations implements Operations {
   @Override
   public void put(
       byte[] key, byte[] value, Expiry expiry, long deadline, Outcome<Boolean> outcome) {
+    if (outcome.holdsUpReads()) {
+      promptKeys.add(text(key));
+    }
     Failure failure = writeFailures.get(text(key));
     if (failure != null) {
       outcome.failed(failure, "injected");

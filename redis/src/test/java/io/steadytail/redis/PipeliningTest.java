@@ -81,6 +81,18 @@ class PipeliningTest {
   }
 
   @Test
+  void onlyWritesThatReadsQueueBehindAskForAnEarlyCommit() throws IOException {
+    client.pipeline("GET a", "SET b 1", "SET c 1");
+    client.call("GET", "a");
+    client.call("SET", "d", "1");
+    assertThat(server.store.promptKeys).isEmpty();
+
+    client.pipeline("SET e 1", "GET a");
+    server.connect().call("SET", "other", "1");
+    assertThat(server.store.promptKeys).containsExactly("e");
+  }
+
+  @Test
   void aScanSeesEarlierWritesAndNoLaterOnes() throws IOException {
     assertThat(client.pipeline("SET a1 x", "SET b x", "SCAN 0 MATCH a*", "SET a2 x"))
         .containsExactly("+OK", "+OK", "[0, [a1]]", "+OK");

@@ -41,6 +41,7 @@ public final class Write extends Operation<Boolean> {
   private final byte[] key;
   private final byte @Nullable [] value;
   private final Expiry expiry;
+  private final boolean prompt;
   private final Votes<Held> versions = new Votes<>();
   private final Votes<Stamped> acknowledgements = new Votes<>();
 
@@ -65,6 +66,7 @@ public final class Write extends Operation<Boolean> {
     this.key = key;
     this.value = value;
     this.expiry = expiry;
+    prompt = outcome.holdsUpReads();
     marginNanos =
         Math.clamp(leftNanos(context.loop.nowNanos()) / 4, LEAST_MARGIN_NANOS, MOST_MARGIN_NANOS);
   }
@@ -167,7 +169,7 @@ public final class Write extends Operation<Boolean> {
     Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
     return item == null
         ? new Request.Read(id, key, want, false, background, budgetMicros(now))
-        : new Request.Write(id, item, era, context.settings.promptWrites());
+        : new Request.Write(id, item, era, prompt);
   }
 
   @Override

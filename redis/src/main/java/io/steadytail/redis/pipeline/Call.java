@@ -40,6 +40,9 @@ public abstract sealed class Call
   /** Nothing after it is even parsed until it is answered. */
   boolean alone;
 
+  /** Its connection has lately sent reads behind unanswered writes. */
+  boolean aheadOfReads;
+
   /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
 
@@ -140,6 +143,11 @@ public abstract sealed class Call
     @Override
     public final void waited(String what) {
       account = what;
+    }
+
+    @Override
+    public final boolean holdsUpReads() {
+      return aheadOfReads;
     }
   }
 

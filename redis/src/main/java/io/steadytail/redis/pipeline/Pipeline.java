@@ -33,6 +33,9 @@ public final class Pipeline {
    */
   private static final long OPERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /** For so long after a read has queued behind a write, more are expected to. */
+  private static final long MIXED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Loop loop;
   private final Operations operations;
   private final Room room;
@@ -52,6 +55,8 @@ public final class Pipeline {
   /** Every command that has yet to be added had arrived by then. */
   private long inputNanos;
 
+  private long mixedUntilNanos;
+
   /** How much of the first call's large value has been taken. */
   private int slicedBytes;
 
@@ -64,6 +69,7 @@ public final class Pipeline {
       Runnable onProgress,
       Consumer<SlowLog.Command> onSlow) {
     this.onSlow = onSlow;
+    mixedUntilNanos = loop.nowNanos();
     this.room = room;
     this.resp3 = resp3;
     this.loop = loop;
@@ -118,6 +124,9 @@ public final class Pipeline {
     }
     call.arrivedNanos = inputNanos;
     call.addedNanos = loop.nowNanos();
+    if (!call.writes && call.keys.length > 0 && order.hasWriters()) {
+      mixedUntilNanos = call.addedNanos + MIXED_NANOS;
+    }
     window.add(call);
     keys += call.weight();
     aloneCalls += call.alone ? 1 : 0;
@@ -177,6 +186,7 @@ public final class Pipeline {
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
       call.startedNanos = loop.nowNanos();
+      call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
       if (call.foregone == null) {
         call.start(this);
       } else {

@@ -32,6 +32,10 @@ final class SlotOrder {
     final List<Call> readers = new ArrayList<>(1);
   }
 
+  boolean hasWriters() {
+    return writers > 0;
+  }
+
   /** Returns whether the call may start now. */
   boolean enter(Call call) {
     if (call.writes) {

@@ -146,6 +146,7 @@ public final class KeyRouter implements Operations {
   private abstract class Trip<T extends @Nullable Object> implements Runnable, Outcome<T> {
     final Neighbour owner;
     private final Outcome<T> caller;
+    private final boolean holdsUpReads;
     private boolean ended;
     private @Nullable T result;
     private @Nullable Failure failure;
@@ -155,6 +156,7 @@ public final class KeyRouter implements Operations {
     Trip(Neighbour owner, Outcome<T> caller) {
       this.owner = owner;
       this.caller = caller;
+      holdsUpReads = caller.holdsUpReads(); // The caller belongs to this loop.
     }
 
     abstract void start();
@@ -202,6 +204,11 @@ public final class KeyRouter implements Operations {
     @Override
     public final void waited(String what) {
       account = what;
+    }
+
+    @Override
+    public final boolean holdsUpReads() {
+      return holdsUpReads;
     }
 
     private void comeBack() {
