@@ -6,19 +6,11 @@ package io.steadytail.client;
  *
  * @param keyAffinity whether a key's value is read from the same replica while that one is well, so
  *     that the three caches hold different keys
- * @param promptWrites whether replicas keep their commits 1 ms apart for these writes, which saves
- *     a write about 2 ms. It is off because the extra commits cost CPU and padding. Turn it on for
- *     a protocol that answers in order, where a read waits behind a write (journal/log-cost.md)
  * @param maxPending operations in progress, past which new ones are refused
  * @param maxPendingBytes the same for the values being written
  */
 public record CoordinatorSettings(
-    Choice choice,
-    boolean keyAffinity,
-    Hedging hedging,
-    boolean promptWrites,
-    int maxPending,
-    long maxPendingBytes) {
+    Choice choice, boolean keyAffinity, Hedging hedging, int maxPending, long maxPendingBytes) {
 
   /** How replicas are ranked. */
   public enum Choice {
@@ -42,32 +34,22 @@ public record CoordinatorSettings(
   }
 
   public static CoordinatorSettings defaults() {
-    return new CoordinatorSettings(
-        Choice.PEAK_EWMA, true, Hedging.BUDGETED, false, 32_768, 64L << 20);
+    return new CoordinatorSettings(Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20);
   }
 
   public CoordinatorSettings withChoice(Choice choice) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, promptWrites, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 
   public CoordinatorSettings withKeyAffinity(boolean keyAffinity) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, promptWrites, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 
   public CoordinatorSettings withHedging(Hedging hedging) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, promptWrites, maxPending, maxPendingBytes);
-  }
-
-  public CoordinatorSettings withPromptWrites(boolean promptWrites) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, promptWrites, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 
   public CoordinatorSettings withMaxPending(int maxPending, long maxPendingBytes) {
-    return new CoordinatorSettings(
-        choice, keyAffinity, hedging, promptWrites, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
   }
 }

@@ -45,11 +45,7 @@ public final class GatewayCommand implements Subcommand {
     var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
     try (var client =
-        Clients.connect(
-            cluster.seeds(),
-            access,
-            threads,
-            CoordinatorSettings.defaults().withPromptWrites(true))) {
+        Clients.connect(cluster.seeds(), access, threads, CoordinatorSettings.defaults())) {
       List<RedisFront> fronts = new ArrayList<>();
       var slowLog = new SlowLog();
       List<Listener.Front> doors = new ArrayList<>();

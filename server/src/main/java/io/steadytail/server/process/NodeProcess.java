@@ -197,7 +197,7 @@ public final class NodeProcess {
         EngineSettings.defaults(config.cacheBytes() / shards, config.indexBytes() / shards),
         ReplicaSettings.defaults(),
         config.background(),
-        CoordinatorSettings.defaults().withPromptWrites(true),
+        CoordinatorSettings.defaults(),
         config.cluster());
   }
 
