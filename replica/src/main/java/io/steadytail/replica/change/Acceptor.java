@@ -15,6 +15,7 @@ import io.steadytail.replica.peer.Ballot.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.KeyCopy;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +43,31 @@ final class Acceptor {
 
   /** The answer may come within this call. */
   void serve(Body.Step step, Consumer<Body.Answer> answer) {
-    partition.whenSaved(
-        () -> {
-          switch (step) {
-            case Body.Prepare prepare -> promise(prepare.key(), prepare.ballot(), answer);
-            case Body.Accept accept -> accept(accept, answer);
-            case Body.Commit commit -> commit(commit, answer);
-          }
-        });
+    switch (step) {
+      case Body.Prepare prepare ->
+          partition.whenSaved(() -> promise(prepare.key(), prepare.ballot(), answer));
+      case Body.Accept accept -> {
+        Item record = marked(accept.record());
+        writeAhead(record, () -> accept(record, accept.era(), answer), answer);
+      }
+      case Body.Commit commit ->
+          writeAhead(commit.copy().item(), () -> commit(commit, answer), answer);
+    }
+  }
+
+  /** A step whose value was written ahead is judged only then, as if the network had been slow. */
+  private void writeAhead(@Nullable Item item, Runnable step, Consumer<Body.Answer> answer) {
+    if (item == null || !Partition.isWorthWritingAhead(item)) {
+      partition.whenSaved(step);
+    } else if (!store.writeAhead(List.of(item), Work.FOREGROUND, () -> partition.whenSaved(step))) {
+      answer.accept(ABSTAINS);
+    }
+  }
+
+  private Item marked(Item record) {
+    boolean pins = Bounds.of(record).pins(heldVersion(record.key()));
+    long mark = pins ? HeldRecords.PINNING : HeldRecords.OPEN;
+    return new Item(record.key(), record.version(), mark, record.value());
   }
 
   private void promise(byte[] key, Ballot ballot, Consumer<Body.Answer> answer) {
@@ -80,18 +98,14 @@ final class Acceptor {
                 copy == null ? ABSTAINS : new Body.Promise(stamp, eras, checked(copy), nowMillis)));
   }
 
-  private void accept(Body.Accept accept, Consumer<Body.Answer> answer) {
-    Item record = accept.record();
-    Body.Answer refusal = refusal(accept);
+  private void accept(Item record, int era, Consumer<Body.Answer> answer) {
+    Body.Answer refusal = refusal(record, era);
     if (refusal != null) {
       answer.accept(refusal);
       return;
     }
-    boolean pins = Bounds.of(record).pins(heldVersion(record.key()));
-    long mark = pins ? HeldRecords.PINNING : HeldRecords.OPEN;
-    Item marked = new Item(record.key(), record.version(), mark, record.value());
     // A higher ballot may be promised during the sync, on the strength of the older record.
-    acknowledge(records.put(marked, Work.FOREGROUND), () -> refusal(accept), answer);
+    acknowledge(records.put(record, Work.FOREGROUND), () -> refusal(record, era), answer);
   }
 
   private void commit(Body.Commit commit, Consumer<Body.Answer> answer) {
@@ -120,10 +134,9 @@ final class Acceptor {
                 }));
   }
 
-  private Body.@Nullable Answer refusal(Body.Accept accept) {
-    Item record = accept.record();
+  private Body.@Nullable Answer refusal(Item record, int era) {
     Ballot ballot = Ballot.of(record.version());
-    if (!serves(record.key(), ballot) || !partition.state.eras.admits(accept.era())) {
+    if (!serves(record.key(), ballot) || !partition.state.eras.admits(era)) {
       return ABSTAINS;
     }
     Ballot bar = bar(record.key());

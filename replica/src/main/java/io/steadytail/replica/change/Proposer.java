@@ -1,7 +1,10 @@
 package io.steadytail.replica.change;
 
+import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
@@ -13,16 +16,23 @@ import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one key's rounds, one at a time, for as long as requests wait (C4). */
 final class Proposer {
   /** With that many receipts of the largest size, a record still fits in a stored value. */
   private static final int MOST_IN_A_BATCH = 1024;
+
+  /** Each command may copy the whole value, and reads wait while the loop applies a batch. */
+  private static final long MOST_BYTES_COPIED = 8 << 20;
+
+  private static final int LEAST_BYTES_A_COMMAND = 1024;
 
   /** Waits start at these shares of the retry interval, and double with each failed round. */
   private static final int RETRY_PER_PATIENCE = 10;
@@ -97,14 +107,26 @@ final class Proposer {
     own.promises.see(Ballot.of(partition.records.newestRank(key)).number());
     Ballot ballot = own.reign().withNumber(own.promises.nextNumber(partition.place()));
     var opening =
-        new Planner.Opening(key, ballot, batch(), partition.time.agreedMillis(), knownExpiry);
+        new Planner.Opening(key, ballot, batch(held), partition.time.agreedMillis(), knownExpiry);
     poll(
         new Body.Prepare(key, ballot),
         (one, other) -> follow(opening, (Body.Promise) one, (Body.Promise) other));
   }
 
-  private List<Request.Change> batch() {
-    return queue.stream().limit(MOST_IN_A_BATCH).map(Waiting::request).toList();
+  private List<Request.Change> batch(@Nullable Entry held) {
+    long valueBytes = Math.max(LEAST_BYTES_A_COMMAND, held == null ? 0 : held.valueBytes());
+    long copiedBytes = 0;
+    List<Request.Change> batch = new ArrayList<>();
+    for (Waiting waiting : queue) {
+      if (batch.size() == MOST_IN_A_BATCH || copiedBytes >= MOST_BYTES_COPIED) {
+        break;
+      }
+      List<Command> commands = waiting.request().commands();
+      valueBytes = Math.min(valueBytes + Commands.bytes(commands), Limits.MAX_CHANGED_VALUE_BYTES);
+      copiedBytes += commands.size() * valueBytes;
+      batch.add(waiting.request());
+    }
+    return batch;
   }
 
   private void follow(Planner.Opening opening, Body.Promise one, Body.Promise other) {

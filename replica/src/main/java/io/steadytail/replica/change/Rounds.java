@@ -53,7 +53,7 @@ public final class Rounds {
   /** Takes a coordinator's request. */
   public void change(Link link, Partition partition, Request.Change request) {
     long bytes = BYTES_PER_REQUEST + Commands.bytes(request.commands());
-    Reason refusal = refusal(link, partition);
+    Reason refusal = refusal(link, partition, request.key());
     if (refusal != null) {
       link.send(new Reply.Declined(request.id(), refusal));
       return;
@@ -109,7 +109,7 @@ public final class Rounds {
     chamber.openAtLastLook = open;
   }
 
-  private @Nullable Reason refusal(Link link, Partition partition) {
+  private @Nullable Reason refusal(Link link, Partition partition, byte[] key) {
     if (!link.rights().include(Rights.WRITE)) {
       return Reason.FORBIDDEN;
     }
@@ -120,7 +120,12 @@ public final class Rounds {
       shard.pacer().reportFull();
       return Reason.BUSY;
     }
-    return null;
+    // The record takes room even if the key doesn't. The next replica may have it.
+    return switch (shard.store().room(partition.records.get(key) == null, false)) {
+      case ACCEPTED, BUSY -> null;
+      case DISK_FULL -> Reason.DISK_FULL;
+      case INDEX_FULL -> Reason.INDEX_FULL;
+    };
   }
 
   /** A partition that returns to this node takes a new fence, so its promises may start anew. */

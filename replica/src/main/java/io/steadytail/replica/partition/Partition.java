@@ -33,6 +33,9 @@ public final class Partition {
 
   private static final int MEMBERS = 3;
 
+  /** From here on, keeping a value out of the commits of small ones is worth a second sync. */
+  private static final int LARGE_VALUE_BYTES = 32 << 10;
+
   public final int id;
   public final PartitionState state;
   public final ShardContext shard;
@@ -122,6 +125,10 @@ public final class Partition {
     expiries++;
     Item tombstone = Item.tombstone(entry.key(), entry.version().expired());
     return shard.store().put(id, tombstone, work) == Store.Put.ACCEPTED;
+  }
+
+  public static boolean isWorthWritingAhead(Item item) {
+    return item.value() != null && item.value().length >= LARGE_VALUE_BYTES;
   }
 
   public Store.Put put(Item item, Work work) {

@@ -98,10 +98,14 @@ public final class Purge {
     }
   }
 
+  /**
+   * After an upgrade, conditional writes of new keys wait for this purge, so its eras are short.
+   */
   private boolean mayEndEra(List<Standing> peers) {
     return state.eras.clean() == era
         && peers.stream().allMatch(peer -> peer.eras().clean() == era)
-        && shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos();
+        && (!state.eras.hasSettledItsPurges()
+            || shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos());
   }
 
   /** For a pair. Nothing is gained by waiting for a third that is removed. */

@@ -24,9 +24,6 @@ final class Acknowledgements {
   /** Past what clocks give, no honest write jumps further. It takes 2^31 such jumps to run out. */
   private static final long MAX_COUNTER_JUMP = 1L << 32;
 
-  /** From here on, keeping a value out of the commits of small ones is worth a second sync. */
-  private static final int LARGE_VALUE_BYTES = 32 << 10;
-
   private final Voice voice;
   private final Store store;
   private final Pacer pacer;
@@ -50,8 +47,7 @@ final class Acknowledgements {
   }
 
   void write(Link link, Partition partition, Request.Write write) {
-    byte[] value = write.item().value();
-    if (value == null || value.length < LARGE_VALUE_BYTES || !link.rights().include(Rights.WRITE)) {
+    if (!Partition.isWorthWritingAhead(write.item()) || !link.rights().include(Rights.WRITE)) {
       writeNow(link, partition, write);
     } else if (!store.writeAhead(
         List.of(write.item()), Work.FOREGROUND, () -> writeLater(link, partition, write))) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ShardStatus.Behind;
@@ -53,6 +54,19 @@ class FullIndexScenariosTest extends Scene {
     assertRefused(finish(client.delete("absent", PATIENT, NOTHING)));
     deleteAllAndGoOn(keys);
     delete("absent");
+  }
+
+  @Scenario
+  void aConditionalWriteFailsAtOnceWhileItsRecordHasNoRoom() {
+    put(KEY);
+    int keys = fill();
+    List<Command> append = List.of(new Command.Append(client.newValue(KEY, 20)));
+    Operation change = client.change(KEY, append, PATIENT, NOTHING);
+    pass(1000);
+
+    assertThat(change.toString()).contains("no memory");
+    deleteAllAndGoOn(keys);
+    saved(client.change(KEY, List.of(new Command.Delete(null, true)), PATIENT, NOTHING));
   }
 
   @Scenario

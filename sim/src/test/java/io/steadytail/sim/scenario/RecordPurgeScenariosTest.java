@@ -1,15 +1,21 @@
 package io.steadytail.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Version;
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.nio.ByteBuffer;
 
 /** Conditional writes stay right while their records and tombstones are purged (C9, C10). */
 class RecordPurgeScenariosTest extends RoundScene {
@@ -179,6 +185,44 @@ class RecordPurgeScenariosTest extends RoundScene {
     pass(3000);
 
     assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aPartitionThatAnOlderReleasePurgedSettlesBeforeAKeyIsMadeAnew() {
+    put(KEY);
+    delete(KEY);
+    Version tombstone = entryOn(a, KEY).version();
+    awaitPurge(KEY);
+    pass(500);
+    cluster.members().forEach(SimNode::crash);
+    cluster.members().forEach(this::saveAsBeforeFloorsSettled);
+    Gate repair = stopRepair();
+    cluster.members().forEach(SimNode::start);
+    awaitWhole(a, b, c);
+
+    assertThat(finish(startAppend(a).operation()).result()).isEqualTo(Result.UNCERTAIN);
+    assertThat(entryOn(a, KEY)).isNull();
+    repair.lift();
+    pass(2000);
+    append(a);
+    assertThat(entryOn(a, KEY).version()).isGreaterThan(tombstone);
+  }
+
+  /** Puts the node's state in format 2, while it runs alone and so saves none itself. */
+  private void saveAsBeforeFloorsSettled(SimNode node) {
+    node.start();
+    await(node::hasStarted);
+    Replication replication = node.storeOf(0).replication();
+    byte[] saved = replication.recoveredStates().get(0);
+    long settled = PartitionState.decode(saved).eras.settled();
+    String field = new String(ByteBuffer.allocate(8).putLong(settled).array(), ISO_8859_1);
+    // The floor comes just before it, and is the same.
+    byte[] old = new String(saved, ISO_8859_1).replace(field + field, field).getBytes(ISO_8859_1);
+    old[0] = 2;
+    assertThat(old).hasSize(saved.length - 8);
+    replication.putState(0, old);
+    pass(20);
+    node.crash();
   }
 
   private void awaitNoRecords() {

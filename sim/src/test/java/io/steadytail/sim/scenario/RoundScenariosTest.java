@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.replica.ReplicaCounters.Event;
@@ -255,6 +256,18 @@ class RoundScenariosTest extends RoundScene {
 
     assertThat(appends.stream().map(this::foundBy)).doesNotHaveDuplicates();
     assertThat(a.count(Event.ROUNDS)).isLessThan(appends.size());
+  }
+
+  @Scenario
+  void theLargestValueIsChangedAndSurvivesARebuild() {
+    int bytes = Limits.MAX_CHANGED_VALUE_BYTES - 100;
+    saved(client.put(KEY, bytes, new Expiry.After(3_600_000), PATIENT, NOTHING));
+    stopRepair();
+    bytes += append(a).bytes();
+    wipe(b);
+    awaitWhole(b);
+
+    assertThat(foundBy(append(b))).isEqualTo(bytes);
   }
 
   /** A's proposal is on its way to C, which has since promised B and has no record. */
