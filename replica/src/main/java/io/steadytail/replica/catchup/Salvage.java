@@ -82,7 +82,7 @@ final class Salvage {
   }
 
   private boolean mayBeDeleted(Entry kept) {
-    return kept.version().counter() <= partition.floor()
+    return kept.version().counter() <= partition.state.eras.purgedUpTo()
         && partition.shard.store().newestAccepted(partition.id, kept.key()).equals(Version.ABSENT);
   }
 }

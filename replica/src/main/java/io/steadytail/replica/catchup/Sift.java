@@ -23,10 +23,10 @@ import java.util.function.Predicate;
 /**
  * Makes a copy that missed a purge clean, by dropping the keys whose tombstones may be gone (R8).
  *
- * <p>It drops nothing on an assumption (R11). An entry above the floor is newer than every purged
- * tombstone, and stays. So does one that a clean peer holds in the same or an older version, since
- * that peer would have had the tombstone. The rest go only on the word of a good copy. With none
- * left, which an operator must have accepted, everything stays.
+ * <p>It drops nothing on an assumption (R11). An entry that is newer than every purged tombstone
+ * stays. So does one that a clean peer holds in the same or an older version, since that peer would
+ * have had the tombstone. The rest go only on the word of a good copy. With none left, which an
+ * operator must have accepted, everything stays.
  */
 final class Sift {
   private final Partition partition;
@@ -86,7 +86,7 @@ final class Sift {
     Store.Page found = store.scan(partition.id, place, partition.shard.settings().pageEntries());
     Page page = new Page(new LinkedHashMap<>(), new TreeMap<>(), found.nextPlace());
     for (Entry entry : found.entries()) {
-      if (entry.version().counter() <= missed.floor()) {
+      if (entry.version().counter() <= missed.purgedUpTo()) {
         page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
       }
     }
@@ -146,7 +146,7 @@ final class Sift {
 
   private void endPage(Page page) {
     Eras now = partition.state.eras;
-    if (now.purged() != missed.purged() || now.floor() != missed.floor()) {
+    if (now.purged() != missed.purged() || now.purgedUpTo() != missed.purgedUpTo()) {
       // Earlier pages were judged without knowing of this purge.
       done.accept(false);
     } else if (page.next() != KeyOrder.END) {

@@ -7,8 +7,7 @@ package io.steadytail.replica.peer;
  * @param clean the last era that the replica entered while it was whole, and not left out
  * @param purged the era of the last purge that it knows of
  * @param floor every new write must exceed it. It is at least {@code settled}
- * @param settled at or above the counter of every purged version, and below every write that is
- *     still in flight (C9). Zero until the first purge
+ * @param settled the floor of the last purge, which every write in flight exceeds (C9), or zero
  */
 public record Eras(int admission, int clean, int purged, long floor, long settled) {
   public static final Eras FIRST = new Eras(0, 0, 0, 0, 0);
@@ -21,6 +20,11 @@ public record Eras(int admission, int clean, int purged, long floor, long settle
   /** False after a purge by a release that settled no floor, until the next purge (C9). */
   public boolean hasSettledItsPurges() {
     return purged == 0 || settled > 0;
+  }
+
+  /** At or above the counter of every purged version. The floor may be far ahead of it. */
+  public long purgedUpTo() {
+    return hasSettledItsPurges() ? settled : floor;
   }
 
   public boolean admits(int era) {

@@ -188,6 +188,27 @@ class RecordPurgeScenariosTest extends RoundScene {
   }
 
   @Scenario
+  void anOldDiskKeepsAKeyThatIsBelowTheFloorButAboveEveryPurge() {
+    Gate repair = stopRepair();
+    Snapshot without = dataOf(c).snapshot();
+    delete("purged");
+    pass(5);
+    String onlyCopy = putOnlyOn(c, KEY);
+    Snapshot with = dataOf(c).snapshot();
+    rollBack(c, without);
+    awaitWhole(c);
+    repair.lift();
+    awaitPurge("purged");
+    stopRepair();
+    delete("raises the floor");
+    pass(200);
+    rollBack(c, with);
+    awaitWhole(c);
+
+    assertThat(valueOn(c, KEY)).isEqualTo(onlyCopy);
+  }
+
+  @Scenario
   void aPartitionThatAnOlderReleasePurgedSettlesBeforeAKeyIsMadeAnew() {
     put(KEY);
     delete(KEY);
