@@ -16,8 +16,9 @@ public final class Lookups {
 
   private final int[] partitions = new int[MAX];
   private final int[] tags = new int[MAX];
-  private final Use[] uses = new Use[MAX];
+  private final boolean[] withValues = new boolean[MAX];
   private int size;
+  private boolean replacesAny;
 
   public void add(int partition, byte[] key, Use use) {
     add(partition, Entries.tagOf(KeyOrder.hash(key)), use);
@@ -27,11 +28,13 @@ public final class Lookups {
   public void add(int partition, int tag, Use use) {
     partitions[size] = partition;
     tags[size] = tag;
-    uses[size++] = use;
+    withValues[size++] = use != Use.VERSION;
+    replacesAny |= use == Use.REPLACE;
   }
 
   public void clear() {
     size = 0;
+    replacesAny = false;
   }
 
   public int size() {
@@ -46,7 +49,11 @@ public final class Lookups {
     return tags[i];
   }
 
-  public Use use(int i) {
-    return uses[i];
+  public boolean needsValue(int i) {
+    return withValues[i];
+  }
+
+  public boolean replacesAny() {
+    return replacesAny;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 final class Block {
   static final int TAGS = 32;
 
+  private final Pages pages;
   private final Slabs slabs;
   private final Entries entries;
   private int[] tags = new int[TAGS];
@@ -17,11 +18,8 @@ final class Block {
   private long[] sequences = new long[TAGS];
   private int size;
 
-  /** Keeps the compiler from dropping the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
-
   Block(Pages pages, Entries entries) {
+    this.pages = pages;
     slabs = pages.slabs;
     this.entries = entries;
   }
@@ -46,11 +44,10 @@ final class Block {
    * Takes the entries that have one of the tags, and a sequence number in a range, ends included.
    */
   void fill(TagTable table, int firstTagRef, int tagCount, long lowest, long highest) {
-    long sum = 0;
     for (int i = 0; i < tagCount; i++) {
-      sum += table.touch(slabs.getInt(Pages.address(firstTagRef + i)));
+      refs[i] = table.homeRef(slabs.getInt(Pages.address(firstTagRef + i)));
     }
-    touched = sum;
+    pages.touch(refs, tagCount, TagTable.SEARCH_BYTES);
     int found = 0;
     for (int i = 0; i < tagCount; i++) {
       int tag = slabs.getInt(Pages.address(firstTagRef + i));
@@ -60,6 +57,7 @@ final class Block {
         refs[found++] = ref;
       }
     }
+    entries.touch(refs, found);
     for (int i = 0; i < found; i++) {
       sequences[i] = entries.sequence(refs[i]);
     }

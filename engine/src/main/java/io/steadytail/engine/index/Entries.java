@@ -64,10 +64,12 @@ public final class Entries {
   final ValueCache cache;
   final Shelves shelves;
 
+  private final Pages pages;
   private final Slabs slabs;
   private final byte[] keyScratch = new byte[Limits.MAX_KEY_BYTES];
 
   Entries(Pages pages, EngineSettings settings) {
+    this.pages = pages;
     slabs = pages.slabs;
     shelves = new Shelves(pages, Entries::sizeOf);
     cache =
@@ -262,11 +264,17 @@ public final class Entries {
     }
   }
 
-  /** Loads the entry, as far as a short key goes. */
-  int touch(int ref) {
-    long at = Pages.address(ref);
-    long endOfKey = Math.min(at + KEY + 15, at | (Pages.BYTES - 1));
-    return slabs.getByte(at) + slabs.getByte(endOfKey) + shelves.shapeOf(ref);
+  /** Loads some entries, as far as a short key goes. */
+  void touch(int[] refs, int count) {
+    pages.touch(refs, count, KEY + 15);
+  }
+
+  /** Loads the starts of some entries' cached values. It overwrites the refs. */
+  public void touchValues(int[] refs, int count) {
+    for (int i = 0; i < count; i++) {
+      refs[i] = cacheRef(refs[i]);
+    }
+    cache.touch(refs, count);
   }
 
   boolean hasKey(int ref, byte[] key) {

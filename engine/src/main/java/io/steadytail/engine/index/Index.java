@@ -57,7 +57,7 @@ public final class Index {
     entries = new Entries(pages, settings);
     block = new Block(pages, entries);
     cached = new CachedValues(entries);
-    prefetch = new Prefetch(this::at, entries);
+    prefetch = new Prefetch(this::at, pages, entries);
   }
 
   public void prefetch(Lookups lookups) {

@@ -11,7 +11,6 @@ import java.util.BitSet;
 final class Pages {
   static final int BYTES = 2048;
   static final int REFS = BYTES / Integer.BYTES;
-  static final int CACHE_LINE_BYTES = 64;
   static final int NONE = -1;
   static final long MAX_BYTES = 1L << 33;
 
@@ -35,6 +34,11 @@ final class Pages {
 
   static long address(int ref) {
     return (long) ref * Integer.BYTES;
+  }
+
+  /** See {@link Slabs#touch}. */
+  void touch(int[] refs, int count, int spanBytes) {
+    slabs.touch(refs, count, Integer.numberOfTrailingZeros(Integer.BYTES), spanBytes);
   }
 
   int allocate() {

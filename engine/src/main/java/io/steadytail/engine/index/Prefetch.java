@@ -1,7 +1,6 @@
 package io.steadytail.engine.index;
 
 import io.steadytail.engine.Lookups;
-import io.steadytail.engine.Lookups.Use;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -13,74 +12,77 @@ import org.jspecify.annotations.Nullable;
  */
 final class Prefetch {
   private final IntFunction<@Nullable PartitionIndex> partitions;
+  private final Pages pages;
   private final Entries entries;
-  private final ValueCache cache;
 
-  // The chains that go on. Each step drops those that have ended.
-  private final PartitionIndex[] indexes = new PartitionIndex[Lookups.MAX];
-  private final Use[] uses = new Use[Lookups.MAX];
-  private final int[] tags = new int[Lookups.MAX];
+  /** What the next step loads. */
+  private final int[] spots = new int[Lookups.MAX];
+
   private final int[] refs = new int[Lookups.MAX];
 
   /** Keeps the compiler from dropping the loads. */
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  Prefetch(IntFunction<@Nullable PartitionIndex> partitions, Entries entries) {
+  Prefetch(IntFunction<@Nullable PartitionIndex> partitions, Pages pages, Entries entries) {
     this.partitions = partitions;
+    this.pages = pages;
     this.entries = entries;
-    cache = entries.cache;
   }
 
   void run(Lookups lookups) {
-    int count = 0;
+    touchTables(lookups);
+    touchSlots(lookups);
+    touchEntries(lookups);
+    touchValues(lookups);
+    if (lookups.replacesAny()) {
+      touchOrders(lookups);
+    }
+  }
+
+  private void touchTables(Lookups lookups) {
+    long sum = 0;
     for (int i = 0; i < lookups.size(); i++) {
       PartitionIndex in = partitions.apply(lookups.partition(i));
-      if (in != null) {
-        indexes[count] = in;
-        uses[count] = lookups.use(i);
-        tags[count++] = lookups.tag(i);
-      }
-    }
-    touchSlots(count);
-    touchEntries(findRefs(count));
-  }
-
-  private void touchSlots(int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += indexes[i].table.touch(tags[i]);
+      sum += in == null ? 0 : in.table.touch();
     }
     touched = sum;
   }
 
-  private int findRefs(int count) {
-    int found = 0;
-    for (int i = 0; i < count; i++) {
-      int ref = indexes[i].table.first(tags[i]);
-      if (ref != Pages.NONE) {
-        indexes[found] = indexes[i];
-        uses[found] = uses[i];
-        refs[found++] = ref;
-      }
+  private void touchSlots(Lookups lookups) {
+    for (int i = 0; i < lookups.size(); i++) {
+      PartitionIndex in = partitions.apply(lookups.partition(i));
+      spots[i] = in == null ? 0 : in.table.homeRef(lookups.tag(i));
     }
-    return found;
+    pages.touch(spots, lookups.size(), TagTable.SEARCH_BYTES);
   }
 
-  private void touchEntries(int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += entries.touch(refs[i]);
+  private void touchEntries(Lookups lookups) {
+    for (int i = 0; i < lookups.size(); i++) {
+      PartitionIndex in = partitions.apply(lookups.partition(i));
+      refs[i] = in == null ? Pages.NONE : in.table.first(lookups.tag(i));
+      spots[i] = Math.max(0, refs[i]);
     }
-    for (int i = 0; i < count; i++) {
-      if (uses[i] != Use.VERSION) {
-        int cacheRef = entries.cacheRef(refs[i]);
-        sum += cacheRef == ValueCache.NONE ? 0 : cache.touch(cacheRef);
-      }
-      if (uses[i] == Use.REPLACE) {
-        sum += indexes[i].tally.entries() + indexes[i].order.touchEnd();
-      }
+    entries.touch(spots, lookups.size());
+  }
+
+  private void touchValues(Lookups lookups) {
+    int count = 0;
+    for (int i = 0; i < lookups.size(); i++) {
+      spots[count] = refs[i];
+      count += refs[i] != Pages.NONE && lookups.needsValue(i) ? 1 : 0;
+    }
+    entries.touchValues(spots, count);
+  }
+
+  private void touchOrders(Lookups lookups) {
+    long sum = 0;
+    for (int i = 0; i < lookups.size(); i++) {
+      PartitionIndex in = partitions.apply(lookups.partition(i));
+      spots[i] = in == null ? 0 : in.order.endRef();
+      sum += in == null ? 0 : in.tally.entries() + in.order.touchEnd();
     }
     touched = sum;
+    pages.touch(spots, lookups.size(), 0);
   }
 }

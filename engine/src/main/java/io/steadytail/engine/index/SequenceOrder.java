@@ -3,6 +3,7 @@ package io.steadytail.engine.index;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's entries in sequence order, which is the order of catch-up and of runs.
@@ -51,6 +52,11 @@ final class SequenceOrder {
   private int sweepAt;
   private int sweepCredit;
 
+  // The end of the list, which is four cache misses away.
+  private @Nullable Page last;
+  private long lastBlockSequence;
+  private int endRef;
+
   SequenceOrder(Pages pages, Entries entries, TagTable table, Block block) {
     this.pages = pages;
     this.entries = entries;
@@ -62,8 +68,7 @@ final class SequenceOrder {
    * @param replacedSequence that of the key's earlier entry, or zero
    */
   void append(int tag, int ref, long replacedSequence) {
-    Page last = order.isEmpty() ? null : order.getLast();
-    if (last != null && replacedSequence >= last.firstSequence[last.blocks() - 1]) {
+    if (last != null && replacedSequence >= lastBlockSequence) {
       summarise(last, ref);
       return;
     }
@@ -71,7 +76,11 @@ final class SequenceOrder {
       last = new Page(pages.allocate());
       order.add(last);
     }
+    if (last.count % Block.TAGS == 0) {
+      lastBlockSequence = entries.sequence(ref);
+    }
     add(last, tag, ref);
+    endRef = last.ref + last.count;
     sweepSome();
   }
 
@@ -82,15 +91,19 @@ final class SequenceOrder {
       if (sweepCredit >= Pages.REFS) {
         sweepCredit = 0;
         sweepAt = sweep(sweepAt < order.size() ? sweepAt : 0);
+        findEnd();
       }
     }
   }
 
-  /** Loads the place where the next tag goes. */
-  long touchEnd() {
-    Page last = order.getLast();
-    return pages.slabs.getInt(Pages.address(last.ref + last.count - 1))
-        + last.firstSequence[last.blocks() - 1];
+  /** Where the next tag goes, unless it needs a new page. */
+  int endRef() {
+    return endRef;
+  }
+
+  /** Loads the last page's object. */
+  int touchEnd() {
+    return last == null ? 0 : last.count;
   }
 
   /** Visits the entries past a sequence number. False if the visitor stopped it. */
@@ -148,6 +161,15 @@ final class SequenceOrder {
   void free() {
     order.forEach(page -> pages.free(page.ref));
     order.clear();
+    findEnd();
+  }
+
+  private void findEnd() {
+    last = order.isEmpty() ? null : order.getLast();
+    if (last != null) {
+      lastBlockSequence = last.firstSequence[last.blocks() - 1];
+      endRef = last.ref + last.count;
+    }
   }
 
   private boolean walkExpired(int p, long nowMillis, IntPredicate visitor) {

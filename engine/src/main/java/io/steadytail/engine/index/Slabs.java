@@ -33,6 +33,10 @@ final class Slabs {
 
   private int heldCount;
 
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
+
   Slabs(int slabBytes, long maxBytes, boolean offHeap) {
     this.slabBytes = slabBytes;
     mapped = offHeap ? Mapped.reserve(Math.max(maxBytes, slabBytes)) : null;
@@ -56,6 +60,28 @@ final class Slabs {
     long value = UnsafeApi.getLongUnaligned(array, checked(address, Long.BYTES));
     Reference.reachabilityFence(this);
     return value;
+  }
+
+  /**
+   * Draws two places near each of some refs into the processor's caches.
+   *
+   * <p>A core looks some 200 instructions ahead, so misses overlap only in a loop this short
+   * (journal/dense-cost.md). A ref that is out of bounds is harmless.
+   *
+   * @param shift turns a ref into an address
+   */
+  void touch(int[] refs, int count, int shift, int spanBytes) {
+    byte[] from = array;
+    long first = base;
+    long second = first + spanBytes;
+    long last = limit - spanBytes - 1;
+    int sum = 0;
+    for (int i = 0; i < count && last >= 0; i++) {
+      long address = Math.min(Integer.toUnsignedLong(refs[i]) << shift, last);
+      sum += UnsafeApi.getByte(from, first + address) + UnsafeApi.getByte(from, second + address);
+    }
+    touched = sum;
+    Reference.reachabilityFence(this);
   }
 
   void get(long address, byte[] into, int length) {

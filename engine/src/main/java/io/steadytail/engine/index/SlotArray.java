@@ -14,6 +14,9 @@ final class SlotArray {
 
   static final int PER_PAGE = Pages.BYTES / Long.BYTES;
 
+  private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PER_PAGE);
+  private static final int REFS_PER_SLOT = Long.BYTES / Integer.BYTES;
+
   /** Keeps the slots that the last homes push onward from taking a page of their own. */
   private static final int SPARE = 16;
 
@@ -52,6 +55,12 @@ final class SlotArray {
     return (int) (((long) tag * homes) >>> (Integer.SIZE - 1));
   }
 
+  /** Where a tag's home lies in memory. Any ref will do if its page is not taken yet. */
+  int homeRef(int tag) {
+    int home = home(tag);
+    return Math.max(0, pageRefs[home >>> PAGE_SHIFT]) + (home & (PER_PAGE - 1)) * REFS_PER_SLOT;
+  }
+
   /** The place of a tag's first slot, or where that would go. */
   int seek(int tag) {
     int at = home(tag);
@@ -72,7 +81,7 @@ final class SlotArray {
   }
 
   long get(int at) {
-    int page = at >>> Integer.numberOfTrailingZeros(PER_PAGE);
+    int page = at >>> PAGE_SHIFT;
     int first = page < pageRefs.length ? pageRefs[page] : Pages.NONE;
     return first == Pages.NONE ? EMPTY : slabs.getLong(address(first, at));
   }

@@ -9,6 +9,8 @@ import static io.steadytail.engine.index.Pages.NONE;
  * the slots pass from one to the other a stretch at a time, and a watermark says which holds a tag.
  */
 final class TagTable {
+  static final int SEARCH_BYTES = 48;
+
   private static final double MOST_LOAD = 0.88;
   private static final double FRESH_LOAD = 0.77;
   private static final double LEAST_LOAD = 0.5;
@@ -62,11 +64,14 @@ final class TagTable {
     return array == upper ? NONE : nextTag(watermark);
   }
 
-  /** Loads the cache lines in which the search for a tag usually ends. */
-  long touch(int wanted) {
-    SlotArray array = arrayOf(wanted);
-    int home = array.home(wanted);
-    return array.get(home) + array.get(home + Pages.CACHE_LINE_BYTES / Long.BYTES - 1);
+  /** Where the search for a tag starts. It usually ends within {@link #SEARCH_BYTES}. */
+  int homeRef(int wanted) {
+    return arrayOf(wanted).homeRef(wanted);
+  }
+
+  /** Loads the objects on the way to {@link #homeRef}. */
+  int touch() {
+    return upper.homes;
   }
 
   void insert(int newTag, int ref) {

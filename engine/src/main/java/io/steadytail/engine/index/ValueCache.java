@@ -49,8 +49,23 @@ final class ValueCache {
     return ringOf(ref).get(ref, countsAsHit);
   }
 
-  int touch(int ref) {
-    return ringOf(ref).touch(ref);
+  /** Loads the starts of some values. It passes over {@link #NONE}, and overwrites the refs. */
+  void touch(int[] refs, int count) {
+    int inMain = 0;
+    for (int i = 0; i < count; i++) {
+      int ref = refs[i];
+      refs[i] = refs[inMain];
+      refs[inMain] = ref;
+      inMain += (ref & ValueRing.ON_PROBATION) == 0 ? 1 : 0;
+    }
+    main.touch(refs, inMain);
+    int onProbation = 0;
+    for (int i = inMain; i < count; i++) {
+      int ref = refs[i];
+      refs[onProbation] = ref & ~ValueRing.ON_PROBATION;
+      onProbation += ref == NONE ? 0 : 1;
+    }
+    probation.touch(refs, onProbation);
   }
 
   ByteBuffer lend(int ref) {

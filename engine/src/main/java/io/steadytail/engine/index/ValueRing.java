@@ -111,9 +111,9 @@ final class ValueRing {
     return hitsAt(address(ref)) == GUEST;
   }
 
-  /** Loads a value's header, and with it the translation of its address. */
-  int touch(int ref) {
-    return hitsAt(address(ref));
+  /** Loads some values' headers, and with them the translations of their addresses. */
+  void touch(int[] refs, int count) {
+    slabs.touch(refs, count, Integer.numberOfTrailingZeros(GRAIN), 0);
   }
 
   /** Overwrites a value where it lies, keeping its hits, if the new one is about as long. */

@@ -113,7 +113,7 @@ public final class Memtable {
       } else if (change instanceof Indexed entry) {
         lookups.add(entry.partition(), entry.key(), Use.REPLACE);
       } else if (change instanceof Move move) {
-        lookups.add(move.partition(), move.tag(), Use.VERSION);
+        lookups.add(move.partition(), move.tag(), Use.VALUE);
       }
     }
     index.prefetch(lookups);

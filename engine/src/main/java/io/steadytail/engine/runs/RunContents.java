@@ -26,14 +26,11 @@ final class RunContents {
   private final long afterSequence;
   private final TreeSet<Integer> partitionsLeft;
   private final int[] refs = new int[32];
+  private final int[] spare = new int[refs.length];
   private int gathered;
   private int editsDone;
   private long sequenceDone;
   private boolean blockIsFull;
-
-  /** Keeps the compiler from dropping the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
 
   RunContents(
       Index index,
@@ -99,11 +96,8 @@ final class RunContents {
 
   /** A cached value keeps its own location, and one loop has those misses in flight together. */
   private void addGathered(int partition, ByteBuffer block) {
-    long sum = 0;
-    for (int i = 0; i < gathered; i++) {
-      sum += index.entries.location(refs[i]);
-    }
-    touched = sum;
+    System.arraycopy(refs, 0, spare, 0, gathered);
+    index.entries.touchValues(spare, gathered);
     for (int i = 0; i < gathered && add(index.entries.indexed(partition, refs[i]), block); i++) {
       sequenceDone = index.entries.sequence(refs[i]);
     }
