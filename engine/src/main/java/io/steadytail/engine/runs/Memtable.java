@@ -16,12 +16,9 @@ import io.steadytail.engine.format.Change.Remove;
 import io.steadytail.engine.format.Change.State;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +33,8 @@ public final class Memtable {
   private final NavigableMap<Integer, byte[]> states = new TreeMap<>();
   private final NavigableMap<Integer, State> changedStates = new TreeMap<>();
 
-  /** By partition. Cleaning adds to it for each value that it moves. */
-  private final Int2ObjectHashMap<List<Change>> edits = new Int2ObjectHashMap<>();
-
   private final Lookups lookups = new Lookups();
-  private int editCount;
+  private Edits edits = new Edits();
   private long sequence;
   private long stateBytes;
 
@@ -80,17 +74,17 @@ public final class Memtable {
       }
       case Remove remove -> {
         index.remove(remove.partition(), remove.key(), remove.sequence());
-        record(change);
+        edits.add(change);
       }
       case Move move -> {
         if (index.move(move)) {
-          record(change);
+          edits.add(change);
         }
       }
       case Drop drop -> {
         index.drop(drop.partition());
         index.drop(Records.of(drop.partition()));
-        record(change);
+        edits.add(change);
       }
       case State state -> {
         stateBytes += lengthOf(state.state()) - lengthOf(states.get(state.partition()));
@@ -120,26 +114,19 @@ public final class Memtable {
   }
 
   int editCount() {
-    return editCount;
+    return edits.count();
   }
 
-  /** Hands over the edits and states since the last call, by partition. */
-  public NavigableMap<Integer, List<Change>> takeEdits() {
-    changedStates.values().forEach(this::record);
+  /** Hands over the edits and states since the last call. */
+  Edits takeEdits() {
+    Edits taken = edits;
+    changedStates.values().forEach(taken::add);
     changedStates.clear();
-    var taken = new TreeMap<Integer, List<Change>>();
-    edits.forEachInt(taken::put);
-    edits.clear();
-    editCount = 0;
+    edits = new Edits();
     return taken;
   }
 
   private static int lengthOf(byte @Nullable [] state) {
     return state == null ? 0 : state.length;
-  }
-
-  private void record(Change change) {
-    edits.computeIfAbsent(change.partition(), (int _) -> new ArrayList<>()).add(change);
-    editCount++;
   }
 }

@@ -5,11 +5,8 @@ import io.steadytail.engine.format.Change.State;
 import io.steadytail.engine.format.ChangeCodec;
 import io.steadytail.engine.index.Index;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.NavigableSet;
 
 /**
  * Feeds a run from memory, a block at a time: for each partition its edits, then its entries in a
@@ -22,39 +19,34 @@ final class RunContents {
   final long upToSequence;
 
   private final Index index;
-  private final NavigableMap<Integer, List<Change>> edits;
+  private final Edits edits;
   private final long afterSequence;
-  private final TreeSet<Integer> partitionsLeft;
+  private final NavigableSet<Integer> partitionsLeft;
   private final int[] refs = new int[32];
   private final int[] spare = new int[refs.length];
   private int gathered;
-  private int editsDone;
+  private int nextEdit;
   private long sequenceDone;
   private boolean blockIsFull;
 
-  RunContents(
-      Index index,
-      NavigableMap<Integer, List<Change>> edits,
-      long afterSequence,
-      long upToSequence) {
+  RunContents(Index index, Edits edits, long afterSequence, long upToSequence) {
     this.index = index;
     this.edits = edits;
     this.afterSequence = afterSequence;
     this.upToSequence = upToSequence;
-    sequenceDone = afterSequence;
-    partitionsLeft = new TreeSet<>(edits.navigableKeySet());
+    partitionsLeft = edits.partitions();
     for (int p = index.nextPartition(0); p != Index.NONE; p = index.nextPartition(p + 1)) {
       if (index.lastSequence(p) > afterSequence) {
         partitionsLeft.add(p);
       }
     }
+    beginPartition();
   }
 
   /** Everything up to a sequence number, which makes all earlier runs needless. */
   static RunContents image(Index index, Map<Integer, byte[]> states, long upToSequence) {
-    var edits = new TreeMap<Integer, List<Change>>();
-    states.forEach(
-        (partition, state) -> edits.put(partition, List.of(new State(partition, state))));
+    var edits = new Edits();
+    states.forEach((partition, state) -> edits.add(new State(partition, state)));
     return new RunContents(index, edits, 0, upToSequence);
   }
 
@@ -66,11 +58,13 @@ final class RunContents {
     blockIsFull = false;
     while (!isDone()) {
       int partition = partitionsLeft.first();
-      List<Change> ofPartition = edits.getOrDefault(partition, List.of());
-      while (editsDone < ofPartition.size() && add(ofPartition.get(editsDone), block)) {
-        editsDone++;
+      for (; nextEdit != Edits.NONE; nextEdit = edits.next(nextEdit)) {
+        if (edits.length(nextEdit) > block.remaining()) {
+          return;
+        }
+        edits.copy(nextEdit, block);
       }
-      if (!blockIsFull && partition >= 0) {
+      if (partition >= 0) {
         index.walk(partition, sequenceDone, ref -> gather(partition, ref, block));
         addGathered(partition, block);
       }
@@ -78,9 +72,13 @@ final class RunContents {
         return;
       }
       partitionsLeft.removeFirst();
-      editsDone = 0;
-      sequenceDone = afterSequence;
+      beginPartition();
     }
+  }
+
+  private void beginPartition() {
+    nextEdit = isDone() ? Edits.NONE : edits.first(partitionsLeft.first());
+    sequenceDone = afterSequence;
   }
 
   private boolean gather(int partition, int ref, ByteBuffer block) {

@@ -3,7 +3,6 @@ package io.steadytail.engine.runs;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.format.Catalog;
-import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.Manifest.Checkpoint;
 import io.steadytail.engine.format.Manifest.Run;
 import io.steadytail.engine.index.Index;
@@ -13,10 +12,8 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.Space;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +30,9 @@ public final class Runs {
   private static final double MAX_SIZE_OVER_IMAGE = 1.5;
 
   /** What a run was made from: edits, and the entries past a sequence number. */
-  private record Interval(long afterSequence, NavigableMap<Integer, List<Change>> edits) {
+  private record Interval(long afterSequence, Edits edits) {
     Interval then(Interval next) {
-      next.edits.forEach(
-          (p, more) -> edits.computeIfAbsent(p, _ -> new ArrayList<>()).addAll(more));
+      edits.addAll(next.edits);
       return this;
     }
   }
@@ -112,8 +108,19 @@ public final class Runs {
 
   /** The size of the runs over that at which they are merged. */
   public double mergePressure() {
-    double limit = MAX_SIZE_OVER_IMAGE * space.imageBytes() + settings.minSegmentBytes();
+    double limit =
+        MAX_SIZE_OVER_IMAGE * space.imageBytes() + settings.minSegmentBytes() + spareBytes();
     return Math.max(sizeBytes() / limit, (double) catalog.runs.size() / MAX_RUNS);
+  }
+
+  /**
+   * Beside large values runs are small, and letting them grow saves most merges. This much adds
+   * little to the disk's use, and well under a second to a restart.
+   */
+  private long spareBytes() {
+    return space.isNearlyFull()
+        ? 0
+        : Math.min(index.tally.liveBytes() / 16, 2 * settings.maxTailBytes());
   }
 
   /** Memory has all that the runs held, so a merge heals them. */
