@@ -266,6 +266,7 @@ public final class Entries {
 
   /** Loads some entries, as far as a short key goes. */
   void touch(int[] refs, int count) {
+    shelves.touch(refs, count);
     pages.touch(refs, count, KEY + 15);
   }
 

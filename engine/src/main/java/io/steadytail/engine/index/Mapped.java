@@ -18,6 +18,8 @@ final class Mapped {
   private static final int NO_ACCESS = 0;
   private static final int READ_WRITE = 3;
   private static final int DONT_NEED = 4;
+  private static final int HUGE_PAGES = 14;
+  private static final int NO_HUGE_PAGES = 15;
   private static final int PRIVATE_ANONYMOUS =
       System.getProperty("os.name").equals("Linux") ? 0x22 : 0x1002;
   private static final MethodHandle MMAP =
@@ -65,9 +67,17 @@ final class Mapped {
 
   /** Frees the pages, and keeps their addresses. */
   static void discard(MemorySegment part) {
+    advise(part, DONT_NEED);
+  }
 
+  /** Says how pages are to be taken from now on. A system without huge pages ignores it. */
+  static void preferHugePages(MemorySegment part, boolean huge) {
+    advise(part, huge ? HUGE_PAGES : NO_HUGE_PAGES);
+  }
+
+  private static void advise(MemorySegment part, int advice) {
     try {
-      MADVISE.invokeExact(part, part.byteSize(), DONT_NEED);
+      MADVISE.invokeExact(part, part.byteSize(), advice);
     } catch (Throwable impossible) {
       throw new LinkageError("madvise", impossible);
     }

@@ -36,6 +36,10 @@ final class Shelves {
   private @Nullable Shelf[] byShape = new Shelf[0];
   private short[] shapeOfPage = new short[0];
 
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
+
   Shelves(Pages pages, IntUnaryOperator bytesOfShape) {
     this.pages = pages;
     this.bytesOfShape = bytesOfShape;
@@ -43,6 +47,16 @@ final class Shelves {
 
   int shapeOf(int ref) {
     return shapeOfPage[ref >>> Integer.numberOfTrailingZeros(Pages.REFS)];
+  }
+
+  /** Loads the shapes of some entries. */
+  void touch(int[] refs, int count) {
+    short[] known = shapeOfPage;
+    int sum = 0;
+    for (int i = 0; i < count && known.length > 0; i++) {
+      sum += known[refs[i] / Pages.REFS];
+    }
+    touched = sum;
   }
 
   int add(int shape) {

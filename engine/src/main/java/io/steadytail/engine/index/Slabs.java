@@ -23,6 +23,7 @@ final class Slabs {
   private final BitSet held = new BitSet();
   private final int slabBytes;
   private final long base;
+  private final @Nullable HugePages hugePages;
 
   // Exactly one of these holds the slabs.
   private final @Nullable MemorySegment mapped;
@@ -40,6 +41,7 @@ final class Slabs {
   Slabs(int slabBytes, long maxBytes, boolean offHeap) {
     this.slabBytes = slabBytes;
     mapped = offHeap ? Mapped.reserve(Math.max(maxBytes, slabBytes)) : null;
+    hugePages = mapped == null ? null : new HugePages(mapped);
     array = offHeap ? null : new byte[0];
     base = mapped == null ? ARRAY_BASE : mapped.address();
   }
@@ -139,7 +141,7 @@ final class Slabs {
   /** Makes a slab usable, unless it is already. What it contains is undefined. */
   void take(int slab) {
     if (!held.get(slab)) {
-      openUpTo((slab + 1L) * slabBytes);
+      growTo((slab + 1L) * slabBytes);
       held.set(slab);
       heldCount++;
     }
@@ -154,17 +156,18 @@ final class Slabs {
     }
   }
 
-  private void openUpTo(long end) {
-    if (end <= limit) {
-      return;
-    }
-    if (mapped == null) {
+  private void growTo(long end) {
+    if (mapped != null && hugePages != null) {
+      long needed = Math.min(end + HugePages.LEAD_BYTES, mapped.byteSize());
+      if (needed > limit) {
+        long opened = Math.clamp(limit + OPENED_AT_ONCE_BYTES, needed, mapped.byteSize());
+        Mapped.open(mapped.asSlice(limit, opened - limit));
+        limit = opened;
+      }
+      hugePages.grewTo(end);
+    } else if (end > limit) {
       array = Arrays.copyOf(array, Math.toIntExact(Math.max(end, 2 * limit)));
       limit = array.length;
-    } else {
-      long opened = Math.max(end, Math.min(limit + OPENED_AT_ONCE_BYTES, mapped.byteSize()));
-      Mapped.open(mapped.asSlice(limit, opened - limit));
-      limit = opened;
     }
   }
 
