@@ -28,7 +28,7 @@ The index already kept a step above 1 in a wide entry, and the log wrote it as a
 The bytes of other keys are unchanged. But an older release would take a record for damage, and cut a long step short, so this is format 3. Folders of formats 1 and 2 need no rewriting.
 
 Counts of keys for each partition were not put in the manifest, though a restart could size its tables by them. They would add up to 12 KiB to a file that has 4 KiB of slack for a full disk,
-and the first opening after an upgrade must save it.
+and the first opening after an upgrade must save it. It holds their mean instead, in four bytes.
 
 Starting 42765c5 on a new folder showed a second change of format that had no version. Its control files had lost a field, and it stopped with a JSON error. They now carry version 2, which it refuses by name.
 

@@ -101,6 +101,7 @@ final class Recovery {
       damagedFile = unclaimed.isEmpty() ? null : "the manifest";
     } else {
       catalog.restore(manifest);
+      parts.index.beginLoading(manifest.keysPerPartition());
     }
     for (String name : unclaimed.keySet()) {
       Matcher matcher = DATA_FILE.matcher(name);
@@ -161,6 +162,7 @@ final class Recovery {
   }
 
   private void recordOpening() {
+    parts.index.endLoading();
     if (damagedFile != null) {
       LOG.warn("Keys are lost: {} is damaged or missing. Peers will restore them.", damagedFile);
       catalog.lostKeys = true;

@@ -9,6 +9,7 @@ import io.steadytail.engine.io.Device;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** The store's shape as it is now. Change it, then {@link #save} before relying on the change. */
@@ -22,6 +23,7 @@ public final class Catalog {
 
   private final List<Position> openings = new ArrayList<>();
   private Supplier<List<SegmentInfo>> segments = List::of;
+  private IntSupplier keysPerPartition = () -> 0;
   private Label label;
   private int nextNumber = 1;
 
@@ -32,6 +34,10 @@ public final class Catalog {
 
   public void listSegmentsWith(Supplier<List<SegmentInfo>> lister) {
     segments = lister;
+  }
+
+  public void countKeysWith(IntSupplier counter) {
+    keysPerPartition = counter;
   }
 
   public void create(long storeId) {
@@ -97,6 +103,14 @@ public final class Catalog {
 
   private Manifest describe(long generation) {
     return new Manifest(
-        label, generation, nextNumber, lostKeys, checkpoint, openings, runs, segments.get());
+        label,
+        generation,
+        nextNumber,
+        lostKeys,
+        checkpoint,
+        openings,
+        runs,
+        segments.get(),
+        keysPerPartition.getAsInt());
   }
 }

@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
  * @param openings oldest first, each with the last sequence number that it is known to have reached
  * @param runs oldest first
  * @param segments by number
+ * @param keysPerPartition the mean, which only tells an opening how large to make its tables
  */
 public record Manifest(
     Label label,
@@ -27,7 +28,8 @@ public record Manifest(
     Checkpoint checkpoint,
     List<Position> openings,
     List<Run> runs,
-    List<SegmentInfo> segments) {
+    List<SegmentInfo> segments,
+    int keysPerPartition) {
   public static final int MAX_SEGMENT_BYTES = 64 << 20;
   public static final int MAX_BYTES = 64 << 20;
 
@@ -90,6 +92,7 @@ public record Manifest(
       out.putInt(segment.number).putInt(segment.fileId).putLong(segment.stamp);
       out.putInt(segment.sectors).put((byte) (segment.hot ? 1 : 0)).putInt(segment.sealedAt);
     }
+    out.putInt(keysPerPartition);
     return out.putInt(checksum(out)).flip();
   }
 
@@ -122,9 +125,18 @@ public record Manifest(
         require(runs.getLast().sequence <= checkpoint.sequence, "a run is past the checkpoint");
       }
       List<SegmentInfo> segments = decodeSegments(in, nextNumber);
+      int keysPerPartition = label.format() < 3 ? 0 : intIn(in, 0, Integer.MAX_VALUE);
       require(checksum(in) == in.getInt(), "torn manifest");
       return new Manifest(
-          label, generation, nextNumber, lostKeys, checkpoint, openings, runs, segments);
+          label,
+          generation,
+          nextNumber,
+          lostKeys,
+          checkpoint,
+          openings,
+          runs,
+          segments,
+          keysPerPartition);
     } catch (BufferUnderflowException _) {
       throw new MalformedException("the manifest is cut short");
     }

@@ -25,6 +25,7 @@ public final class Index {
   private static final int DROPPED_PER_SLICE = 1024;
   private static final int DROPPED_AT_ONCE = 64;
   private static final int SLABS_PER_TRIM = 2;
+  private static final int LEAST_BYTES_PER_KEY = 40;
 
   /** Hears which stored values the index points to. */
   public interface Usage {
@@ -46,6 +47,8 @@ public final class Index {
   private final Prefetch prefetch;
   private final Usage usage;
   private final long budgetBytes;
+  private int expectedKeys;
+  private long mostKeysExpected;
 
   /** By {@link #slotOf}. */
   private @Nullable PartitionIndex[] partitions = new PartitionIndex[0];
@@ -58,6 +61,31 @@ public final class Index {
     block = new Block(pages, entries);
     cached = new CachedValues(entries);
     prefetch = new Prefetch(this::at, pages, entries);
+  }
+
+  /** Starts new tables at their likely size, since growing one copies each slot eight times. */
+  public void beginLoading(int keysPerPartition) {
+    expectedKeys = keysPerPartition;
+    mostKeysExpected = budgetBytes / LEAST_BYTES_PER_KEY;
+  }
+
+  /** Shrinks the tables that were started too large. */
+  public void endLoading() {
+    expectedKeys = 0;
+    for (PartitionIndex in : partitions) {
+      if (in != null) {
+        in.table.expectNoMore();
+      }
+    }
+  }
+
+  /** The mean of those that have any. Records are left out. */
+  public int keysPerPartition() {
+    int count = 0;
+    for (int slot = 0; slot < partitions.length; slot += 2) {
+      count += partitions[slot] == null ? 0 : 1;
+    }
+    return (int) ((tally.entries() - hidden.entries()) / Math.max(1, count));
   }
 
   public void prefetch(Lookups lookups) {
@@ -344,7 +372,10 @@ public final class Index {
       if (slot >= partitions.length) {
         partitions = Arrays.copyOf(partitions, Math.min(2 * (slot + 1), Records.END));
       }
-      in = new PartitionIndex(partition, pages, entries, block);
+      int expected =
+          Records.isRecords(partition) ? 0 : (int) Math.min(expectedKeys, mostKeysExpected);
+      mostKeysExpected -= expected;
+      in = new PartitionIndex(partition, pages, entries, block, expected);
       partitions[slot] = in;
     }
     return in;

@@ -26,10 +26,10 @@ final class PartitionIndex {
 
   private final Entries entries;
 
-  PartitionIndex(int partition, Pages pages, Entries entries, Block block) {
+  PartitionIndex(int partition, Pages pages, Entries entries, Block block, int expectedKeys) {
     this.partition = partition;
     this.entries = entries;
-    table = new TagTable(pages);
+    table = new TagTable(pages, expectedKeys);
     order = new SequenceOrder(pages, entries, table, block);
   }
 

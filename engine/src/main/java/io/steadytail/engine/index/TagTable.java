@@ -26,15 +26,25 @@ final class TagTable {
   private SlotArray upper;
   private int watermark;
   private int count;
+  private boolean expectsMore;
 
   // The cursor.
   private int tag;
   private int at;
 
-  TagTable(Pages pages) {
+  /** It keeps room for so many entries until {@link #expectNoMore}. */
+  TagTable(Pages pages, int expected) {
     this.pages = pages;
-    lower = new SlotArray(pages, 1);
+    expectsMore = expected > 0;
+    lower = new SlotArray(pages, pagesFor(expected));
     upper = lower;
+  }
+
+  void expectNoMore() {
+    expectsMore = false;
+    do {
+      resizeSome();
+    } while (lower != upper);
   }
 
   int count() {
@@ -114,17 +124,23 @@ final class TagTable {
 
   private void resizeSome() {
     if (lower == upper) {
-      int pagesNow = Math.ceilDiv(upper.homes, SlotArray.PER_PAGE);
-      int pagesWanted = 1 + (int) (count / FRESH_LOAD / SlotArray.PER_PAGE);
       if (count > MOST_LOAD * upper.homes) {
-        lower = new SlotArray(pages, Math.max(pagesWanted, pagesNow + 1));
-      } else if (count < LEAST_LOAD * upper.homes && pagesWanted < pagesNow) {
-        lower = new SlotArray(pages, pagesWanted);
+        lower = new SlotArray(pages, Math.max(pagesFor(count), pagesNow() + 1));
+      } else if (!expectsMore && count < LEAST_LOAD * upper.homes && pagesFor(count) < pagesNow()) {
+        lower = new SlotArray(pages, pagesFor(count));
       } else {
         return;
       }
     }
     raiseWatermark();
+  }
+
+  private int pagesNow() {
+    return Math.ceilDiv(upper.homes, SlotArray.PER_PAGE);
+  }
+
+  private static int pagesFor(int entries) {
+    return 1 + (int) (entries / FRESH_LOAD / SlotArray.PER_PAGE);
   }
 
   private void raiseWatermark() {

@@ -17,6 +17,7 @@ import io.steadytail.engine.format.Change.State;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class Memtable {
   private final NavigableMap<Integer, State> changedStates = new TreeMap<>();
 
   private final Lookups lookups = new Lookups();
+  private final long[] hashes = new long[Lookups.MAX];
   private Edits edits = new Edits();
   private long sequence;
   private long stateBytes;
@@ -41,6 +43,7 @@ public final class Memtable {
   public Memtable(Index index, Catalog catalog) {
     this.index = index;
     this.catalog = catalog;
+    catalog.countKeysWith(index::keysPerPartition);
   }
 
   /** The last durable sequence number. */
@@ -64,12 +67,33 @@ public final class Memtable {
    * Says whether the change could follow what is there. Only a forged file holds one that can't.
    */
   public boolean apply(Change change) {
+    return apply(change, hashOf(change));
+  }
+
+  /** The same for many, which is quicker. Any that can't follow are left out. */
+  boolean applyAll(List<Change> changes) {
+    boolean followed = true;
+    for (int first = 0; first < changes.size(); first += Lookups.MAX) {
+      int count = Math.min(Lookups.MAX, changes.size() - first);
+      prefetch(changes.listIterator(first), count);
+      for (int i = 0; i < count; i++) {
+        followed &= apply(changes.get(first + i), hashes[i]);
+      }
+    }
+    return followed;
+  }
+
+  private static long hashOf(Change change) {
+    return change instanceof Indexed entry ? KeyOrder.hash(entry.key()) : 0;
+  }
+
+  private boolean apply(Change change, long hash) {
     switch (change) {
       case Indexed entry -> {
         if (entry.sequence() <= index.lastSequence(entry.partition())) {
           return false;
         }
-        index.put(entry, KeyOrder.hash(entry.key()), null, Caching.NONE);
+        index.put(entry, hash, null, Caching.NONE);
         advanceTo(entry.sequence());
       }
       case Remove remove -> {
@@ -105,7 +129,8 @@ public final class Memtable {
       if (change instanceof Put put) {
         lookups.add(put.partition(), Entries.tagOf(put.hash()), Use.REPLACE);
       } else if (change instanceof Indexed entry) {
-        lookups.add(entry.partition(), entry.key(), Use.REPLACE);
+        hashes[i] = hashOf(entry);
+        lookups.add(entry.partition(), Entries.tagOf(hashes[i]), Use.VERSION);
       } else if (change instanceof Move move) {
         lookups.add(move.partition(), move.tag(), Use.VALUE);
       }

@@ -1,7 +1,6 @@
 package io.steadytail.engine.runs;
 
 import io.steadytail.core.pace.Work;
-import io.steadytail.engine.Lookups;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Manifest.Run;
@@ -9,7 +8,6 @@ import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,16 +55,11 @@ public final class RunLoader {
       damagedFile = run.name();
       return;
     }
-    Iterator<Change> ahead = changes.iterator();
-    for (int i = 0; i < changes.size(); i++) {
-      if (i % Lookups.MAX == 0) {
-        memtable.prefetch(ahead, Math.min(Lookups.MAX, changes.size() - i));
-      }
-      Change change = changes.get(i);
-      boolean tooNew = change instanceof Indexed entry && entry.sequence() > run.sequence();
-      if (tooNew || !memtable.apply(change)) {
-        load(run, null);
-      }
+    boolean tooNew =
+        changes.removeIf(
+            change -> change instanceof Indexed entry && entry.sequence() > run.sequence());
+    if (!memtable.applyAll(changes) || tooNew) {
+      damagedFile = run.name();
     }
   }
 }

@@ -120,7 +120,7 @@ public final class Runs {
   private long spareBytes() {
     return space.isNearlyFull()
         ? 0
-        : Math.min(index.tally.liveBytes() / 16, 2 * settings.maxTailBytes());
+        : Math.min(index.tally.liveBytes() / 32, 2 * settings.maxTailBytes());
   }
 
   /** Memory has all that the runs held, so a merge heals them. */

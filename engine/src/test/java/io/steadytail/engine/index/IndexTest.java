@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexTest {
   private final Index index = new Index(EngineSettings.tiny(), (_, _, _) -> {});
@@ -83,6 +85,22 @@ class IndexTest {
       put(entry(key(i < keys ? i : random.nextInt(keys), 16)));
     }
     assertThat(index.heldBytes()).isLessThan(67L * keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 20_000, 200_000, Integer.MAX_VALUE})
+  void aWrongCountAtLoadingCostsNoMemoryAfterwards(int expected) {
+    index.beginLoading(expected);
+    for (int i = 0; i < 20_000; i++) {
+      put(entry(key(i, 16)));
+    }
+    index.endLoading();
+
+    assertThat(index.keysPerPartition()).isEqualTo(20_000);
+    assertThat(index.shareOfBudget() * EngineSettings.tiny().indexBytes()).isLessThan(67 * 20_000);
+    for (int i = 0; i < 20_000; i++) {
+      assertThat(index.find(0, key(i, 16))).isNotEqualTo(Index.NONE);
+    }
   }
 
   private Indexed entry(byte[] key) {
