@@ -23,6 +23,13 @@ public final class LoadMeter {
 
   private final Peak reads = new Peak();
   private final Spell stalls = new Spell(LEAST_SPELL_NANOS, SPELL_MEMORY_NANOS);
+
+  /**
+   * How long a busy loop keeps a disk's answer waiting: a turn, of which its lateness is half. That
+   * is not the disk's doing, and clients answer a short disk with more requests.
+   */
+  private long turnsNanos;
+
   private int waitingReads;
   private long progressNanos;
   private long warmAtNanos;
@@ -34,6 +41,7 @@ public final class LoadMeter {
   }
 
   public Load load(int loopMicros, boolean dropsHedges, long now) {
+    turnsNanos = 2 * 1000L * loopMicros;
     double progress = 1 - (double) Math.max(0, warmAtNanos - now) / WARM_UP_NANOS;
     return new Load(
         loopMicros,
@@ -45,7 +53,8 @@ public final class LoadMeter {
 
   /** The longest recent wait for a value, or how long the disk has given none if that is longer. */
   public int diskMicros(long now) {
-    long nanos = Math.max(reads.nanos(now), waitingReads == 0 ? 0 : now - progressNanos);
+    long nanos =
+        Math.max(reads.nanos(now), waitingReads == 0 ? 0 : now - progressNanos - turnsNanos);
     return (int) Math.min(Integer.MAX_VALUE, nanos / 1000);
   }
 
@@ -58,14 +67,15 @@ public final class LoadMeter {
   public void readEnded(long beganNanos, long now) {
     waitingReads--;
     progressNanos = now;
-    reads.record(now - beganNanos, now);
-    if (now - beganNanos > STALLED_READ_NANOS) {
+    long waitNanos = Math.max(0, now - beganNanos - turnsNanos);
+    reads.record(waitNanos, now);
+    if (waitNanos > STALLED_READ_NANOS) {
       stalls.note(true, now);
     }
   }
 
   public void synced(long beganNanos, long now) {
-    if (now - beganNanos > STALLED_SYNC_NANOS) {
+    if (now - beganNanos - turnsNanos > STALLED_SYNC_NANOS) {
       stalls.note(true, now);
     }
   }
