@@ -51,7 +51,7 @@ public final class Peer {
     calls = new OpenCalls(loop.random().nextLong());
     report = new LatencyReport(now);
     backlog = new Backlog(now);
-    probedNanos = now;
+    probedNanos = now - patience.lostNanos();
     link = network.connect(endpoint, new Replies());
   }
 
@@ -96,15 +96,17 @@ public final class Peer {
     return call;
   }
 
-  /** Nobody chooses a silent replica, so this is how it gets to show that it is back. */
+  /**
+   * Nobody chooses a silent replica, so this is how it gets to show that it is back. Probes are
+   * rare, since it will have those of hundreds of clients to answer just when it is behind.
+   */
   public void probeIfSilent(byte[] key, long now) {
     if (condition.silentNanos(now) < patience.frozenNanos()) {
       return;
     }
     long interval =
-        Math.clamp(
-            condition.silentNanos(now) / 4, patience.deadNanos() / 2, 4 * patience.lostNanos());
-    if (!condition.isChallenged() || (condition.isDead(now) && now - probedNanos >= interval)) {
+        Math.clamp(condition.silentNanos(now) / 4, patience.lostNanos(), 4 * patience.lostNanos());
+    if ((!condition.isChallenged() || condition.isDead(now)) && now - probedNanos >= interval) {
       probe(key, now);
     }
   }
