@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +42,10 @@ final class ChoiceModel {
   private static final int NODES = 6;
   private static final int KEYS = 120_000;
   private static final int READS_PER_SECOND = 100_000;
+
+  /** A longer queue waits in the socket, where the node can't see it. */
+  private static final long LONGEST_TURN_NANOS = 20 * MILLI;
+
   private static final int WARM_SECONDS = 4;
   private static final int SECONDS = 6;
 
@@ -48,6 +53,14 @@ final class ChoiceModel {
     NONE,
     /** Each loop stops for 10 ms about once a second. */
     STALLS,
+    /** Each loses about 3 ms to other threads, 20 times a second. */
+    HICCUPS,
+    /** Hiccups of about 1 ms, while one message in a hundred is lost. */
+    LOSS,
+    /** Hiccups of about 1 ms, while loops are 70% busy and two keys get 12% and 6% of the reads. */
+    HOT_KEYS,
+    /** The same, and the busiest loop once stops for 100 ms. */
+    JOLT,
     /** One disk falls from 10,000 to 1,000 reads a second. */
     SLOW_DISK,
     /** All of them do. */
@@ -55,13 +68,14 @@ final class ChoiceModel {
   }
 
   private final SimWorld world = new SimWorld(1);
+  private final SimNetwork network = new SimNetwork(world);
   private final RandomGenerator random = world.newRandom();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Coordinator> coordinators = new ArrayList<>();
+  private boolean hotKeys;
   private LongStream.Builder latencies = LongStream.builder();
 
   private ChoiceModel(CoordinatorSettings settings, int clients, double cachedShare) {
-    SimNetwork network = new SimNetwork(world);
     var members = new TreeMap<Integer, Member>();
     for (int id = 1; id <= NODES; id++) {
       nodes.add(new Node(world.newLoop(), (int) (cachedShare * KEYS * 3 / NODES)));
@@ -93,7 +107,7 @@ final class ChoiceModel {
       variants.keySet().removeIf(name -> !name.matches(args[3]));
     }
     System.out.println(
-        "variant            p99    p999 failed% hedges% values/read disk/read herding");
+        "variant            p99    p999 failed% hedges% values/read disk/read herding busiest");
     variants.forEach(
         (name, settings) ->
             new ChoiceModel(settings, Integer.parseInt(args[1]), Double.parseDouble(args[2]))
@@ -101,6 +115,7 @@ final class ChoiceModel {
   }
 
   private void run(String name, Trouble trouble) {
+    hotKeys = trouble == Trouble.HOT_KEYS || trouble == Trouble.JOLT;
     // The caches fill while disks are fast, so that no variant starts with a backlog.
     nodes.forEach(node -> node.diskNanos = 10 * MICRO);
     load(WARM_SECONDS);
@@ -110,10 +125,21 @@ final class ChoiceModel {
               || (trouble == Trouble.SLOW_DISK && node.equals(nodes.getFirst()));
       node.diskNanos = slow ? MILLI : 100 * MICRO;
       node.diskReads = 0;
+      node.requests = 0;
       node.valueRequests = new int[SECONDS * 500];
       if (trouble == Trouble.STALLS) {
-        node.stallNowAndThen();
+        node.stallNowAndThen(1, () -> 10 * MILLI);
+      } else if (trouble == Trouble.HICCUPS) {
+        node.stallNowAndThen(20, () -> (long) (random.nextExponential() * 3 * MILLI));
+      } else if (trouble == Trouble.LOSS || hotKeys) {
+        node.stallNowAndThen(20, () -> (long) (random.nextExponential() * MILLI));
       }
+    }
+    if (trouble == Trouble.LOSS) {
+      network.addFilter((_, _, _, _) -> random.nextInt(100) > 0);
+    }
+    if (trouble == Trouble.JOLT) {
+      world.schedule(300 * MILLI, () -> nodes.get(2).loopFreeAt = world.nowNanos() + 100 * MILLI);
     }
     CoordinatorStats before = stats();
     latencies = LongStream.builder();
@@ -121,9 +147,10 @@ final class ChoiceModel {
     world.runFor(Duration.ofSeconds(1));
     CoordinatorStats stats = stats().minus(before);
     long[] sorted = latencies.build().sorted().toArray();
+    var requests = nodes.stream().mapToLong(node -> node.requests).summaryStatistics();
     double reads = (double) stats.get(Count.READS);
     System.out.printf(
-        "%-14s %7.2f %7.2f %7.2f %7.2f %11.3f %9.3f %7.1f%n",
+        "%-14s %7.2f %7.2f %7.2f %7.2f %11.3f %9.3f %7.1f %7.2f%n",
         name,
         sorted[(int) (sorted.length * 0.99)] / 1e6,
         sorted[(int) (sorted.length * 0.999)] / 1e6,
@@ -131,7 +158,8 @@ final class ChoiceModel {
         100.0 * stats.get(Count.HEDGES) / reads,
         stats.get(Count.VALUE_REQUESTS) / reads,
         nodes.stream().mapToLong(node -> node.diskReads).sum() / reads,
-        dispersion(nodes.getLast().valueRequests));
+        dispersion(nodes.getLast().valueRequests),
+        (double) requests.getMax() / requests.getAverage());
   }
 
   private CoordinatorStats stats() {
@@ -144,7 +172,8 @@ final class ChoiceModel {
   private void load(int seconds) {
     for (long end = world.nowNanos() + seconds * 1000L * MILLI; world.nowNanos() < end; ) {
       long start = world.nowNanos();
-      byte[] key = Rig.bytes("rider:" + random.nextInt(KEYS));
+      int percent = hotKeys ? random.nextInt(100) : 100;
+      byte[] key = Rig.bytes("rider:" + (percent < 18 ? percent / 12 : random.nextInt(KEYS)));
       LongStream.Builder into = latencies;
       coordinators
           .get(random.nextInt(coordinators.size()))
@@ -179,6 +208,7 @@ final class ChoiceModel {
     final SimLoop loop;
     long diskNanos;
     long diskReads;
+    long requests;
 
     /** For each 2 ms, as they arrive. */
     int[] valueRequests = new int[1];
@@ -188,18 +218,27 @@ final class ChoiceModel {
     private final LoadMeter meter = new LoadMeter(world.nowNanos());
     private long loopFreeAt;
     private long diskFreeAt;
+    private long lagNanos;
 
     Node(SimLoop loop, int cacheKeys) {
       this.loop = loop;
       this.cacheKeys = cacheKeys;
+      tick();
     }
 
-    void stallNowAndThen() {
+    /** Measures the loop's lateness as the scheduler does. */
+    private void tick() {
+      long waitNanos = Math.clamp(loopFreeAt - world.nowNanos(), 0, LONGEST_TURN_NANOS);
+      lagNanos += (Math.min(waitNanos / 2, 2 * lagNanos + 2 * MILLI) - lagNanos) / 2;
+      world.schedule(10 * MILLI + waitNanos / 2, this::tick);
+    }
+
+    void stallNowAndThen(int perSecond, LongSupplier nanos) {
       world.schedule(
-          (long) (loop.random().nextExponential() * 1e9),
+          (long) (loop.random().nextExponential() * 1e9 / perSecond),
           () -> {
-            loopFreeAt = Math.max(loopFreeAt, world.nowNanos()) + 10 * MILLI;
-            stallNowAndThen();
+            loopFreeAt = Math.max(loopFreeAt, world.nowNanos()) + nanos.getAsLong();
+            stallNowAndThen(perSecond, nanos);
           });
     }
 
@@ -210,7 +249,9 @@ final class ChoiceModel {
       }
       long now = world.nowNanos();
       boolean value = read.want() == Request.Want.VALUE;
-      loopFreeAt = Math.max(loopFreeAt, now) + (value ? 20 : 10) * MICRO;
+      loopFreeAt = Math.max(loopFreeAt, now) + (hotKeys ? 21 : value ? 20 : 10) * MICRO;
+      requests++;
+
       long doneAt = loopFreeAt;
       if (value) {
         valueRequests[(int) (now / (2 * MILLI) % valueRequests.length)]++;
@@ -235,13 +276,15 @@ final class ChoiceModel {
       if (timed) {
         meter.readBegan(now);
       }
+      long turnNanos = Math.min(loopFreeAt - now, LONGEST_TURN_NANOS);
+      long beganNanos = loopFreeAt - turnNanos;
       loop.schedule(
           doneAt - now,
           () -> {
             if (timed) {
-              meter.readEnded(now, world.nowNanos());
+              meter.readEnded(beganNanos, world.nowNanos());
             }
-            var load = meter.load(0, false, world.nowNanos());
+            var load = meter.load((int) (lagNanos / MICRO), lagNanos > 3 * MILLI, world.nowNanos());
             var version = new Version(1, 1, 0);
             link.send(
                 new Reply.Held(

@@ -45,6 +45,21 @@ class QuietClientTest {
   }
 
   @Test
+  void aLostMessageThatNoHedgeCoversIsSoonSentAgain() {
+    start(CoordinatorSettings.defaults().withHedging(Hedging.OFF));
+    rig.network.setWeather(Weather.CALM.withLoss(0.004));
+    assertThat(read(10_000)[9_990]).isLessThan(20 * MILLI);
+  }
+
+  @Test
+  void aStalledReplicaGetsFewerRequestsThanUsual() {
+    start(CoordinatorSettings.defaults());
+    rig.loop(1).pause();
+    read(20);
+    assertThat(stats.get(Count.PROBES)).isBetween(1L, 2L);
+  }
+
+  @Test
   void aSlowDiskIsLeftAloneOnItsOwnWord() {
     start(CoordinatorSettings.defaults());
     rig.node(2).diskNanos = () -> 30 * MILLI;

@@ -70,7 +70,8 @@ final class Overdue {
     long waited = now - call.sentNanos();
     if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.condition.isDead(now))) {
       giveUp(seats, seat, Count.REPLACEMENTS);
-      seat.restUntilNanos = call.isOpen() ? call.sentNanos() + lostNanos(seats, seat, call) : now;
+      seat.restUntilNanos =
+          call.isOpen() ? call.sentNanos() + lostNanos(seats, seat, call, now) : now;
       return;
     }
     long transfer =
@@ -79,7 +80,7 @@ final class Overdue {
       return;
     }
     seat.peer.condition.noteLate(call);
-    if (waited >= lostNanos(seats, seat, call)
+    if (waited >= lostNanos(seats, seat, call, now)
         && !isQueued(seats, seat, call, now)
         && (call.kind() == Kind.VERSION || retries.trySpend(now))) {
       giveUp(seats, seat, Count.RESENDS);
@@ -129,10 +130,10 @@ final class Overdue {
         && !seats.operation.isHalfwayToDeadline(now);
   }
 
-  private long lostNanos(Seats seats, Seat seat, Call call) {
+  private long lostNanos(Seats seats, Seat seat, Call call, long now) {
     Operation<?> operation = seats.operation;
     long transfer = call.kind() == Kind.VERSION ? 0 : LOST_NANOS_PER_BYTE * operation.valueBytes();
-    return (patience.lostNanos() + transfer)
+    return (seat.peer.condition.lostNanos(call, now) + transfer)
         << (Math.clamp(seat.unanswered - 1, 0, 3) + (operation.background ? 2 : 0));
   }
 

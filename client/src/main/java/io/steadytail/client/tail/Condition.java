@@ -32,6 +32,10 @@ public final class Condition {
   private long usualNanos;
   private long timedNanos;
   private long heardNanos;
+
+  /** When the newest request that it has answered was sent. */
+  private long reachedNanos;
+
   private int unheard;
   private long busyNanos;
 
@@ -42,6 +46,7 @@ public final class Condition {
   Condition(Patience patience, long now) {
     this.patience = patience;
     heardNanos = now;
+    reachedNanos = now;
     timedNanos = now;
     busyNanos = now - FRESH_NANOS;
   }
@@ -81,6 +86,16 @@ public final class Condition {
     return now - busyNanos < FRESH_NANOS;
   }
 
+  /**
+   * How long to wait for a reply before the request is taken for lost. Reads are served in order,
+   * so only the disk can explain one that a later request has overtaken.
+   */
+  public long lostNanos(Call call, long now) {
+    return call.kind != Kind.UNTIMED && reachedNanos - call.sentNanos > 0
+        ? Math.min(patience.lostNanos(), patience.deadNanos() + 2 * diskNanos(now))
+        : patience.lostNanos();
+  }
+
   boolean isChallenged() {
     return challengedNanos != NEVER;
   }
@@ -110,6 +125,7 @@ public final class Condition {
   }
 
   void answered(Call call, Reply reply, long now) {
+    reachedNanos = call.sentNanos - reachedNanos > 0 ? call.sentNanos : reachedNanos;
     if (reply instanceof Reply.Held held) {
       hear(held.load(), now);
     } else if (reply instanceof Reply.Declined declined) {
