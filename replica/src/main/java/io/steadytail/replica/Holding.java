@@ -89,7 +89,7 @@ final class Holding {
   void onMap(Placement next) {
     mapped = next;
     noteChange();
-    if (replica != null && !tenure().isRatified() && !tenure().hasMembersOf(next)) {
+    if (replica != null && isMisled()) {
       become(Tenure.hearsay(next));
     } else {
       offer(next);
@@ -104,7 +104,13 @@ final class Holding {
   void onShown(int from, Placement shown) {
     // Or two nodes that a wrong map misled would mislead each other for ever.
     boolean knowsBetter = tenure().isRatified() && !tenure().hasMembersOf(shown);
-    if (replica != null || (mayBeCurrent(shown, mapped, shard.self()) && !knowsBetter)) {
+    if (replica != null
+        && isMisled()
+        && namesSelf(shown)
+        && shown.members().equals(mapped.members())) {
+      // The map's members may need this node, and a mere rumour of others can never be acted on.
+      become(Tenure.hearsay(shown));
+    } else if (replica != null || (mayBeCurrent(shown, mapped, shard.self()) && !knowsBetter)) {
       offer(shown);
     }
     if (!tenure().hasMembersOf(shown) && (replica != null || namesSelf(shown))) {
@@ -129,8 +135,7 @@ final class Holding {
 
   /** The state must be saved. A node that has only hearsay passes on none but its own map's. */
   Moved answer(long call) {
-    Tenure own = tenure();
-    Tenure told = own.isRatified() || own.hasMembersOf(mapped) ? own : Tenure.hearsay(mapped);
+    Tenure told = isMisled() ? Tenure.hearsay(mapped) : tenure();
     return new Moved(id, call, told, replica != null && replica.catchUp.isDone());
   }
 
@@ -182,6 +187,11 @@ final class Holding {
         && (replica == null
             ? !keepsCopy && !namesSelf(mapped)
             : tenure().isRatified() && !state.pledged && state.placement.equals(mapped));
+  }
+
+  /** Whether it has only hearsay for its members, and its own map names others. */
+  private boolean isMisled() {
+    return !tenure().isRatified() && !tenure().hasMembersOf(mapped);
   }
 
   private void offer(Placement next) {

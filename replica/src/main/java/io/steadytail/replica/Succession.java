@@ -89,7 +89,10 @@ record Succession(
             && answer.tenure().placement().equals(placement());
   }
 
-  /** Whether two members can no longer pledge. The newcomer is the first to give up. */
+  /**
+   * Whether two members can no longer pledge. The newcomer is the first to give up, and goes by
+   * whole members only: one that has just started may have forgotten a pledge that was counted.
+   */
   boolean isPledgeVoid() {
     if (!own.pledged() || answers.values().stream().noneMatch(this::hasGoneOn)) {
       return false;
@@ -98,7 +101,8 @@ record Succession(
       return allOthers(placement().holders(), this::hasGoneOn);
     }
     return placement().members().stream()
-            .filter(node -> !allOthers(List.of(node), this::hasGoneOn))
+            .filter(
+                node -> !allOthers(List.of(node), answer -> answer.whole() && hasGoneOn(answer)))
             .count()
         < 2;
   }

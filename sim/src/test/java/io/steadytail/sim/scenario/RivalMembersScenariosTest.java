@@ -64,6 +64,20 @@ class RivalMembersScenariosTest extends Scene {
   }
 
   @Scenario
+  void aNodeThatTookUpAFalsePlacementDoesNotHoldUpTheMapsMembers() {
+    wipeData(a, b, c);
+    Placement swap = placement().copying(a.id(), x.id()).swapped();
+    show(ofXyz(9), y);
+    await(() -> !x.behind().isEmpty());
+    show(placement(), y);
+    show(swap, a, b, c);
+    acceptLoss(a, b, c);
+
+    assertThat(List.of(b, c)).allMatch(this::votes);
+    show(placement(), a, b, c);
+  }
+
+  @Scenario
   void twoSetsWhoseMapsLackEachOtherSettleOnOneWhenTheyMeet() {
     wipeData(a, b, c);
     Gate apart = stop(PeerMessage.class).across(x, y, z);

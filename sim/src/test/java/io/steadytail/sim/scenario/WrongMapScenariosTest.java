@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -159,6 +160,28 @@ class WrongMapScenariosTest extends Scene {
     assertThat(votes(n)).isFalse();
     fromB.lift();
     toB.lift();
+    show(placement(), a, b, c, n);
+  }
+
+  @Scenario
+  void aMemberThatForgetsItsPledgeDoesNotSendTheNewcomerAway() {
+    String value = put(KEY);
+    Snapshot beforeTheMove = dataOf(b).snapshot();
+    Placement swap = swapInN();
+    Gate aIsAway = stop(PeerMessage.class).across(a);
+    Gate onlyCKnows = stop(PeerMessage.Moved.class).from(c);
+    show(swap.promoted(), b, c, n);
+    await(() -> c.wholePartitions() == 0 && c.behind().stream().allMatch(Behind::knownBad));
+    rollBack(b, beforeTheMove);
+    await(b::hasStarted);
+    show(swap.aborted(), a, b);
+    aIsAway.lift();
+    pass(2000);
+
+    assertThat(n.behind()).noneMatch(Behind::knownBad);
+    onlyCKnows.lift();
+    await(() -> votes(a) && votes(b) && votes(n));
+    assertThat(valueOn(n, KEY)).isEqualTo(value);
     show(placement(), a, b, c, n);
   }
 
