@@ -138,6 +138,10 @@ public final class Operator {
     loop.schedule(RETRY_NANOS, link::close);
   }
 
+  boolean hasCondemned(SimNode node) {
+    return condemned.contains(node);
+  }
+
   public boolean isIdle() {
     return openCommands == 0;
   }

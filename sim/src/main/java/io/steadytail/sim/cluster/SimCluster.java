@@ -229,8 +229,12 @@ public final class SimCluster {
                 .orElseThrow();
   }
 
+  /** A node that was given up may be cut off for good, with a map that all others forgot. */
   private Stream<ClusterMap> mapsInUse() {
-    return nodes.stream().filter(node -> !lingers(node)).map(SimNode::map).filter(Objects::nonNull);
+    return nodes.stream()
+        .filter(node -> !lingers(node) && !operator.hasCondemned(node))
+        .map(SimNode::map)
+        .filter(Objects::nonNull);
   }
 
   private SimNode newNode() {
