@@ -68,6 +68,10 @@ final class Rig {
 
   /** What each shard is built from. */
   interface Parts {
+    default UnlimitedPacer pacer(Loop loop) {
+      return new UnlimitedPacer(loop);
+    }
+
     default EngineSettings engine() {
       return EngineSettings.tiny();
     }
@@ -263,7 +267,7 @@ final class Rig {
     private void start(boolean founding) {
       loop = world.newLoop();
       store = null;
-      UnlimitedPacer pacer = new UnlimitedPacer(loop);
+      UnlimitedPacer pacer = parts.pacer(loop);
       LsmStore.open(loop, disk.mount(loop), pacer, parts.engine(), map.clusterId(), this);
       await(() -> store != null);
       Network attached = network.attach(loop, new Endpoint(name, 1, 0));

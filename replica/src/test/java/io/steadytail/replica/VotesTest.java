@@ -4,9 +4,15 @@ import static io.steadytail.replica.Rig.item;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Work;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.testkit.UnlimitedPacer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VotesTest {
@@ -39,6 +45,34 @@ class VotesTest {
     assertThat(cold.value()).isNull();
     assertThat(rig.a.value("fare")).isEqualTo("12");
     assertThat(((Reply.Held) rig.a.ask(hasty)).value()).isEqualTo(fare.value());
+  }
+
+  @Test
+  void backgroundWritesArePacedOnlyWhileOthersAsk() {
+    List<Work> paced = new ArrayList<>();
+    var watched =
+        new Rig(
+            1,
+            Rig.FAST.pageEntries(),
+            new Rig.Parts() {
+              @Override
+              public UnlimitedPacer pacer(Loop loop) {
+                return new UnlimitedPacer(
+                    loop,
+                    work -> {
+                      paced.add(work);
+                      return 0;
+                    });
+              }
+            });
+    var restoring = new Request.Read(1, new byte[1], Request.Want.TO_WRITE, false, true, 1_000_000);
+    watched.world.runFor(Duration.ofSeconds(2));
+    assertThat(watched.a.ask(restoring)).isInstanceOf(Reply.Held.class);
+    assertThat(paced).doesNotContain(Work.REBALANCE);
+
+    watched.a.read("fare");
+    assertThat(watched.a.ask(restoring)).isInstanceOf(Reply.Held.class);
+    assertThat(paced).containsOnlyOnce(Work.REBALANCE);
   }
 
   @Test

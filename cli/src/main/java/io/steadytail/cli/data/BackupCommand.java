@@ -69,7 +69,7 @@ public final class BackupCommand implements Subcommand {
         .forEach(
             entry -> {
               writer.add(entry);
-              progress.add(entry);
+              progress.add(entry.key(), entry.value());
             });
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Repeats an operation while the cluster holds background work back, or a node restarts. */
 final class Patience {
-  /** Operations in flight. With the largest values they take 512 MiB. */
+  /** A backup's reads in flight. With the largest values they take 512 MiB. */
   static final int AT_ONCE = 128;
 
   private static final long GIVE_UP_NANOS = Duration.ofMinutes(10).toNanos();

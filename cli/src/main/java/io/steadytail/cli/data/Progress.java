@@ -15,9 +15,9 @@ final class Progress {
     return keys;
   }
 
-  void add(BackupFile.Entry entry) {
+  void add(byte[] key, byte[] value) {
     keys++;
-    bytes += entry.key().length + entry.value().length;
+    bytes += key.length + value.length;
   }
 
   void show(double fractionDone) {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * holds it.
  */
 final class Votes {
+  /** After this long with only background requests, pacing their writes would protect nobody. */
+  private static final long IDLE_NANOS = 1_000_000_000;
+
   private final ShardContext shard;
   private final Store store;
   private final Pacer pacer;
@@ -37,6 +40,7 @@ final class Votes {
   private final Pins pins;
   private final DiskReads disk;
   private boolean hasVoted;
+  private long askedNanos;
 
   Votes(ShardContext shard, Holdups holdups, Voice voice, Pins pins) {
     this.pins = pins;
@@ -47,15 +51,19 @@ final class Votes {
     this.holdups = holdups;
     this.voice = voice;
     this.disk = new DiskReads(shard, voice);
+    askedNanos = shard.now();
   }
 
   void read(Link link, Partition partition, Request.Read read) {
     if (isToWrite(read) && !link.rights().include(Rights.WRITE)) {
       Holdups.decline(link, read.id(), Reason.FORBIDDEN);
-    } else if (read.background()) {
-      readInTurn(link, partition, read);
-    } else {
+    } else if (!read.background()) {
+      askedNanos = voice.nowNanos();
+      lookUp(link, partition, read, askedNanos);
+    } else if (isToWrite(read) && voice.nowNanos() - askedNanos >= IDLE_NANOS) {
       lookUp(link, partition, read, voice.nowNanos());
+    } else {
+      readInTurn(link, partition, read);
     }
   }
 

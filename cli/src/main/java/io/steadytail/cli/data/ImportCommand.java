@@ -1,0 +1,152 @@
+package io.steadytail.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.Subcommand;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisException;
+
+/** Copies a running Redis's strings, as ordinary background writes. */
+@Command(name = "import", description = "Copy strings and their expiry from a running Redis.")
+public final class ImportCommand implements Subcommand {
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private RedisOptions source = new RedisOptions();
+
+  @Option(names = "--match", paramLabel = "GLOB", description = "Copy only the keys that match.")
+  private String pattern = "*";
+
+  @Option(names = "--overwrite", description = "Allow a cluster that already holds keys.")
+  private boolean overwrite;
+
+  private HostAndPort reading = new HostAndPort("", 0);
+
+  @Override
+  public Integer call() throws IOException {
+    JedisClientConfig config = source.config();
+    reading = source.address();
+    try {
+      List<HostAndPort> servers = servers(config);
+      try (var client = Clients.background(cluster)) {
+        var loader = new Loader(client);
+        if (!overwrite) {
+          loader.requireEmpty(
+              "--overwrite replaces those that the source has too, and repeats an interrupted import");
+        }
+        copy(servers, config, loader);
+      }
+    } catch (JedisException failure) {
+      String cause = failure.getCause() == null ? "" : " (" + failure.getCause().getMessage() + ")";
+      throw new CommandFailure(
+          "can't read Redis at " + reading + ": " + failure.getMessage() + cause);
+    }
+    return 0;
+  }
+
+  /** A server of a Redis Cluster lists only its own keys, so each primary is read. */
+  private List<HostAndPort> servers(JedisClientConfig config) {
+    try (var redis = new Jedis(reading, config)) {
+      redis
+          .info("keyspace")
+          .lines()
+          .filter(line -> line.startsWith("db") && !line.startsWith("db" + source.database() + ":"))
+          .forEach(line -> System.err.println("Not copying another database: " + line));
+      if (!redis.info("cluster").contains("cluster_enabled:1")) {
+        return List.of(reading);
+      }
+      return ((List<?>) redis.sendCommand(Protocol.Command.CLUSTER, "SLOTS"))
+          .stream().map(range -> addressOf((List<?>) ((List<?>) range).get(2))).distinct().toList();
+    }
+  }
+
+  /** A server that doesn't know its own address leaves it out. */
+  private HostAndPort addressOf(List<?> primary) {
+    String host =
+        primary.getFirst() instanceof byte[] name && name.length > 0
+            ? new String(name, UTF_8)
+            : reading.getHost();
+    return new HostAndPort(host, Math.toIntExact((Long) primary.get(1)));
+  }
+
+  private void copy(List<HostAndPort> servers, JedisClientConfig config, Loader loader) {
+    var copier = new Copier(loader);
+    for (HostAndPort server : servers) {
+      reading = server;
+      try (var redis = new Jedis(server, config)) {
+        copier.expect(redis.dbSize(), servers.size());
+        new RedisSource(redis, copier).readAll(pattern);
+      }
+    }
+    loader.finish();
+    System.out.println("Imported " + copier.progress.summary());
+    if (copier.others.count > 0) {
+      System.out.println("Left out " + copier.others.describe("that are not strings"));
+    }
+    if (copier.large.count > 0) {
+      throw new CommandFailure(
+          "left out " + copier.large.describe("of over 1 KiB, or with values of over 4 MiB"));
+    }
+  }
+
+  private static final class Copier implements RedisSource.Sink {
+    final Progress progress = new Progress();
+    final LeftOut others = new LeftOut();
+    final LeftOut large = new LeftOut();
+    private final Loader loader;
+    private long expected;
+
+    Copier(Loader loader) {
+      this.loader = loader;
+    }
+
+    /** Progress takes all servers to be as large as the first. */
+    void expect(long keys, int servers) {
+      expected = expected == 0 ? keys * servers : expected;
+    }
+
+    @Override
+    public void string(byte[] key, byte[] value, RedisSource.Life life) {
+      loader.put(key, value, life::now);
+      progress.add(key, value);
+      progress.show(
+          Math.min(0.99, (progress.keys() + others.count + large.count) / (expected + 1.0)));
+    }
+
+    @Override
+    public void otherType(byte[] key) {
+      others.add(key);
+    }
+
+    @Override
+    public void tooLarge(byte[] key) {
+      large.add(key);
+    }
+  }
+
+  private static final class LeftOut {
+    private static final int SHOWN_BYTES = 80;
+
+    long count;
+    private String first = "";
+
+    void add(byte[] key) {
+      if (count++ == 0) {
+        first =
+            new String(key, 0, Math.min(key.length, SHOWN_BYTES), UTF_8).replaceAll("\\p{C}", "?");
+      }
+    }
+
+    String describe(String why) {
+      return "%,d keys %s, such as '%s'".formatted(count, why, first);
+    }
+  }
+}

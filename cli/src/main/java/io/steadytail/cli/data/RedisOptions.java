@@ -1,0 +1,102 @@
+package io.steadytail.cli.data;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.server.security.SecretFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.Objects;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.JedisClientConfig;
+
+/** Which Redis a command reads, and as whom. */
+final class RedisOptions {
+  private static final String FORM = "redis[s]://[USER@]HOST[:PORT][/DB]";
+  private static final String PASSWORD_VARIABLE = "REDISCLI_AUTH";
+  private static final int TIMEOUT_MILLIS = 30_000;
+
+  @Parameters(paramLabel = "URL", description = "The source: " + FORM + ", or HOST:PORT.")
+  private String url = "";
+
+  @Option(
+      names = "--redis-password-file",
+      paramLabel = "FILE",
+      description = "Holds the source's password (default: $" + PASSWORD_VARIABLE + ").")
+  private @Nullable Path passwordFile;
+
+  @Option(
+      names = "--redis-tls-ca",
+      paramLabel = "FILE",
+      description = "The authority to trust for rediss:// (default: the JDK's).")
+  private @Nullable Path authority;
+
+  HostAndPort address() {
+    URI source = source();
+    return new HostAndPort(source.getHost(), source.getPort() < 0 ? 6379 : source.getPort());
+  }
+
+  int database() {
+    String path = source().getPath();
+    return path.length() > 1 ? Integer.parseInt(path.substring(1)) : 0;
+  }
+
+  JedisClientConfig config() throws IOException {
+    URI source = source();
+    String password =
+        passwordFile == null
+            ? System.getenv(PASSWORD_VARIABLE)
+            : SecretFiles.readPassword(passwordFile);
+    if (password == null && source.getUserInfo() != null) {
+      throw new CommandFailure("a user needs --redis-password-file or $" + PASSWORD_VARIABLE);
+    }
+    var config =
+        DefaultJedisClientConfig.builder()
+            .timeoutMillis(TIMEOUT_MILLIS)
+            .database(database())
+            .user(source.getUserInfo())
+            .password(password);
+    if (source.getScheme().equals("rediss")) {
+      var tls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+      var trusting =
+          (JdkSslContext) (authority == null ? tls : tls.trustManager(authority.toFile())).build();
+      var checkingHost = new SSLParameters();
+      checkingHost.setEndpointIdentificationAlgorithm("HTTPS");
+      config
+          .ssl(true)
+          .sslSocketFactory(trusting.context().getSocketFactory())
+          .sslParameters(checkingHost);
+    } else if (authority != null) {
+      throw new CommandFailure("--redis-tls-ca needs a source that starts with rediss://");
+    }
+    return config.build();
+  }
+
+  /** Errors never quote the URL, since it may hold a password. */
+  private URI source() {
+    try {
+      var source = new URI(url.contains("://") ? url : "redis://" + url);
+      if (Objects.toString(source.getUserInfo(), "").contains(":")) {
+        throw new CommandFailure(
+            "others can see a password in a URL; give --redis-password-file or $"
+                + PASSWORD_VARIABLE);
+      } else if (Objects.toString(source.getScheme()).matches("rediss?")
+          && source.getHost() != null
+          && source.getQuery() == null
+          && source.getPath().matches("/?|/[0-9]{1,9}")) {
+        return source;
+      }
+    } catch (URISyntaxException _) {
+      // It is as wrong as any other form.
+    }
+    throw new CommandFailure("the source must be " + FORM);
+  }
+}

@@ -1,0 +1,129 @@
+package io.steadytail.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.core.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol.Command;
+import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.params.ScanParams;
+
+/** Reads the strings of one running Redis server, and changes nothing there. */
+final class RedisSource {
+  private static final int PAGE_KEYS = 1000;
+
+  /** Of values asked for at once. They take the source's memory until they are read. */
+  private static final long BATCH_BYTES = 4 << 20;
+
+  private final Jedis redis;
+  private final Connection connection;
+  private final Sink sink;
+
+  /** Hears of each key at least once. */
+  interface Sink {
+    void string(byte[] key, byte[] value, Life life);
+
+    void otherType(byte[] key);
+
+    void tooLarge(byte[] key);
+  }
+
+  /** What was left of a key's life when it was asked for. No two machines' clocks are compared. */
+  record Life(long ttlMillis, long askedNanos) {
+    Expiry now() {
+      long gone = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+      return ttlMillis < 0 ? Expiry.NEVER : new Expiry.After(Math.max(1, ttlMillis - gone));
+    }
+  }
+
+  RedisSource(Jedis redis, Sink sink) {
+    this.redis = redis;
+    this.connection = redis.getConnection();
+    this.sink = sink;
+  }
+
+  void readAll(String pattern) {
+    var wanted = new ScanParams().count(PAGE_KEYS).match(pattern.getBytes(UTF_8));
+    byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
+    for (boolean more = true; more; ) {
+      var page = redis.scan(cursor, wanted);
+      read(page.getResult());
+      cursor = page.getCursorAsBytes();
+      more = !page.isCompleteIteration();
+    }
+  }
+
+  /** Lengths come first, since a string may be far larger than this process's memory allows. */
+  private void read(List<byte[]> keys) {
+    keys.forEach(key -> connection.sendCommand(Command.STRLEN, key));
+    List<Object> lengths = connection.getMany(keys.size());
+    List<byte[]> batch = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      byte[] key = keys.get(i);
+      if (isWrongType(lengths.get(i))) {
+        sink.otherType(key);
+      } else if (key.length > Limits.MAX_KEY_BYTES
+          || (Long) lengths.get(i) > Limits.MAX_VALUE_BYTES) {
+        sink.tooLarge(key);
+      } else {
+        batch.add(key);
+        bytes += (Long) lengths.get(i);
+      }
+      if (bytes >= BATCH_BYTES || i + 1 == keys.size()) {
+        fetch(batch);
+        batch.clear();
+        bytes = 0;
+      }
+    }
+  }
+
+  /** A transaction for each key, so that a value never gets the expiry of another. */
+  private void fetch(List<byte[]> keys) {
+    for (byte[] key : keys) {
+      connection.sendCommand(Command.MULTI);
+      connection.sendCommand(Command.GET, key);
+      connection.sendCommand(Command.PTTL, key);
+      connection.sendCommand(Command.EXEC);
+    }
+    long askedNanos = System.nanoTime();
+    List<Object> replies = connection.getMany(4 * keys.size());
+    replies.forEach(RedisSource::checked);
+    for (int i = 0; i < keys.size(); i++) {
+      List<?> found = (List<?>) replies.get(4 * i + 3);
+      long ttlMillis = (Long) checked(found.getLast());
+      if (isWrongType(found.getFirst())) {
+        sink.otherType(keys.get(i));
+      } else if (found.getFirst() instanceof byte[] value && ttlMillis != -2) {
+        if (value.length > Limits.MAX_VALUE_BYTES) {
+          sink.tooLarge(keys.get(i));
+        } else {
+          sink.string(keys.get(i), value, new Life(ttlMillis, askedNanos));
+        }
+      }
+    }
+  }
+
+  /** Throws any other error. */
+  private static boolean isWrongType(Object reply) {
+    boolean wrong =
+        reply instanceof JedisDataException error
+            && String.valueOf(error.getMessage()).startsWith("WRONGTYPE");
+    if (!wrong) {
+      checked(reply);
+    }
+    return wrong;
+  }
+
+  private static Object checked(Object reply) {
+    if (reply instanceof JedisDataException error) {
+      throw error;
+    }
+    return reply;
+  }
+}

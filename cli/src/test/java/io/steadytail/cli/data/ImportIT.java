@@ -1,0 +1,185 @@
+package io.steadytail.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cli.secure.Authority;
+import io.steadytail.client.ClientSettings;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.core.Limits;
+import io.steadytail.testkit.process.Shell;
+import io.steadytail.testkit.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
+
+/** Imports from real Redis servers into one cluster. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ImportIT {
+  private static final int KEYS = 20_000;
+  private static final long LATER = 4_102_444_800_000L;
+
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+  private static SteadytailClient client;
+
+  private final int port = new TestCluster(dir).port;
+  private final List<Process> servers = new ArrayList<>();
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.started(dir.resolve("cluster"), 3);
+    client =
+        SteadytailClient.connect(
+            ClientSettings.of(cluster.seed()).withTimeout(Duration.ofSeconds(20)));
+    client.put(bytes("own"), bytes("kept"));
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void stopRedis() {
+    servers.forEach(server -> server.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void stringsArriveWithTheirExpiryThroughANodesCrashAndTheRestIsNamed() throws Exception {
+    try (Jedis redis = redis(port, "")) {
+      try (var batch = redis.pipelined()) {
+        for (int i = 0; i < KEYS; i++) {
+          batch.set(key(i), value(i), i % 2 == 0 ? new SetParams() : new SetParams().pxAt(LATER));
+        }
+      }
+      redis.hset("a hash", "field", "value");
+      redis.select(1);
+      redis.set("elsewhere", "1");
+      assertThat(cluster.run("import", source(port)).failed()).contains("--overwrite");
+      assertThat(client.get(key(0))).isNull();
+
+      Process copy = cluster.spawn("import", source(port), "--overwrite");
+      while (copy.isAlive() && client.scan(0, 100).keys().size() < 2) {
+        Thread.sleep(5);
+      }
+      cluster.kill(1);
+      copy.waitFor();
+      assertThat(cluster.dir.resolve("commands.log"))
+          .content()
+          .contains("Imported 20,000 keys", "1 keys that are not strings, such as 'a hash'", "db1");
+      assertThat(copy.exitValue()).isZero();
+      for (int i = 0; i < KEYS; i++) {
+        var found = client.lookUp(key(i));
+        assertThat(found.value()).isEqualTo(value(i));
+        // It is late by the time that its write took, which the command's timeout bounds.
+        assertThat(found.expiresAtMillis() - (i % 2 == 0 ? 0 : LATER)).isBetween(-30_000L, 30_000L);
+      }
+      assertThat(client.get(bytes("own"))).isEqualTo(bytes("kept"));
+      assertThat(client.get(bytes("elsewhere"))).isNull();
+      cluster.up();
+
+      redis.set(bytes("huge"), new byte[Limits.MAX_VALUE_BYTES + 1]);
+      redis.set("unwanted", "1");
+      assertThat(
+              cluster
+                  .run("import", "redis://" + source(port) + "/1", "--overwrite", "--match=*e")
+                  .failed())
+          .contains("Imported 1 keys", "such as 'huge'");
+      assertThat(client.get(bytes("elsewhere"))).isEqualTo(bytes("1"));
+      assertThat(client.get(bytes("unwanted"))).isNull();
+    }
+  }
+
+  @Test
+  void aRedisClusterIsReadFromEveryPrimary() throws Exception {
+    try (Jedis low = redis(port, "--cluster-enabled yes --cluster-port " + (port + 2));
+        Jedis high = redis(port + 1, "--cluster-enabled yes --cluster-port " + (port + 3))) {
+      low.clusterAddSlots(IntStream.range(0, 8192).toArray());
+      high.clusterAddSlots(IntStream.range(8192, 16_384).toArray());
+      Shell.run("redis-cli", "-p", port, "cluster", "meet", TestCluster.HOST, port + 1, port + 3)
+          .succeeded();
+      Shell.eventually(() -> low.set("bar", "in slot 5061"));
+      Shell.eventually(() -> high.set("foo", "in slot 12182"));
+    }
+    assertThat(cluster.run("import", source(port), "--overwrite").succeeded())
+        .contains("Imported 2 keys");
+    assertThat(client.getAll(List.of(bytes("bar"), bytes("foo"))))
+        .containsExactly(bytes("in slot 5061"), bytes("in slot 12182"));
+  }
+
+  @Test
+  void aSecuredSourceNeedsItsAuthorityItsNameAndAPassword() throws Exception {
+    Authority.in(dir).issue("redis", List.of(TestCluster.HOST), false);
+    String files = " --tls-cert-file %s/redis.pem --tls-key-file %<s/redis.key".formatted(dir);
+    try (Jedis redis = redis(port, "--tls-auth-clients no --tls-port " + (port + 1) + files)) {
+      redis.set("secret", "fare");
+      redis.aclSetUser("reader", "on", ">open sesame", "~*", "+@read", "+@transaction", "+info");
+    }
+    String url = "rediss://reader@" + source(port + 1);
+    String trust = "--redis-tls-ca=" + dir.resolve("ca.pem");
+    String right = passwordOption("open sesame");
+    assertThat(cluster.run("import", url, right).failed()).contains("certification path");
+    assertThat(
+            cluster
+                .run("import", url.replace(TestCluster.HOST, "localhost"), trust, right)
+                .failed())
+        .contains("matching localhost");
+    assertThat(cluster.run("import", url, trust, passwordOption("guess")).failed())
+        .contains("WRONGPASS");
+    assertThat(cluster.run("import", url.replace("@", ":sesame@"), trust).failed())
+        .contains("--redis-password-file")
+        .doesNotContain("sesame");
+    cluster.run("import", url, trust, right, "--overwrite").succeeded();
+    assertThat(client.get(bytes("secret"))).isEqualTo(bytes("fare"));
+  }
+
+  private Jedis redis(int at, String options) throws Exception {
+    String line = "redis-server --bind %s --port %d %s".formatted(TestCluster.HOST, at, options);
+    Path home = Files.createTempDirectory(dir, "redis");
+    servers.add(
+        Shell.builder((Object[]) line.split(" "))
+            .directory(home.toFile())
+            .redirectOutput(home.resolve("log").toFile())
+            .start());
+    TestCluster.awaitPort(at);
+    return new Jedis(TestCluster.HOST, at, 20_000);
+  }
+
+  private static String passwordOption(String password) throws IOException {
+    return "--redis-password-file="
+        + Files.writeString(Files.createTempFile(dir, "password", ""), password + "\n");
+  }
+
+  private static String source(int port) {
+    return TestCluster.HOST + ":" + port;
+  }
+
+  private static byte[] key(int i) {
+    return i == 4 ? new byte[0] : new byte[] {(byte) 0xff, 0, (byte) (i >> 8), (byte) i};
+  }
+
+  private static byte[] value(int i) {
+    byte[] value = new byte[i == 2 ? Limits.MAX_VALUE_BYTES : i % 1000];
+    new Random(i).nextBytes(value);
+    return value;
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
