@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UpIT {
+  private static final Pattern LINK = Pattern.compile("]\\(([^)#:]+)(#[^)]*)?\\)");
+
   @TempDir Path scratch;
 
   @Test
@@ -88,7 +92,7 @@ class UpIT {
   }
 
   @Test
-  void theReleaseArchiveRunsOutsideTheCheckout() {
+  void theReleaseArchiveRunsOutsideTheCheckout() throws IOException {
     String archive = Shell.run(Shell.HOME.resolve("bin/release"), scratch).succeeded();
     Shell.run("tar", "-xzf", archive, "-C", scratch, "--strip-components=1").succeeded();
     try (var cluster =
@@ -100,6 +104,13 @@ class UpIT {
     Path sample = scratch.resolve("deploy/steadytail.conf");
     Shell.run(scratch.resolve("bin/steadytail"), "server", "--check", "--config", sample)
         .succeeded();
+    try (var files = Files.walk(scratch)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        assertThat(LINK.matcher(Files.readString(page)).results())
+            .as("the links in %s", page)
+            .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1))).exists());
+      }
+    }
   }
 
   private static Shell serve(TestCluster cluster, int node) {
