@@ -2,7 +2,6 @@ package io.steadytail.client.tail;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.CoordinatorSettings.Choice;
-import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.quorum.Load;
 import io.steadytail.protocol.quorum.Request;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +88,7 @@ public final class ReplicaChoice {
   /** The own replica, if the slot's values are usually read elsewhere, or else {@link #NONE}. */
   public int ownStandby(Route route, int eligible, int slot, long now) {
     return route.own != NONE
-            && route.own != Placement.firstToRead(slot, route.size())
+            && route.own != route.firstToRead(slot)
             && isFit(route, eligible, route.own, now)
         ? route.own
         : NONE;
@@ -121,8 +120,8 @@ public final class ReplicaChoice {
 
   private int cheapest(Route route, int eligible, int slot, Errand errand, long now) {
     int size = route.size();
-    int stride = (slot & 1) == 0 ? 1 : size - 1;
-    int index = Placement.firstToRead(settings.keyAffinity() ? slot : picks++ >>> 1, size);
+    int stride = Route.stride(slot, size);
+    int index = settings.keyAffinity() ? route.firstToRead(slot) : (picks++ >>> 1) % size;
     int best = NONE;
     Standing bestStanding = Standing.DEAD;
     long costToBeat = Long.MAX_VALUE;

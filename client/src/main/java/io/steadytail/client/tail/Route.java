@@ -1,6 +1,7 @@
 package io.steadytail.client.tail;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.protocol.map.Placement;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -12,17 +13,24 @@ public final class Route {
   private final Peer[] voters;
   private final long[] avoidUntilNanos;
 
+  /** For each of the three members, its index among the voters, or {@link ReplicaChoice#NONE}. */
+  private final int[] byPlace;
+
   /** The voter on the coordinator's own loop, or {@link ReplicaChoice#NONE}. */
   final int own;
 
   boolean stale;
 
-  Route(int epoch, Peer[] voters, long now) {
+  Route(Placement placement, Peer[] voters, long now) {
     Invariant.check(
         voters.length <= 3
             && Arrays.stream(voters).mapToInt(Peer::nodeId).distinct().count() == voters.length,
         "a partition's votes come from at most three different nodes");
-    this.epoch = epoch;
+    epoch = placement.epoch();
+    byPlace = new int[] {ReplicaChoice.NONE, ReplicaChoice.NONE, ReplicaChoice.NONE};
+    for (int index = 0; index < voters.length; index++) {
+      byPlace[placement.members().indexOf(voters[index].nodeId())] = index;
+    }
     this.voters = voters;
     own =
         IntStream.range(0, voters.length)
@@ -46,6 +54,23 @@ public final class Route {
 
   public Peer voter(int index) {
     return voters[index];
+  }
+
+  /**
+   * The voter that caches a slot. It goes by the members, so that when one is removed or swapped
+   * out, the others keep their slots, and those that they took over while it was silent.
+   */
+  int firstToRead(int slot) {
+    int place = Placement.firstToRead(slot, byPlace.length);
+    for (int step = 1; step < byPlace.length && byPlace[place] == ReplicaChoice.NONE; step++) {
+      place = (place + stride(slot, byPlace.length)) % byPlace.length;
+    }
+    return byPlace[place];
+  }
+
+  /** From one voter to a slot's next. Half of the slots go each way round. */
+  static int stride(int slot, int size) {
+    return (slot & 1) == 0 ? 1 : size - 1;
   }
 
   /** Whether a newer map has replaced this route. */

@@ -59,8 +59,7 @@ public final class Routes {
     int partition = slot * routes.length / Slots.COUNT;
     Route route = routes[partition];
     if (route == null) {
-      route =
-          new Route(current.placements().get(partition).epoch(), voters(current, partition), now);
+      route = new Route(current.placements().get(partition), voters(current, partition), now);
       routes[partition] = route;
     }
     return route;
