@@ -91,7 +91,12 @@ public final class Replication {
     parts.readAhead.expect(partitions);
   }
 
-  /** Whether a background read of this key's value is paced by the store, or needs no disk. */
+  public boolean isCached(int partition, byte[] key) {
+    int ref = index.find(partition, key);
+    return ref != Index.NONE && index.cached.holds(ref);
+  }
+
+  /** Whether a background read of this key's value is paced by the store. */
   public boolean isReadAhead(int partition, byte[] key) {
     int ref = index.find(partition, key);
     return ref != Index.NONE && parts.readAhead.serves(StoredValue.of(partition, entries, ref));

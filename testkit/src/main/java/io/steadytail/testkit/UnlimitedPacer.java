@@ -15,6 +15,7 @@ import java.util.function.ToLongFunction;
 public final class UnlimitedPacer implements Pacer {
   private final Map<Work, Queue<Runnable>> queues = new EnumMap<>(Work.class);
   private final BiConsumer<Work, Runnable> later;
+  private final Map<Work, Double> debts = new EnumMap<>(Work.class);
   private int fullReports;
 
   /** Runs each slice on the loop's next turn. */
@@ -35,7 +36,13 @@ public final class UnlimitedPacer implements Pacer {
   }
 
   @Override
-  public void reportDebt(Work work, double urgency) {}
+  public void reportDebt(Work work, double urgency) {
+    debts.put(work, urgency);
+  }
+
+  public double debt(Work work) {
+    return debts.getOrDefault(work, 0.0);
+  }
 
   @Override
   public boolean admitRead(boolean hedge, boolean fromDisk) {

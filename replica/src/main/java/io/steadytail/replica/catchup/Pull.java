@@ -52,6 +52,7 @@ final class Pull {
   private final Consumer<@Nullable Standing> done;
 
   private boolean rescanning;
+  private List<Integer> lenders = List.of();
 
   /** If the source is no member: which of its entries may be taken. */
   private @Nullable Predicate<Entry> salvageable;
@@ -88,6 +89,15 @@ final class Pull {
 
   void start() {
     list(partition.state.cursorInto(source).position());
+  }
+
+  /**
+   * The same, but takes what values it can from other peers' caches. Each peer caches other keys,
+   * and every value that the source must read is a disk operation that its clients can't have.
+   */
+  void startBorrowingFrom(List<Integer> peers) {
+    lenders = peers;
+    start();
   }
 
   /**
@@ -178,19 +188,28 @@ final class Pull {
           if (values.isEmpty()) {
             fetchRecords(page);
           } else {
-            shard.debt().note(work, false, partition.isWhole());
-            shard.pacer().submit(work, cost, () -> fetch(values, page));
+            shard.debt().noteFetch(work, partition.isWhole());
+            // Small values are read from the log many at a time.
+            boolean small =
+                cost.writeBytes() <= (long) RebuildForecast.SMALL_ITEM_BYTES * values.size();
+            shard
+                .pacer()
+                .submit(work, cost, () -> fetch(values, small ? List.of() : lenders, page));
           }
         });
   }
 
-  private void fetch(List<Entry> values, Page page) {
+  private void fetch(List<Entry> values, List<Integer> untried, Page page) {
     if (!wanted.getAsBoolean()) {
       done.accept(null);
       return;
     }
     if (!store.replication().hasRoomForCopy(values.stream().anyMatch(this::isNew))) {
       starve();
+      return;
+    }
+    if (!untried.isEmpty()) {
+      borrow(values, untried, page);
       return;
     }
     call(
@@ -214,6 +233,32 @@ final class Pull {
                   fetchNext(page);
                 }
               });
+        });
+  }
+
+  private void borrow(List<Entry> values, List<Integer> untried, Page page) {
+    Runnable fetchTheRest =
+        () -> {
+          List<Entry> left = values.stream().filter(this::lacks).toList();
+          if (left.isEmpty()) {
+            fetchNext(page);
+          } else {
+            fetch(left, untried.subList(1, untried.size()), page);
+          }
+        };
+    partition.call(
+        untried.getFirst(),
+        new Body.Fetch(values.stream().map(Entry::key).toList(), work, true),
+        answer -> {
+          if (answer != null
+              && answer.body() instanceof Body.Items lent
+              && !lent.items().isEmpty()
+              && partition.mayTakeFrom(answer.standing())) {
+            count(lent.items());
+            storeValues(lent.items(), answer.standing(), fetchTheRest);
+          } else {
+            fetchTheRest.run();
+          }
         });
   }
 

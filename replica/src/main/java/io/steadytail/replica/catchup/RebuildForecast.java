@@ -20,7 +20,7 @@ public final class RebuildForecast {
   private static final long NODE_BYTES = 64L << 20;
 
   /** Larger values are worth a read each. */
-  private static final int SMALL_ITEM_BYTES = 256;
+  static final int SMALL_ITEM_BYTES = 256;
 
   /** With its key, which is not kept, that covers what the store notes about a value. */
   private static final int BYTES_PER_PLACE = 4;

@@ -84,7 +84,7 @@ final class Round {
               }
               listener.ended(source, counts);
             })
-        .start();
+        .startBorrowingFrom(left.stream().filter(node -> node != source).toList());
   }
 
   private int choose(List<Integer> left) {

@@ -160,15 +160,22 @@ public final class Source {
     return present;
   }
 
+  private List<byte[]> wanted(Copy copy, Body.Fetch fetch) {
+    return fetch.cachedOnly()
+        ? fetch.keys().stream().filter(key -> store.replication().isCached(copy.id(), key)).toList()
+        : fetch.keys();
+  }
+
   private Cost costOf(Copy copy, Body.Fetch fetch) {
     int reads = 0;
     long readBytes = 0;
     long bytes = 0;
-    for (byte[] key : fetch.keys()) {
+    for (byte[] key : wanted(copy, fetch)) {
       Entry entry = store.get(copy.id(), key);
       int valueBytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
       bytes += valueBytes;
-      if (!store.replication().isReadAhead(copy.id(), key)) {
+      if (!store.replication().isCached(copy.id(), key)
+          && !store.replication().isReadAhead(copy.id(), key)) {
         reads++;
         readBytes += valueBytes;
       }
@@ -178,7 +185,7 @@ public final class Source {
 
   private void fetch(Link link, Copy copy, Exchange call, Body.Fetch fetch) {
     Standing standing = copy.standing();
-    List<Entry> present = held(copy, fetch.keys());
+    List<Entry> present = held(copy, wanted(copy, fetch));
     List<Item> items = new ArrayList<>();
     Countdown all =
         new Countdown(
@@ -241,6 +248,9 @@ public final class Source {
       // A seal is as brief as a listing for a vote, and a partition's service hangs on it too.
       boolean forSeal = call.standing().isSealing();
       shard.debt().note(work, forVote || forSeal, call.standing().whole() && !forSeal);
+      if (call.body() instanceof Body.Fetch) {
+        shard.debt().noteFetch(work, call.standing().whole());
+      }
       // These listings read no disk, and must not wait in line behind fetches that are short of
       // one.
       boolean pressing = (forVote || forSeal) && call.body() instanceof Body.ListChanges;

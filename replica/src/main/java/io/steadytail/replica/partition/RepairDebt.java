@@ -1,6 +1,7 @@
 package io.steadytail.replica.partition;
 
 import io.steadytail.core.Loop;
+import io.steadytail.core.Spell;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
 import java.util.EnumMap;
@@ -13,6 +14,8 @@ public final class RepairDebt {
   private final Loop loop;
   private final Pacer pacer;
   private final Map<Work, Peak> peaks = new EnumMap<>(Work.class);
+
+  private final Spell fetching = new Spell(MEMORY_NANOS, MEMORY_NANOS / 4);
 
   private record Peak(double urgency, long atNanos) {}
 
@@ -37,6 +40,18 @@ public final class RepairDebt {
     if (peak == null || urgency >= peak.urgency()) {
       peaks.put(work, new Peak(urgency, loop.nowNanos()));
     }
+  }
+
+  /**
+   * Notes a fetch of values. A whole replica that keeps fetching has dropped a burst of writes, and
+   * is as far behind as one that was away. But while this node is busy, it may be dropping more.
+   */
+  public void noteFetch(Work work, boolean whole) {
+    boolean routine = whole && work == Work.REPAIR;
+    if (routine) {
+      fetching.note(true, loop.nowNanos());
+    }
+    note(work, false, routine && (!fetching.hasLasted(loop.nowNanos()) || pacer.dropsHedges()));
   }
 
   public void tick() {

@@ -34,9 +34,13 @@ public sealed interface Body {
   /** The sender's fingerprint of the partition, at the head of its history. */
   record Summary(Position head, long fingerprint) implements Answer {}
 
-  /** Asks for the current items of some keys. */
-  record Fetch(List<byte[]> keys, Work work) implements Body {
+  /** Asks for the current items of some keys, or only for those that the receiver has cached. */
+  record Fetch(List<byte[]> keys, Work work, boolean cachedOnly) implements Body {
     public static final int MAX_KEYS = 128;
+
+    public Fetch(List<byte[]> keys, Work work) {
+      this(keys, work, false);
+    }
   }
 
   /** Asks which versions of some keys the receiver holds. */

@@ -158,7 +158,7 @@ public final class PeerCodec implements Codec {
       }
       case Body.Fetch fetch -> {
         Wire.writeList(out.writeByte(FETCH), fetch.keys(), Wire::writeKey);
-        out.writeByte(fetch.work().ordinal());
+        out.writeByte(fetch.work().ordinal()).writeBoolean(fetch.cachedOnly());
       }
       case Body.ListVersions list ->
           Wire.writeList(out.writeByte(LIST_VERSIONS), list.keys(), Wire::writeKey);
@@ -192,7 +192,8 @@ public final class PeerCodec implements Codec {
               PeerFields.readPosition(in),
               readWork(in),
               Body.Purpose.values()[in.readUnsignedByte()]);
-      case FETCH -> new Body.Fetch(Wire.readList(in, Wire::readKey), readWork(in));
+      case FETCH ->
+          new Body.Fetch(Wire.readList(in, Wire::readKey), readWork(in), in.readBoolean());
       case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(in, Wire::readKey));
       case VERSIONS -> new Body.Versions(Wire.readList(in, PeerCodec::readEntry));
       case SUMMARY -> new Body.Summary(PeerFields.readPosition(in), in.readLong());

@@ -1,0 +1,36 @@
+package io.steadytail.replica.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimWorld;
+import io.steadytail.testkit.UnlimitedPacer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RepairDebtTest {
+  private final SimWorld world = new SimWorld(1);
+  private final SimLoop loop = world.newLoop();
+  private final UnlimitedPacer pacer = new UnlimitedPacer(loop);
+  private final RepairDebt debt = new RepairDebt(loop, pacer);
+
+  @Test
+  void aWholeReplicaThatKeepsFetchingIsAsUrgentAsOneThatWasAway() {
+    debt.noteFetch(Work.REPAIR, false);
+    double away = pacer.debt(Work.REPAIR);
+
+    fetchEvery(1000, 10);
+    assertThat(pacer.debt(Work.REPAIR)).isLessThan(away);
+    fetchEvery(100, 30);
+    assertThat(pacer.debt(Work.REPAIR)).isEqualTo(away);
+  }
+
+  private void fetchEvery(int millis, int times) {
+    for (int i = 0; i < times; i++) {
+      world.runFor(Duration.ofMillis(millis));
+      debt.tick();
+      debt.noteFetch(Work.REPAIR, true);
+    }
+  }
+}
