@@ -135,14 +135,31 @@ class ChangeTest {
   }
 
   @Test
-  void anAnswerThatItsReceiptCouldNotHoldIsUncertain() {
-    rig.voters().forEach(voter -> voter.syncNanos = () -> 10 * MILLI);
-    var heard = begin(new Command.Put(KEY, Life.ENDLESS, When.ALWAYS, null, true), 1000);
-    rig.world.await(() -> !rig.heard(Request.Change.class).isEmpty());
-    var other = new Item(KEY, new Version(9, 0, 0), 0, new byte[1000]);
-    rig.voters().forEach(voter -> voter.store(other));
+  void aReceiptOfALargeValueAnswersAllButARequestForAValueNeverSeen() {
+    byte[] read = bytes("r".repeat(1000));
+    byte[] other = bytes("o".repeat(1000));
+    Command swap = new Command.Put(KEY, Life.ENDLESS, When.ALWAYS, read, false);
+    Command take = new Command.Delete(null, true);
+    assertThat(overtaken(swap, read, read).success().getFirst().isDone()).isTrue();
+    assertThat(overtaken(swap, read, other).success().getFirst().isDone()).isFalse();
+    assertThat(overtaken(take, read, read).success().getFirst().before().value()).isEqualTo(read);
+    assertThat(overtaken(take, read, other).failure).isEqualTo(Failure.UNCERTAIN);
+  }
+
+  /** Another write lands between the command's read and its round. */
+  private Rig.Heard<List<Answer>> overtaken(Command command, byte[] read, byte[] found) {
+    long counter = rig.node(1).item(KEY).version().counter();
+    int before = rig.heard(Request.Change.class).size();
+    for (ScriptedReplica voter : rig.voters()) {
+      voter.syncNanos = () -> 10 * MILLI;
+      voter.store(new Item(KEY, new Version(counter + 1, 0, 0), 0, read));
+    }
+    var heard = begin(command, 1000);
+    rig.world.await(() -> rig.heard(Request.Change.class).size() > before);
+    rig.voters()
+        .forEach(each -> each.store(new Item(KEY, new Version(counter + 2, 0, 0), 0, found)));
     rig.world.await(() -> heard.ended);
-    assertThat(heard.failure).isEqualTo(Failure.UNCERTAIN);
+    return heard;
   }
 
   @Test

@@ -107,7 +107,7 @@ public final class Change {
         new Step<>() {
           @Override
           public void succeeded(Seen seen) {
-            replay(commands, seen.asRead() ? seen.withValue(mark.value()) : seen);
+            replay(commands, seen.recall(commands, mark.value()), seen.nowMillis());
           }
         };
     new HandOver(context, request, mark.value(), background, deadlineNanos, answer)
@@ -131,13 +131,12 @@ public final class Change {
         && passedMillis != Long.MAX_VALUE;
   }
 
-  private void replay(List<Command> commands, Seen seen) {
-    Content found = seen.content();
-    if (found.exists() && found.value() == null && Commands.readValue(commands)) {
+  private void replay(List<Command> commands, @Nullable Content found, long nowMillis) {
+    if (found == null) {
       context.counters.add(Count.UNCERTAIN);
       batch.failed(Failure.UNCERTAIN, "the answer was lost, and was too large for its receipt");
     } else {
-      batch.succeeded(Commands.apply(commands, found, seen.nowMillis()).answers());
+      batch.succeeded(Commands.apply(commands, found, nowMillis).answers());
     }
   }
 

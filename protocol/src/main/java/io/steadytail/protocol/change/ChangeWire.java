@@ -47,7 +47,7 @@ public final class ChangeWire {
     Content content = seen.content();
     Wire.writeValue(out, content.value());
     out.writeInt(content.valueBytes()).writeLong(content.expiresAtMillis());
-    out.writeLong(seen.nowMillis()).writeBoolean(seen.asRead());
+    Wire.writeValue(out.writeLong(seen.nowMillis()).writeBoolean(seen.asRead()), seen.digest());
   }
 
   public static Seen readSeen(ByteBuf in) {
@@ -55,7 +55,7 @@ public final class ChangeWire {
     if (content.valueBytes() < -1 || content.valueBytes() > Limits.MAX_VALUE_BYTES) {
       throw new IllegalArgumentException("impossible length " + content.valueBytes());
     }
-    return new Seen(content, in.readLong(), in.readBoolean());
+    return new Seen(content, in.readLong(), in.readBoolean(), Wire.readValue(in));
   }
 
   private static void write(ByteBuf out, Command command) {

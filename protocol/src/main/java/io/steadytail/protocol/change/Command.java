@@ -8,6 +8,11 @@ public sealed interface Command {
   /** Whether its effect or its caller needs the bytes of the value that it finds. */
   boolean readsValue();
 
+  /** The value that the key must have, if there is such a condition. */
+  default byte @Nullable [] expected() {
+    return null;
+  }
+
   /** The size of its operands. */
   default int bytes() {
     return 0;

@@ -113,7 +113,7 @@ public final class Commands {
     }
 
     private boolean has(byte @Nullable [] expected) {
-      return expected == null || (before.exists() && Arrays.equals(value(), expected));
+      return expected == null || Arrays.equals(before.value(), expected);
     }
 
     private Answer add(long amount) {

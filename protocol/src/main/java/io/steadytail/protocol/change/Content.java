@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a key holds, as commands see it. Its array is shared, so nobody changes it.
  *
- * @param value null if the key is absent, or if no command {@link Command#readsValue reads it}
+ * @param value null if the key is absent, or if no command needs it. It then equals no expected
+ *     value
  * @param valueBytes -1 if the key is absent
  * @param expiresAtMillis Unix time, or {@link Item#NEVER}
  */
