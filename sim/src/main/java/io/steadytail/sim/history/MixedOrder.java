@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write of unknown outcome may take effect at any time after its start, or never. So it is
  * placed only right before an operation that can't be explained without it. So is an expiry.
+ *
+ * <p>Many sets of such writes lead to one state, and nearly always any will do. So a first search
+ * follows only one way to each state, and each search that fails is followed by a wider one.
  */
 final class MixedOrder {
   private static final int MOST_STATES = 2_000_000;
@@ -51,19 +54,26 @@ final class MixedOrder {
   private final List<Operation> uncertain = new ArrayList<>();
   private final TreeSet<String> seenValues = new TreeSet<>();
   private final Map<Position, List<BitSet>> tried = new HashMap<>();
+  private final int width;
+  private boolean narrowed;
   private int states;
   private int mostPlaced = -1;
   private @Nullable Operation stuckOn;
 
   /** Takes the operations in the order of their starts. */
   static void check(String key, List<Operation> operations) {
-    MixedOrder search = new MixedOrder(key, operations);
-    if (!search.extend(new BitSet(), new Reached(State.ABSENT, new BitSet()))) {
-      throw new Violation(key, "not linearizable: no order gets past " + search.stuckOn);
+    for (int width = 1; ; width *= 4) {
+      MixedOrder search = new MixedOrder(key, operations, width);
+      if (search.extend(new BitSet(), new Reached(State.ABSENT, new BitSet()))) {
+        return;
+      } else if (!search.narrowed) {
+        throw new Violation(key, "not linearizable: no order gets past " + search.stuckOn);
+      }
     }
   }
 
-  private MixedOrder(String key, List<Operation> operations) {
+  private MixedOrder(String key, List<Operation> operations, int width) {
+    this.width = width;
     this.key = key;
     for (Operation operation : operations) {
       if (operation.result == Result.OK) {
@@ -73,8 +83,7 @@ final class MixedOrder {
       }
       noteSeen(operation.found == null ? null : operation.found.value());
       for (Command command : operation.commands) {
-        noteSeen(command instanceof Command.Put put ? put.expected() : null);
-        noteSeen(command instanceof Command.Delete delete ? delete.expected() : null);
+        noteSeen(command.expected());
       }
     }
   }
@@ -166,7 +175,9 @@ final class MixedOrder {
         return false;
       }
     }
-    return earlier.add(at.spent);
+    earlier.removeIf(spent -> at.spent.stream().allMatch(spent::get));
+    narrowed |= earlier.size() >= width;
+    return earlier.size() < width && earlier.add(at.spent);
   }
 
   private static boolean fits(Operation operation, State state) {
@@ -177,10 +188,18 @@ final class MixedOrder {
     boolean sameValue =
         found.value() != null
             ? state.value.equals(new String(found.value(), ISO_8859_1))
-            : state.value.equals(UNSEEN) || state.value.length() == found.valueBytes();
+            : state.value.equals(UNSEEN)
+                || (state.value.length() == found.valueBytes() && !expects(operation, state.value));
     return sameValue
         && (found.expiresAtMillis() == state.expiresAtMillis
             || (found.expires() && state.expiresAtMillis == UNKNOWN));
+  }
+
+  /** An answer leaves out the value only if that is none of the expected ones. */
+  private static boolean expects(Operation operation, String value) {
+    return operation.commands.stream()
+        .map(Command::expected)
+        .anyMatch(each -> each != null && value.equals(new String(each, ISO_8859_1)));
   }
 
   private static boolean changes(Operation operation) {
