@@ -2,13 +2,12 @@ package io.steadytail.compat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,41 +30,40 @@ import redis.clients.jedis.RedisClient;
 class AgainstRedisTest {
 
   private TestCluster cluster;
-  private Process redis;
+  private RealServer redis;
 
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
     cluster = TestCluster.started(dir.resolve("cluster"), 3);
-    redis =
-        Shell.builder(
-                "redis-server",
-                "--bind",
-                TestCluster.HOST,
-                "--port",
-                cluster.sparePort,
-                "--dir",
-                dir,
-                "--save",
-                "",
-                "--databases",
-                1)
-            .redirectOutput(Redirect.DISCARD)
-            .start();
-    TestCluster.awaitPort(cluster.sparePort);
+    redis = RealServer.start("redis-server", cluster.sparePort, dir);
   }
 
   @AfterAll
   void stop() {
     cluster.close();
-    redis.destroy();
-    redis.onExit().join();
+    redis.close();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void repliesAndErrorsAreTheSame(int protocol) throws IOException {
-    List<String> lines = Files.readAllLines(Path.of("src/test/resources/same-as-redis.txt"));
-    compare(protocol, lines.stream().filter(line -> !line.isEmpty()).toList());
+    compare(protocol, RealServer.script("same-as-redis.txt"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void conditionalWritesAreTheSame(int protocol) throws IOException {
+    compare(protocol, List.of("FLUSHDB"));
+    compare(protocol, RealServer.script("conditional-as-redis.txt"));
+  }
+
+  /** Redis 7.0 has neither {@code IFEQ} nor {@code DELIFEQ}. */
+  @Test
+  void comparingByValueIsTheSameAsInValkey(@TempDir Path dir) throws Exception {
+    assumeTrue(Shell.run("sh", "-c", "command -v valkey-server").status() == 0, "needs Valkey 9");
+    try (var valkey = RealServer.start("valkey-server", cluster.sparePort - 1, dir)) {
+      valkey.compare(cluster.port, 2, RealServer.script("conditional-as-valkey.txt"));
+    }
   }
 
   @ParameterizedTest
@@ -86,6 +83,16 @@ class AgainstRedisTest {
             "EXISTS K K K",
             "STRLEN K",
             "TYPE K",
+            "SET K V NX GET",
+            "SET K V XX KEEPTTL",
+            "SET K 7 GET",
+            "INCR K",
+            "INCR K",
+            "APPEND K 1",
+            "GETDEL K",
+            "GETEX K PERSIST",
+            "PEXPIREAT K 4102444800456 LT",
+            "EXPIREAT K 1 XX",
             "PEXPIRETIME K",
             "EXPIRETIME K");
     var random = new Random(protocol);
@@ -214,17 +221,6 @@ class AgainstRedisTest {
   }
 
   private void compare(int protocol, List<String> commands) throws IOException {
-    try (var ours = new RawConnection(cluster.port);
-        var theirs = new RawConnection(cluster.sparePort)) {
-      for (RawConnection server : List.of(ours, theirs)) {
-        server.call("HELLO " + protocol);
-        server.send(String.join("\r\n", commands) + "\r\n");
-      }
-      var all = new SoftAssertions();
-      for (String command : commands) {
-        all.assertThat(ours.reply()).as(command).isEqualTo(theirs.reply());
-      }
-      all.assertAll();
-    }
+    redis.compare(cluster.port, protocol, commands);
   }
 }

@@ -148,6 +148,7 @@ class StockClientsTest {
       assertThat(redis.call("set", a, value)).isEqualTo("OK");
       assertThat(redis.call("get", a)).isEqualTo(value);
     }
+    assertThatThrownBy(() -> redis.call("incr", a)).hasMessageContaining("not an integer");
     assertThat(redis.call("strlen", a)).isEqualTo(5L);
     assertThat(redis.call("ttl", a)).isEqualTo(-1L);
     assertThat(redis.call("ttl", missing)).isEqualTo(-2L);
@@ -159,9 +160,9 @@ class StockClientsTest {
     assertThat(redis.call("exists", a, missing, b)).isEqualTo(2L);
     assertThat(Set.copyOf((List<?>) redis.call("scan", prefix + "*"))).isEqualTo(Set.of(a, b));
 
-    assertThatThrownBy(() -> redis.call("incr", a)).hasMessageContaining("read-modify-write");
     assertThatThrownBy(() -> redis.call("get", "k".repeat(1025))).hasMessageContaining("1 KiB");
     assertThat(redis.call("get", a)).isEqualTo("1");
+    assertThat(redis.call("incr", a)).isEqualTo(2L);
 
     assertThat(redis.call("pipeline", a, "x", "y", "z"))
         .isEqualTo(List.of("OK", "x", "OK", "y", "OK", "z"));
