@@ -5,9 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.SteadytailClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,6 +46,40 @@ class DriversTest {
 
     drivers.signOff("bo");
     assertEquals(Optional.of("ada"), drivers.nearest(RIDER, candidates));
+  }
+
+  @Test
+  void racingRidersGetEachDriverOnce() throws Exception {
+    String fleet = UUID.randomUUID() + "/";
+    List<String> candidates = IntStream.range(0, 20).mapToObj(i -> fleet + i).toList();
+    candidates.forEach(driver -> drivers.report(driver, RIDER).join());
+    Map<String, String> driverOf = new ConcurrentHashMap<>();
+    try (var other = SteadytailClient.connect(ClientSettings.of(seeds).withTimeout(BUDGET));
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var services = List.of(drivers, new Drivers(other, Duration.ofMinutes(1), BUDGET));
+      List<Future<?>> riders = new ArrayList<>();
+      for (int i = 0; i < 50; i++) {
+        String ride = "ride-" + i;
+        Drivers service = services.get(i % 2);
+        riders.add(
+            threads.submit(
+                () ->
+                    service
+                        .assign(ride, RIDER, candidates)
+                        .ifPresent(driver -> driverOf.put(ride, driver))));
+      }
+      for (Future<?> rider : riders) {
+        rider.get();
+      }
+    }
+    assertEquals(candidates.size(), driverOf.size());
+    assertEquals(Set.copyOf(candidates), Set.copyOf(driverOf.values()));
+
+    var first = driverOf.entrySet().iterator().next();
+    drivers.finish("another ride", first.getValue());
+    assertEquals(Optional.empty(), drivers.assign("late", RIDER, candidates));
+    drivers.finish(first.getKey(), first.getValue());
+    assertEquals(Optional.of(first.getValue()), drivers.assign("late", RIDER, candidates));
   }
 
   @Test
