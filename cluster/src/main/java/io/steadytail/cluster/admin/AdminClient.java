@@ -125,7 +125,7 @@ public final class AdminClient {
   private CompletableFuture<Loss> loss(Census now, List<String> names) {
     List<Member> nodes = now.map.members().values().stream().filter(n -> !n.isStandIn()).toList();
     return inquiry
-        .ask(nodes, new Control.AskCopies(), Control.Copies.class)
+        .askWithSeeds(nodes, new Control.AskCopies(), Control.Copies.class)
         .thenApply(copies -> new Loss(now, heardOrRemoved(now, names), copies.values()));
   }
 

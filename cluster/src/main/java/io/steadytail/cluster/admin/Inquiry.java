@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,24 @@ final class Inquiry {
   /** Fails if a node refuses for want of rights. */
   <T extends Message> CompletableFuture<Map<Endpoint, T>> ask(
       Collection<Member> nodes, Message question, Class<T> answerType) {
+    return askAt(nodes.stream().map(Member::control).toList(), question, answerType);
+  }
+
+  /** The same, and the seeds too, since the map may have forgotten one. */
+  <T extends Message> CompletableFuture<Map<Endpoint, T>> askWithSeeds(
+      Collection<Member> nodes, Message question, Class<T> answerType) {
+    return askAt(
+        Stream.concat(nodes.stream().map(Member::control), seeds.stream()).toList(),
+        question,
+        answerType);
+  }
+
+  private <T extends Message> CompletableFuture<Map<Endpoint, T>> askAt(
+      List<Endpoint> nodes, Message question, Class<T> answerType) {
     CompletableFuture<Map<Endpoint, T>> answers = new CompletableFuture<>();
     new Survey<>(loop, network, question, answerType)
         .ask(
-            nodes.stream().map(Member::control).toList(),
+            nodes,
             PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size())),
             survey -> {
               if (survey.refusal() == null) {

@@ -3,8 +3,11 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.LossCost;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
@@ -225,6 +228,37 @@ class AcceptLossScenariosTest extends Scene {
     await(() -> b.behind().isEmpty());
     assertThat(valueOn(b, KEY)).isEqualTo(value);
     b.showReplicas(map -> map);
+  }
+
+  @Scenario
+  void aSeedThatTheMapHasForgottenGivesItsCopy() {
+    String value = put(KEY);
+    var old = Stream.of(a, b, c).map(node -> node.disks().getFirst().snapshot()).toList();
+    SimNode n = cluster.addNode();
+    awaitWhole(n);
+    Gate unknown =
+        stop(message ->
+                message instanceof MapDelta
+                    || (message instanceof Control && !(message instanceof Control.Copies)))
+            .from(n);
+    List<Placement> copying = List.of(placement().copying(c.id(), n.id()));
+    n.showReplicas(map -> new ClusterMap(map.clusterId(), map.version(), map.members(), copying));
+    await(() -> valueOn(n, KEY) != null);
+    cluster.allowForks();
+    for (int i = 0; i < 3; i++) {
+      SimNode node = List.of(a, b, c).get(i);
+      node.crash();
+      node.disks().getFirst().rollBack(old.get(i));
+      dataOf(node).wipe();
+    }
+    List.of(a, b, c).forEach(SimNode::start);
+    awaitOperator(a, b, c);
+    cluster.operator().acceptLoss(List.of(a, b, c));
+    pass(8000);
+    unknown.lift();
+
+    await(() -> Stream.of(a, b, c).allMatch(node -> value.equals(valueOn(node, KEY))));
+    n.showReplicas(map -> map);
   }
 
   @Scenario
