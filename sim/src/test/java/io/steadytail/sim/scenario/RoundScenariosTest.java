@@ -249,6 +249,40 @@ class RoundScenariosTest extends RoundScene {
   }
 
   @Scenario
+  void routineRepairBringsARecordThatNoItemTellsOf() {
+    putBytes();
+    pass(500);
+    stop(PROPOSAL).to(c);
+    Gate votes = stop(VOTED).to(a);
+    startAppend(a);
+    votes.awaitCatch();
+    stop(PREPARE);
+
+    await(() -> recordOn(c) != null);
+    assertThat(recordOn(c).version()).isEqualTo(recordOn(b).version());
+  }
+
+  @Scenario
+  void votesFromEitherSideOfASealDoNotCombine() {
+    putBytes();
+    Write append = holdAppend(a);
+    Gate slow = stop(COMMIT).to(b);
+    c.crash();
+    pass(130);
+    append.release();
+    slow.awaitCatch();
+    stop(PREPARE);
+    stop(Gate.exchange(call -> call.standing().fence().excludesSomeone()))
+        .from(b)
+        .awaitCatch()
+        .deliver();
+    slow.deliver();
+    pass(10);
+
+    assertThat(append.operation().hasEnded()).isFalse();
+  }
+
+  @Scenario
   void manyCoordinatorsOfOneKeyShareRounds() {
     saved(client.put(KEY, 1, Expiry.NEVER, PATIENT, NOTHING));
     List<Write> appends = Stream.generate(() -> holdAppend(a)).limit(12).toList();

@@ -127,14 +127,12 @@ abstract class RoundScene extends Scene {
     return saved(tryRead(one, other, KEY)).found().valueBytes();
   }
 
-  /** Its client is gone, but a repeat of its request is still on its way. */
+  /** Its client never hears the answer. The gate holds the repeats of its request. */
   Gate appendOnceWithARepeatFor(Write append, SimNode proposer) {
     Gate lostAnswer = stop(Reply.Changed.class).to(append.client());
     append.release();
     lostAnswer.awaitCatch();
-    Gate repeat = stop(Request.Change.class).from(append.client()).to(proposer).awaitCatch();
-    append.client().crash();
-    return repeat;
+    return stop(Request.Change.class).from(append.client()).to(proposer).awaitCatch();
   }
 
   Entry recordOn(SimNode node) {
