@@ -64,7 +64,11 @@ public final class Cleaner {
     this.onDamage = onDamage;
     cold =
         new Mover(
-            device, new ColdWriter(device, segments, supply, space, settings.sliceBytes()), log);
+            device,
+            index,
+            new ColdWriter(device, segments, supply, space, settings.sliceBytes()),
+            log,
+            settings.sliceBytes());
   }
 
   /** How far the settled segments are over the size at which cleaning rests. */
@@ -170,7 +174,7 @@ public final class Cleaner {
           }
           device.soon(() -> clean(victims, windows));
         };
-    window.takeCached(index, cold::add);
+    window.takeCached(index, cold::addCached);
     window.read(
         index,
         device.paced(Work.COMPACTION),

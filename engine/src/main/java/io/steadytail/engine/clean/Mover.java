@@ -2,11 +2,13 @@ package io.steadytail.engine.clean;
 
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.format.Change.Move;
+import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.log.ColdWriter;
 import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.StoredValue;
+import java.util.Objects;
 
 /**
  * Moves the survivors of cleaning to cold segments.
@@ -21,7 +23,15 @@ final class Mover {
   private final Device device;
   private final ColdWriter cold;
   private final LogWriter log;
+  private final Index index;
   private int movesInLog;
+
+  /** A ring that holds cached values until they are written, with room for a write and a window. */
+  private final byte[] stage;
+
+  // Counts of the bytes that have entered and left it.
+  private long staged;
+  private long unstaged;
 
   /**
    * Whether to go on behind a backlog of writes. Other replicas may admit more than this log can
@@ -29,7 +39,9 @@ final class Mover {
    */
   boolean pressing;
 
-  Mover(Device device, ColdWriter cold, LogWriter log) {
+  Mover(Device device, Index index, ColdWriter cold, LogWriter log, int sliceBytes) {
+    this.index = index;
+    stage = new byte[sliceBytes / 8 * 15];
     this.device = device;
     this.cold = cold;
     this.log = log;
@@ -41,6 +53,30 @@ final class Mover {
             (int) value.sequence(),
             bytes,
             (segment, location) -> logMove(value, segment, location)));
+  }
+
+  /** The same for a value that the cache has. */
+  void addCached(StoredValue value, int ref) {
+    int length = value.valueBytes();
+    int left = stage.length - (int) (staged % stage.length);
+    long end = staged + (length > left ? left : 0) + length;
+    if (end - unstaged > stage.length) {
+      add(value, Objects.requireNonNull(index.cached.get(ref, false)));
+      return;
+    }
+    staged = end;
+    int start = (int) ((end - length) % stage.length);
+    index.cached.copy(ref, stage, start);
+    cold.add(
+        new ColdWriter.Value(
+            (int) value.sequence(),
+            stage,
+            start,
+            length,
+            (segment, location) -> {
+              unstaged = end;
+              logMove(value, segment, location);
+            }));
   }
 
   /** Writes what fills a slice, or with {@code all}, everything. */

@@ -97,12 +97,12 @@ public final class Refill {
       surveyNext();
       return;
     }
-    window.values.removeIf(value -> !isWanted(value));
+    window.values().removeIf(value -> !isWanted(value));
     // The wait comes first, so that a refill that is held back pins no segment.
     device
         .paced(WORK)
         .step(
-            window.values.isEmpty() ? Cost.CPU_ONLY : window.cost(),
+            window.values().isEmpty() ? Cost.CPU_ONLY : window.cost(),
             () -> window.read(index, Pace.atOnce(WORK), this::keep, _ -> readNext(windows)));
   }
 

@@ -21,6 +21,11 @@ public final class CachedValues {
     return cacheRef == ValueCache.NONE ? null : cache.get(cacheRef, countsAsHit);
   }
 
+  /** Copies a value that it {@link #holds}, and counts no hit. */
+  public void copy(int ref, byte[] into, int start) {
+    cache.copy(entries.cacheRef(ref), into, start);
+  }
+
   /** Counts a hit, and shows the value where it lies, until the index next changes. */
   public @Nullable ByteBuffer lend(int ref) {
     int cacheRef = entries.cacheRef(ref);

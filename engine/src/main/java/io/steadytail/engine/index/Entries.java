@@ -176,13 +176,13 @@ public final class Entries {
 
   public byte[] key(int ref) {
     byte[] key = new byte[keyBytes(ref)];
-    slabs.get(Pages.address(ref) + KEY, key, key.length);
+    slabs.get(Pages.address(ref) + KEY, key, 0, key.length);
     return key;
   }
 
   public int tag(int ref) {
     int length = keyBytes(ref);
-    slabs.get(Pages.address(ref) + KEY, keyScratch, length);
+    slabs.get(Pages.address(ref) + KEY, keyScratch, 0, length);
     return tagOf(KeyOrder.hash(keyScratch, length));
   }
 

@@ -86,9 +86,9 @@ final class Slabs {
     Reference.reachabilityFence(this);
   }
 
-  void get(long address, byte[] into, int length) {
-    Objects.checkFromIndexSize(0, length, into.length);
-    UnsafeApi.copyMemory(array, checked(address, length), into, ARRAY_BASE, length);
+  void get(long address, byte[] into, int start, int length) {
+    Objects.checkFromIndexSize(start, length, into.length);
+    UnsafeApi.copyMemory(array, checked(address, length), into, ARRAY_BASE + start, length);
     Reference.reachabilityFence(this);
   }
 

@@ -68,6 +68,10 @@ final class ValueCache {
     probation.touch(refs, onProbation);
   }
 
+  void copy(int ref, byte[] into, int start) {
+    ringOf(ref).copy(ref, into, start);
+  }
+
   ByteBuffer lend(int ref) {
     return ringOf(ref).lend(ref);
   }

@@ -79,8 +79,13 @@ final class ValueRing {
   byte[] get(int ref, boolean countsAsHit) {
     long at = visit(ref, countsAsHit);
     byte[] value = new byte[slabs.getInt(at + LENGTH)];
-    slabs.get(at + HEADER, value, value.length);
+    copy(ref, value, 0);
     return value;
+  }
+
+  void copy(int ref, byte[] into, int start) {
+    long at = address(ref);
+    slabs.get(at + HEADER, into, start, slabs.getInt(at + LENGTH));
   }
 
   ByteBuffer lend(int ref) {

@@ -26,7 +26,12 @@ public final class ColdWriter {
    *
    * @param written hears where it was synced. Only a pin or the index keeps that segment
    */
-  public record Value(int mark, byte[] bytes, ObjLongConsumer<Segment> written) {}
+  public record Value(
+      int mark, byte[] bytes, int start, int length, ObjLongConsumer<Segment> written) {
+    public Value(int mark, byte[] bytes, ObjLongConsumer<Segment> written) {
+      this(mark, bytes, 0, bytes.length, written);
+    }
+  }
 
   private final ArrayDeque<Value> waiting = new ArrayDeque<>();
   private final Device device;
@@ -140,7 +145,7 @@ public final class ColdWriter {
       }
       marks.putInt(value.mark);
       payload.add(marks.array(), marks.position() - Location.MARK_BYTES, marks.position());
-      payload.add(value.bytes, 0, value.bytes.length);
+      payload.add(value.bytes, value.start, value.start + value.length);
       count++;
     }
     return count;
@@ -172,6 +177,6 @@ public final class ColdWriter {
   }
 
   private static int storedBytes(Value value) {
-    return Location.MARK_BYTES + value.bytes().length;
+    return Location.MARK_BYTES + value.length;
   }
 }
