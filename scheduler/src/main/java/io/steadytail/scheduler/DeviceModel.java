@@ -33,6 +33,9 @@ final class DeviceModel {
   /** Operations this large meet a byte limit long before an operation limit. */
   private static final double LARGE_OP_BYTES = 12 * 1024;
 
+  /** And these the other way round. */
+  private static final double SMALL_OP_BYTES = 4 * 1024;
+
   private final Limit[] limits = {new Limit(), new Limit(), new Limit(), new Limit()};
   private final double[][] history = new double[limits.length][HISTORY_WINDOWS];
   private final Rates calmPeak = new Rates(0);
@@ -57,6 +60,7 @@ final class DeviceModel {
       Resource[] pair = {direction.ops, direction.bytes};
       boolean pushing = isPushing(pair[0], spent, allowed) || isPushing(pair[1], spent, allowed);
       boolean large = recent(direction.bytes) > LARGE_OP_BYTES * recent(direction.ops);
+      boolean small = recent(direction.bytes) < SMALL_OP_BYTES * recent(direction.ops);
       for (Resource resource : pair) {
         double rate = recent(resource);
         usual.add(resource, USUAL_WEIGHT * (rate - usual.get(resource)));
@@ -66,7 +70,7 @@ final class DeviceModel {
             boolean binding = spent.get(resource) >= 0.7 * room(resource, foreground);
             limit(resource).calm(rate, binding, urgent, seconds);
           }
-        } else if (rate > 0 && !(large && resource == direction.ops)) {
+        } else if (rate > 0 && !(resource == direction.ops ? large : small)) {
           boolean alone = !window.hasStalled(direction.other());
           if (isSaturated(direction)) {
             limit(resource).met(rate, true);
