@@ -106,14 +106,14 @@ public final class Routes {
   private @Nullable ClusterMap current() {
     ClusterMap latest = maps.current();
     if (latest != null && latest != map) {
+      boolean membersChanged = map == null || !map.members().equals(latest.members());
       map = latest;
-      adopt(latest);
+      adopt(latest, membersChanged);
     }
     return map;
   }
 
-  private void adopt(ClusterMap latest) {
-    boolean membersChanged = false;
+  private void adopt(ClusterMap latest, boolean membersChanged) {
     for (Map.Entry<Long, Peer> entry : new TreeMap<>(peers).entrySet()) {
       Peer peer = entry.getValue();
       Member member = latest.member(peer.nodeId());
@@ -123,7 +123,6 @@ public final class Routes {
         peers.remove(entry.getKey());
         // Later, because closing resumes operations, which need the new routes.
         loop.execute(peer::close);
-        membersChanged = true;
       }
     }
     int partitions = latest.placements().size();
@@ -132,7 +131,7 @@ public final class Routes {
       // Operations start over on a stale route, and a growing cluster has many maps a second.
       if (route != null
           && (route.epoch() != latest.placements().get(partition).epoch()
-              || ((membersChanged || route.size() < 3) && !route.has(voters(latest, partition))))) {
+              || (membersChanged && !route.has(voters(latest, partition))))) {
         route.stale = true;
         routes[partition] = null;
       }
