@@ -42,6 +42,12 @@ class ConditionalTest {
     assertThat(server.store.started).hasValue(1);
   }
 
+  @Test
+  void aTransactionThatReadsAnExpiryIsNotAnsweredByTheSetBeforeIt() throws IOException {
+    client.pipeline("SET k v EX 100", "MULTI", "GET k", "TTL k", "EXEC");
+    assertThat(server.store.started).hasValue(2);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"SET b 1", "GET {a}b", "DEL a b", "CLIENT SETNAME x", "SET a 2 EX 0", "WATCH a"})

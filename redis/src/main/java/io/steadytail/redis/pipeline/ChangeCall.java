@@ -59,10 +59,13 @@ public final class ChangeCall extends Call {
     if (!commands.stream().allMatch(Command.Look.class::isInstance)) {
       return new ChangeCall(key, atoms, join);
     }
-    return new ReadCall(
-        new byte[][] {key},
-        Commands.readValue(commands),
-        found -> join.apply(replies(atoms, look(commands, found[0]))));
+    var read =
+        new ReadCall(
+            new byte[][] {key},
+            Commands.readValue(commands),
+            found -> join.apply(replies(atoms, look(commands, found[0]))));
+    read.showsExpiry = true;
+    return read;
   }
 
   private static List<Answer> look(List<Command> commands, @Nullable Found found) {

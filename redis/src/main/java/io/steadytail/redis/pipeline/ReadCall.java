@@ -20,6 +20,10 @@ public final class ReadCall extends KeyByKey {
   final boolean withValues;
   private final Function<@Nullable Found[], Resp> format;
   private final @Nullable Found[] found;
+
+  /** Whether the reply may depend on the key's expiry as well as on its value. */
+  boolean showsExpiry;
+
   private int valueBytes;
   private long crowdedOutBytes;
   private @Nullable Resp error;

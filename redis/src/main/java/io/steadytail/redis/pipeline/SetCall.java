@@ -56,6 +56,7 @@ final class SetCall extends Call {
     // Only the replicas know whether a moment has passed.
     return next instanceof ReadCall read
         && read.withValues
+        && !read.showsExpiry
         && !(expiry instanceof Expiry.At)
         && value.length <= MAX_SHOWN_BYTES
         && riders.add(new Rider(read, read.replyTo(new Found(value, value.length, 0, -1))));
