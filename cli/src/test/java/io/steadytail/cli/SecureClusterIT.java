@@ -145,9 +145,12 @@ class SecureClusterIT {
         .containsIgnoringCase("admin");
   }
 
-  /** A running node of three is never removed, whoever asks, so one is stopped first. */
+  /**
+   * A running node of three is never removed, whoever asks, so one is stopped first. The page's
+   * verdict follows it.
+   */
   @Test
-  void onlyAnAdminGivesUpOnData() throws IOException, InterruptedException {
+  void onlyAnAdminGivesUpOnData() throws Exception {
     String password = "--password-file=" + passwordFile("write");
     assertThat(cluster.run("accept-loss", "node-2", "--user=write", password).failed())
         .contains("needs ADMIN rights");
@@ -155,11 +158,13 @@ class SecureClusterIT {
     try {
       assertThat(cluster.run("node", "remove", "node-2", "--user=write", password).failed())
           .contains("needs ADMIN rights");
+      Shell.eventually(() -> assertThat(verdict()).contains("NOT HEALTHY", "node-2"));
     } finally {
       cluster.up("--secure");
     }
     cluster.awaitHealthy();
     assertThat(cluster.run("status", "--json").succeeded()).doesNotContain("REMOVED", "LEAVING");
+    Shell.eventually(() -> assertThat(verdict()).contains("Healthy: 2048 of 2048"));
   }
 
   @Test
@@ -184,6 +189,11 @@ class SecureClusterIT {
       assertThat(Shell.run(Shell.STEADYTAIL, "server", "--config", file).failed())
           .contains("don't work for a node at");
     }
+  }
+
+  private static String verdict() {
+    return Shell.run("curl", "-s", TestCluster.HOST + ":" + (cluster.port + 300) + "/verdict")
+        .output();
   }
 
   private static Process gateway(String... options) throws Exception {

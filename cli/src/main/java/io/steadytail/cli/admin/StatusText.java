@@ -24,7 +24,7 @@ final class StatusText {
 
   static String of(ClusterStatus status) {
     List<String> lines = new ArrayList<>();
-    lines.add(headline(status));
+    lines.add(status.headline());
     lines.addAll(problems(status.problems()));
     lines.addAll(problems(status.warnings()));
     lines.add("");
@@ -49,19 +49,6 @@ final class StatusText {
       lines.add("- and " + (problems.size() - PROBLEMS_SHOWN) + " more: see --json");
     }
     return lines;
-  }
-
-  private static String headline(ClusterStatus status) {
-    Integer left = status.movesLeft();
-    return (status.healthy() ? "Healthy: " : "NOT HEALTHY: ")
-        + status.wholePartitions()
-        + " of "
-        + status.partitions()
-        + " partitions have three whole copies"
-        + (status.unavailablePartitions() > 0
-            ? ", and " + status.unavailablePartitions() + " are unavailable."
-            : ".")
-        + (left != null && left > 0 ? " " + left + " copies are still to move." : "");
   }
 
   private static List<String> table(ClusterStatus status) {

@@ -79,6 +79,19 @@ public record ClusterStatus(
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
   }
 
+  /** The verdict in a line. */
+  public String headline() {
+    return (healthy ? "Healthy: " : "NOT HEALTHY: ")
+        + wholePartitions
+        + " of "
+        + partitions
+        + " partitions have three whole copies"
+        + (unavailablePartitions > 0 ? ", and " + unavailablePartitions + " are unavailable." : ".")
+        + (movesLeft != null && movesLeft > 0
+            ? " " + movesLeft + " copies are still to move."
+            : "");
+  }
+
   public String toJson() {
     return Json.pretty(this);
   }

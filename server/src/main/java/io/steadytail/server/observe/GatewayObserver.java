@@ -51,7 +51,7 @@ public final class GatewayObserver {
     this.slowLog = slowLog;
     http = new HttpPort(address);
     http.export(this::metrics);
-    http.export(() -> SecurityMetrics.of(security, dialling));
+    http.export(() -> SecurityMetrics.of(security, dialling).snapshots());
     http.serve(this::route);
   }
 

@@ -6,6 +6,10 @@ import static io.steadytail.server.observe.HttpPort.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.steadytail.cluster.admin.AdminClient;
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.server.node.Lane;
 import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeReport;
 import io.steadytail.server.security.Security;
@@ -18,6 +22,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,6 +35,7 @@ public final class Observer implements AutoCloseable {
   private final Consumer<Consumer<NodeReport>> reports;
   private final @Nullable Consumer<Duration> holdCompaction;
   private final HttpPort http;
+  private final Verdicts verdicts;
   private CompletableFuture<NodeReport> latest = new CompletableFuture<>();
   private long askedAtNanos = System.nanoTime() - FRESH_NANOS;
 
@@ -36,23 +43,29 @@ public final class Observer implements AutoCloseable {
    * @param experiments whether anyone who can reach the port may hold compaction
    */
   public static Observer start(
-      InetSocketAddress address, Node node, Security security, boolean experiments)
+      InetSocketAddress address, Node node, Lane control, Security security, boolean experiments)
       throws IOException {
-    var observer =
-        new Observer(address, node::report, experiments ? node.scheduler()::holdCompaction : null);
-    observer.http.export(() -> SecurityMetrics.ofNode(security));
-    return observer;
+    return new Observer(
+        address,
+        node::report,
+        map -> new AdminClient(control.loop(), control.network(), map).status(),
+        () -> SecurityMetrics.of(security, security.tls()),
+        experiments ? node.scheduler()::holdCompaction : null);
   }
 
   Observer(
       InetSocketAddress address,
       Consumer<Consumer<NodeReport>> reports,
+      Function<ClusterMap, CompletableFuture<ClusterStatus>> census,
+      Supplier<SecurityMetrics> security,
       @Nullable Consumer<Duration> holdCompaction)
       throws IOException {
     this.reports = reports;
+    verdicts = new Verdicts(census);
     this.holdCompaction = holdCompaction;
     http = new HttpPort(address);
     http.export(() -> NodeMetrics.of(report()));
+    http.export(() -> security.get().snapshots());
     http.serve(this::route);
   }
 
@@ -72,13 +85,15 @@ public final class Observer implements AutoCloseable {
       case "GET /metrics" -> http.sendMetrics(exchange);
       case "GET /health" -> send(exchange, 200, TEXT, report().name() + " is running\n");
       case "GET /ready" -> HttpPort.sendReadiness(exchange, NodeView.of(report()).unready());
+      case "GET /verdict" -> sendJson(exchange, verdicts.of(report().map()).join());
       case "GET /nodes" -> sendJson(exchange, Peer.all(report(), port()));
       case "GET /stats" -> {
         shareWithPeerPages(exchange);
         sendJson(exchange, NodeView.of(report()));
       }
       case "POST /hold-compaction" -> hold(exchange);
-      default -> send(exchange, 404, TEXT, "try GET /, /metrics, /health, /ready or /stats\n");
+      default ->
+          send(exchange, 404, TEXT, "try GET /, /metrics, /health, /ready, /verdict or /stats\n");
     }
   }
 

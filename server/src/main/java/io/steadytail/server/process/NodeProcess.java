@@ -99,7 +99,7 @@ public final class NodeProcess {
         Listener.open(
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
     openShardPorts(address, entrances);
-    observer = Observer.start(httpAddress, node, security, config.experiments());
+    observer = Observer.start(httpAddress, node, control, security, config.experiments());
     node.start();
   }
 

@@ -94,6 +94,19 @@ function watch(peer) {
   setInterval(poll, 1000);
 }
 
+/** Shows what `steadytail status` would say. */
+async function judge() {
+  const {healthy, headline, problems} = await fetch('verdict', {signal: AbortSignal.timeout(30_000)})
+    .then(reply => reply.json())
+    .catch(() => ({healthy: false, headline: 'UNKNOWN: this node is not answering', problems: []}));
+  Object.assign(document.querySelector('#verdict'), {textContent: headline}).classList.toggle('bad', !healthy);
+  document.querySelector('#problems').replaceChildren(...problems.map(({what, partitions, remedy}) =>
+    Object.assign(document.createElement('li'),
+      {textContent: `${what}${partitions ? `: ${partitions} partitions` : ''} (${remedy})`})));
+  setTimeout(judge, 2000);
+}
+
+judge();
 const peers = await (await fetch('nodes')).json();
 const from = Number(new URLSearchParams(location.search).get('from')) || 0;
 peers.slice(from, from + NODES_PER_PAGE).forEach(watch);

@@ -1,8 +1,10 @@
 package io.steadytail.server.observe;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
@@ -26,9 +28,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.MatchResult;
@@ -42,6 +46,22 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 class ObserverTest {
+  private static final ClusterStatus STATUS =
+      new ClusterStatus(
+          false,
+          false,
+          "id",
+          9,
+          8,
+          5,
+          0,
+          0,
+          0,
+          null,
+          List.of(new ClusterStatus.Problem("<b>far</b> doesn't answer", 3, null, "start it")),
+          List.of(),
+          List.of());
+
   private static final String NAME = "<i>node</i>";
 
   private final Scheduler scheduler = new Scheduler(SchedulerSettings.defaults());
@@ -59,7 +79,14 @@ class ObserverTest {
     pacer.reportClientLatency(900);
     world.runFor(Duration.ofSeconds(1));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    observer = new Observer(address, done -> done.accept(report()), null);
+    observer =
+        new Observer(
+            address,
+            done -> done.accept(report()),
+            _ -> completedFuture(STATUS),
+            () ->
+                new SecurityMetrics(false, Optional.of(Instant.EPOCH), Optional.of(Instant.EPOCH)),
+            null);
   }
 
   @AfterEach
@@ -177,7 +204,11 @@ class ObserverTest {
     browser.waitFor();
 
     assertThat(page)
-        .contains("&lt;i&gt;node&lt;/i&gt;", ">ready<", "nothing held back", "compaction 0.0");
+        .contains("&lt;i&gt;node&lt;/i&gt;", ">ready<", "nothing held back", "compaction 0.0")
+        .containsSubsequence(
+            "NOT HEALTHY: 5 of 8",
+            "&lt;b&gt;far&lt;/b&gt; doesn't answer: 3 partitions (start it)",
+            ">ready<");
   }
 
   private NodeReport report() {

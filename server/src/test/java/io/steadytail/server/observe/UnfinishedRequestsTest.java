@@ -24,7 +24,8 @@ class UnfinishedRequestsTest {
     var stats = new Scheduler(SchedulerSettings.defaults()).stats();
     var report = new NodeReport(1, "n0", null, stats, List.of(), false);
     try (var observer =
-        new Observer(new InetSocketAddress(HERE, 0), done -> done.accept(report), null)) {
+        new Observer(
+            new InetSocketAddress(HERE, 0), done -> done.accept(report), null, null, null)) {
       for (int i = 0; i < Exchanges.MAX_UNDER_WAY; i++) {
         send(observer, "GET /health HTTP/1.1\r\nHost: n");
         send(observer, "POST /nothing HTTP/1.1\r\nContent-Length: 100\r\n\r\nhalf");
