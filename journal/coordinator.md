@@ -84,3 +84,11 @@ the loop if that was half of its life.
 A fault run that grew a cluster to twelve nodes on eight cores had one read of a large value refused at its deadline, with the third replica never asked. A value counts as lost only once it could have come
 at 2 MB/s, which for 4 MiB is past the deadline, and a busy replica's hedges are denied. A unit test with hedging off gives the same error. So a read that is halfway to its deadline now asks one more replica, from the retries' budget,
 and leaves the first request open. Giving the first up instead would waste a value that is nearly here on a slow link.
+
+## A large write that never ended
+
+The same fault run had left two large puts uncertain. While a partition is between members it has two voters, and every new map voided such routes, whichever partition it changed. An operation then starts over,
+and a write sends its value again behind the copy that is still leaving. A growing cluster has several maps a second, so a write that took longer than the gap could never end. A unit test with maps 20 ms apart and syncs of 30 ms gives the same error.
+
+A route now lasts until its epoch or its voters change (12d7015). A move still changes the epoch three times, and each change voids the acknowledgements so far. So a large write keeps waiting for the copies that are under way, and asks a replica
+that has answered only for its version. A vote shows only what is durable, so one at or above the write's version says all that an acknowledgement does.

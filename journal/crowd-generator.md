@@ -40,6 +40,8 @@ A first version gave the Redis interfaces a crowd by opening 256 connections in 
 
 Rigs are filled by a dense client, since filling is not measured. The warm-up then compiles the crowd's paths.
 
+The loops later came to [turn on a tick](crowd-slice.md#the-rig).
+
 ## One real client
 
 The generator's own figure includes a noise probe, histograms and a JVM tuned for it, which swamp a client at 500 ops/s. So `bench client` runs little but a client, and reads each thread's time from the scheduler, in nanoseconds.

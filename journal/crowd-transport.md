@@ -74,7 +74,7 @@ core, in sockets that other cores touched last. Apart from the wake-up, no funct
 20,000 ops/s a core allow and the 29 of 35,000. Only fewer packets can lower it, and [relaying](fewer-messages.md) bought those too dearly. A network card moves the receiver's share to the receiver, but hands it the node's own, so we expect no gift from one.
 
 **io_uring** was not built, for the same reason. It can replace epoll and the entries to system calls. With datagrams a turn makes three calls however many clients it serves, and epoll is 3% of the profile.
-The prototype with streams had gained 7%.
+The prototype with streams had gained 7%. [A later probe](crowd-slice.md#the-floor) with datagrams gained nothing.
 
 **Spaced turns.** One run changed the gap every 10 s, at 36,000 ops/s, so that the host's moods fell on all alike. Four windows each:
 
