@@ -16,7 +16,6 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.catchup.RebuildForecast;
 import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.change.Rounds;
-import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fitness;
@@ -24,13 +23,13 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Peers;
 import io.steadytail.replica.serve.Desk;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,27 +125,19 @@ public final class Shard implements ShardReplicas, Receiver {
 
   @Override
   public ShardStatus status() {
-    List<ShardStatus.Behind> behind = new ArrayList<>();
-    long membersDigest = 0;
-    int sealed = 0;
-    int alone = 0;
-    long values = 0;
-    long tombstones = 0;
-    long liveBytes = 0;
-    for (Replica replica : replicas()) {
-      Partition partition = replica.partition;
-      if (!replica.catchUp.isDone() || !partition.isVoter()) {
-        behind.add(replica.catchUp.describe());
-      } else {
-        membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement);
-        sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
-        alone += replica.seal.hasPartner() ? 0 : 1;
-      }
-      Store.PartitionSize size = shard.store().size(partition.id);
-      values += size.values();
-      tombstones += size.tombstones();
-      liveBytes += size.liveBytes();
-    }
+    return statusOf(new StatusSweep(replicas()).finish());
+  }
+
+  @Override
+  public void statusGently(Consumer<ShardStatus> done) {
+    var sweep = new StatusSweep(replicas());
+    sweep.finishGently(
+        shard.loop(),
+        () -> done.accept(sweep.replicas.equals(replicas()) ? statusOf(sweep) : status()));
+  }
+
+  private ShardStatus statusOf(StatusSweep sweep) {
+    List<ShardStatus.Behind> behind = sweep.behind;
     int whole = replicas().size() - behind.size();
     if (holdings != null) {
       for (ShardStatus.Behind wait :
@@ -157,16 +148,16 @@ public final class Shard implements ShardReplicas, Receiver {
     }
     return new ShardStatus(
         whole,
-        membersDigest,
-        sealed,
-        alone,
+        sweep.membersDigest,
+        sweep.sealed,
+        sweep.alone,
         behind,
         holdings == null ? List.of() : holdings.disputes(),
-        values,
-        tombstones,
-        liveBytes,
+        sweep.values,
+        sweep.tombstones,
+        sweep.liveBytes,
         shard.counters().snapshot(),
-        shortage(values, tombstones),
+        shortage(sweep.values, sweep.tombstones),
         fitness.sickness());
   }
 

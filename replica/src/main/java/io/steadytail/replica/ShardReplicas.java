@@ -5,6 +5,7 @@ import io.steadytail.protocol.map.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** What the rest of a node asks of one shard's replicas, on that shard's loop. */
 public interface ShardReplicas {
@@ -30,6 +31,9 @@ public interface ShardReplicas {
   Map<Integer, Long> copies();
 
   ShardStatus status();
+
+  /** The same, over a few turns of the loop, so that no request waits long for it. */
+  void statusGently(Consumer<ShardStatus> done);
 
   /** The placement of each partition that this shard holds or once held, whatever the map says. */
   Map<Integer, Placement> placements();

@@ -29,7 +29,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A whole node. Its methods may be called from any thread unless they say otherwise. */
@@ -131,10 +130,14 @@ public final class Node {
 
   /** Answers on the control loop, once every loop has had its turn. */
   public void report(Consumer<NodeReport> done) {
-    gatherOpen(
-        open ->
-            new NodeReport.Shard(
-                open.replicas().status(), open.store().stats(), open.replicas().hotKeys()),
+    this.<NodeReport.Shard>gatherOpen(
+        (open, answer) ->
+            open.replicas()
+                .statusGently(
+                    status ->
+                        answer.accept(
+                            new NodeReport.Shard(
+                                status, open.store().stats(), open.replicas().hotKeys()))),
         all ->
             done.accept(
                 new NodeReport(id, settings.name(), map, scheduler.stats(), all, isWarming())));
@@ -171,31 +174,31 @@ public final class Node {
     }
   }
 
-  private <T> void gatherOpen(Function<ShardLane.Open, T> question, Consumer<List<T>> done) {
-    gather(shard -> Optional.ofNullable(shard.open()).map(question), done);
-  }
-
-  /** Asks each shard on its loop, and hands the answers, in order, to the control loop. */
-  private <T> void gather(Function<ShardLane, Optional<T>> question, Consumer<List<T>> done) {
+  /** Asks each open shard on its loop, and hands the answers, in order, to the control loop. */
+  private <T> void gatherOpen(
+      BiConsumer<ShardLane.Open, Consumer<T>> question, Consumer<List<T>> done) {
     Map<Integer, Optional<T>> answers = new TreeMap<>();
     for (int i = 0; i < shards.size(); i++) {
       int index = i;
       ShardLane shard = shards.get(i);
+      Consumer<Optional<T>> collect =
+          answer -> {
+            answers.put(index, answer);
+            if (answers.size() == shards.size()) {
+              done.accept(answers.values().stream().flatMap(Optional::stream).toList());
+            }
+          };
+      Consumer<Optional<T>> reply = answer -> control.loop().execute(() -> collect.accept(answer));
       shard
           .loop()
           .execute(
               () -> {
-                Optional<T> answer = question.apply(shard);
-                control
-                    .loop()
-                    .execute(
-                        () -> {
-                          answers.put(index, answer);
-                          if (answers.size() == shards.size()) {
-                            done.accept(
-                                answers.values().stream().flatMap(Optional::stream).toList());
-                          }
-                        });
+                ShardLane.Open open = shard.open();
+                if (open == null) {
+                  reply.accept(Optional.empty());
+                } else {
+                  question.accept(open, answer -> reply.accept(Optional.of(answer)));
+                }
               });
     }
   }
@@ -252,17 +255,17 @@ public final class Node {
     @Override
     public void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
       gatherOpen(
-          open -> {
+          (open, answer) -> {
             open.replicas().acceptLoss(nodes, keepers);
-            return true;
+            answer.accept(true);
           },
           _ -> {});
     }
 
     @Override
     public void copies(Consumer<SortedMap<Integer, Long>> done) {
-      gatherOpen(
-          open -> open.replicas().copies(),
+      Node.this.<Map<Integer, Long>>gatherOpen(
+          (open, answer) -> answer.accept(open.replicas().copies()),
           byShard -> {
             var all = new TreeMap<Integer, Long>();
             byShard.forEach(all::putAll);
@@ -272,7 +275,7 @@ public final class Node {
 
     @Override
     public void inspect(Consumer<List<ShardStatus>> done) {
-      gatherOpen(open -> open.replicas().status(), done);
+      gatherOpen((open, answer) -> open.replicas().statusGently(answer), done);
     }
 
     @Override

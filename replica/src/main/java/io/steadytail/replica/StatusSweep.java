@@ -1,0 +1,80 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Loop;
+import io.steadytail.engine.Store;
+import io.steadytail.replica.partition.Partition;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Adds up how a shard's replicas are doing.
+ *
+ * <p>That is asked every second, and a thousand replicas take some milliseconds. On a node's Redis
+ * port every pipeline would wait for them, so it can be done a few at a time.
+ */
+final class StatusSweep {
+  static final int AT_ONCE = 32;
+
+  private static final long GAP_NANOS = 500_000;
+
+  /** A loop that is far behind must not seem silent for it. */
+  private static final long LONGEST_NANOS = 100_000_000;
+
+  final List<Replica> replicas;
+  final List<ShardStatus.Behind> behind = new ArrayList<>();
+  long membersDigest;
+  int sealed;
+  int alone;
+  long values;
+  long tombstones;
+  long liveBytes;
+
+  private int visited;
+
+  StatusSweep(List<Replica> replicas) {
+    this.replicas = List.copyOf(replicas);
+  }
+
+  StatusSweep finish() {
+    visit(replicas.size());
+    return this;
+  }
+
+  /** {@code done} may run within this call. */
+  void finishGently(Loop loop, Runnable done) {
+    step(loop, loop.nowNanos(), done);
+  }
+
+  private void step(Loop loop, long startNanos, Runnable done) {
+    visit(loop.nowNanos() - startNanos < LONGEST_NANOS ? AT_ONCE : replicas.size());
+    if (visited == replicas.size()) {
+      done.run();
+    } else {
+      loop.schedule(GAP_NANOS, () -> step(loop, startNanos, done));
+    }
+  }
+
+  private void visit(int most) {
+    for (int end = Math.min(replicas.size(), visited + most); visited < end; visited++) {
+      Replica replica = replicas.get(visited);
+      if (!replica.partition.isClosed()) {
+        add(replica);
+      }
+    }
+  }
+
+  private void add(Replica replica) {
+    Partition partition = replica.partition;
+    if (!replica.catchUp.isDone() || !partition.isVoter()) {
+      behind.add(replica.catchUp.describe());
+    } else {
+      membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement);
+      sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
+      alone += replica.seal.hasPartner() ? 0 : 1;
+    }
+    Store.PartitionSize size = partition.shard.store().size(partition.id);
+    values += size.values();
+    tombstones += size.tombstones();
+    liveBytes += size.liveBytes();
+  }
+}
