@@ -65,6 +65,22 @@ class PairPurgeScenariosTest extends Scene {
   }
 
   @Scenario
+  void aTombstoneThatIsYoungerThanThePairsProofStays() {
+    c.crash();
+    awaitSeal(a, b);
+    Gate lastEra = stop(Gate.exchange(call -> call.standing().eras().admission() >= 2));
+    delete("older");
+    lastEra.awaitCatch();
+    delete(KEY);
+    Gate purge = stop(Gate.exchange(call -> call.standing().eras().purged() > 0)).from(a);
+    lastEra.deliver();
+    purge.awaitCatch().deliver();
+    pass(20);
+
+    assertThat(entryOn(a, KEY)).isNotNull();
+  }
+
+  @Scenario
   void aLateWriteThatTheThirdAdmitsDoesNotBringTheKeyBack() {
     List<Gate> apart = cutOffTheThird();
     Gate late = stop(Request.Write.class).to(c);

@@ -7,7 +7,6 @@ import io.steadytail.core.Version;
 import io.steadytail.engine.Replication;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimClient;
@@ -16,6 +15,7 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Conditional writes stay right while their records and tombstones are purged (C9, C10). */
 class RecordPurgeScenariosTest extends RoundScene {
@@ -75,14 +75,12 @@ class RecordPurgeScenariosTest extends RoundScene {
 
   @Scenario("model: purge,no_flush")
   void aFloorDoesNotSettleOverAWriteThatOnlyOneReplicaHolds() {
-    Gate unlisted = stop(Gate.body(Body.Items.class)).from(c);
-    putOnlyOn(c, KEY);
-    delete("raises the floor");
-    pass(2000);
+    assertNoFloorSettlesDuring(stop(Gate.body(Body.Items.class)).from(c));
+  }
 
-    assertThat(a.count(Event.TOMBSTONES_PURGED) + c.count(Event.TOMBSTONES_PURGED)).isZero();
-    unlisted.lift();
-    awaitPurge("raises the floor");
+  @Scenario
+  void aFloorDoesNotSettleOverAWriteThatOneReplicaLacks() {
+    assertNoFloorSettlesDuring(stop(Gate.body(Body.Items.class)).to(b));
   }
 
   @Scenario("model: purge,late_floor")
@@ -244,6 +242,19 @@ class RecordPurgeScenariosTest extends RoundScene {
     replication.putState(0, old);
     pass(20);
     node.crash();
+  }
+
+  /** The gate keeps a write that only C got from spreading. */
+  private void assertNoFloorSettlesDuring(Gate stuck) {
+    AtomicInteger settled =
+        count(Gate.exchange(call -> call.standing().eras().settled() > 0), a, c);
+    putOnlyOn(c, KEY);
+    delete("raises the floor");
+    pass(45_000);
+
+    assertThat(settled).hasValue(0);
+    stuck.lift();
+    awaitPurge("raises the floor");
   }
 
   private void awaitNoRecords() {
