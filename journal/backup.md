@@ -24,3 +24,17 @@ trust the clock of the machine that runs the command, and a fast clock would los
 Backup takes only what the scheduler leaves. With one of three nodes killed, a writer running and
 the machine overloaded by other work (load average above 30), 9,001 keys took 24.8 s. Its rate on a
 quiet cluster has not been measured.
+
+## Restoring into an idle cluster
+
+Restore had 128 blocking writes in flight, each paced as background work. The window seemed the likely limit, but pacing was.
+These are single runs of 300,000 values of 1,000 bytes into three local nodes, on six reserved cores of a machine whose disk others were loading:
+
+| | Time |
+|---|---|
+| Ordinary `putAsync`, 1,024 in flight | 11.9 s |
+| Restore with 448 asynchronous writes in flight | 75% after 96 s |
+| The same, and not paced by a shard that has had no other request for a second | 7.6 s |
+
+Unpaced writes into any empty cluster would have been simpler, but such a cluster may be serving, and `--overwrite` would have stayed slow. The window stays under 512, at which a shard
+whose requests wait for the pacer reports that it is full. `import` uses the same writer. A backup is still paced.
