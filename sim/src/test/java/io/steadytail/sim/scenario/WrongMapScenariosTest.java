@@ -185,6 +185,20 @@ class WrongMapScenariosTest extends Scene {
     show(placement(), a, b, c, n);
   }
 
+  /** They can't become whole until the leaver is free of its pledge. */
+  @Scenario
+  void membersThatWentOnAndRestartedFreeTheOthersOfTheirPledges() {
+    Placement swap = swapInN();
+    Gate apart = stop(PeerMessage.class).across(c, n);
+    show(swap.promoted(), c, n);
+    show(swap.aborted(), a, b);
+    List.of(a, b).forEach(this::restart);
+    apart.lift();
+    show(placement(), c, n);
+
+    await(() -> List.of(a, b, c).stream().allMatch(node -> node.wholePartitions() == 1));
+  }
+
   @Scenario
   void votesUnderTwoPlacementsOfOneEpochDoNotCombine() {
     stop(
