@@ -107,13 +107,19 @@ public final class Routes {
     ClusterMap latest = maps.current();
     if (latest != null && latest != map) {
       boolean membersChanged = map == null || !map.members().equals(latest.members());
+      List<?> unchanged = map == null || membersChanged ? List.of() : map.placements();
       map = latest;
-      adopt(latest, membersChanged);
+      adopt(latest, membersChanged, unchanged);
     }
     return map;
   }
 
-  private void adopt(ClusterMap latest, boolean membersChanged) {
+  /**
+   * @param before placements whose routes hold. Maps share them, and looking into each of thousands
+   *     would hold up this loop's reads at every step of every move
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private void adopt(ClusterMap latest, boolean membersChanged, List<?> before) {
     for (Map.Entry<Long, Peer> entry : new TreeMap<>(peers).entrySet()) {
       Peer peer = entry.getValue();
       Member member = latest.member(peer.nodeId());
@@ -125,8 +131,11 @@ public final class Routes {
         loop.execute(peer::close);
       }
     }
-    int partitions = latest.placements().size();
+    List<?> placements = latest.placements();
     for (int partition = 0; partition < routes.length; partition++) {
+      if (partition < before.size() && before.get(partition) == placements.get(partition)) {
+        continue;
+      }
       Route route = routes[partition];
       // Operations start over on a stale route, and a growing cluster has many maps a second.
       if (route != null
@@ -137,7 +146,7 @@ public final class Routes {
       }
     }
     if (routes.length == 0) {
-      routes = new Route[partitions];
+      routes = new Route[placements.size()];
     }
   }
 

@@ -35,7 +35,10 @@ public final class MapFollower implements MapSource, Receiver {
   private final LocalMap map = new LocalMap();
   private final List<Link> candidates = new ArrayList<>();
   private @Nullable ClusterMap followed;
-  private Follow position = Follow.FROM_NOTHING;
+
+  /** Made when it is sent, since a digest takes as long as a read, and most maps need none. */
+  private @Nullable Follow position = Follow.FROM_NOTHING;
+
   private @Nullable Link source;
   private volatile @Nullable String doubt;
   private int nextSeed;
@@ -126,12 +129,11 @@ public final class MapFollower implements MapSource, Receiver {
 
   private void tick() {
     ticks++;
-    Follow follow = follow();
     if (source != null && ticks % TICKS_PER_RENEWAL == 0) {
-      source.send(follow);
+      source.send(follow());
     }
     if (source == null || ticks >= searchAtTick || ticks - heardAtTick > TICKS_OF_PATIENCE) {
-      candidates.forEach(candidate -> candidate.send(follow));
+      candidates.forEach(candidate -> candidate.send(follow()));
       if (candidates.size() == MAX_CANDIDATES) {
         candidates.removeFirst().close();
       }
@@ -165,13 +167,16 @@ public final class MapFollower implements MapSource, Receiver {
   }
 
   private Follow follow() {
+    if (position == null) {
+      position = Follow.from(known());
+    }
     return isForgotten() ? Follow.FROM_NOTHING : position;
   }
 
   /** Subscribers see the version rise, even when the cluster's has fallen. */
   private void take(ClusterMap next) {
     followed = next;
-    position = Follow.from(next);
+    position = null;
     ClusterMap shown = map.current();
     map.offer(
         shown == null || next.version() > shown.version()
