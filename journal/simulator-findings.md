@@ -89,7 +89,7 @@ The one revival of a deleted key in this work, [after a pair's purge](purging-as
 | 6540711 at bf9a1a7 | Two control folders went back to a map whose other members were gone. Four of the six seeds waited to join it, so `SeedPoll` refused the `node remove` that would have let them | A command drops the seeds that say they are in no cluster, if two remain. Two strays could already outvote one silent seed, so that is no weaker. Silent seeds still count against, and clients keep the strict rule |
 | 8600214 at d86f0e0 | The product was right. A fork had forgotten A's removal and brought back three drains, so two nodes would have stayed. The command said "add one first". The simulated operator adds nodes only once no command is open, so it waited for itself | It does as it is told |
 | 12110758, just before d2f2acb | B's only copy of a value was damaged while A was known bad. A could not catch up without the value, and B could not give it up until A had. That is two bad disks, but `status` said only "fetching values" | B knows exactly when this is so, and asks for `accept-loss`. Marking B bad would have been less code, but stops the whole partition for one key |
-| 32236315 at b32af83 | The leaver counted C's pledge, and promoted the newcomer unheard. C was then rolled back, forgot its pledge, and went on with A. The newcomer took those two for an abort and gave up its copy, so one bad disk needed an operator. No write was lost, since C could not fence past the leaver | The newcomer counts only whole members. The rule for pledging already had this caution, and the rule for giving up lacked it |
+| 32236315 at b32af83 | The leaver counted C's pledge, and promoted the newcomer unheard. C was then rolled back, forgot its pledge, and went on with A. The newcomer took those two for an abort and gave up its copy, so one bad disk needed an operator. No write was lost, since C could not fence past the leaver | The newcomer needs two whole members, or answers from all three. My first cure had only the former, and hung 0.2% of seeds: members can't become whole past a pledged leaver. A pledge that is still in flight across a whole rollback can yet cost an operator; no seed has reached that |
 | 32226570 at b32af83 | A node held a false placement that it could never act on, and so ignored the map's members, which needed it to fence. The canvass had brought this in | It gives way to any placement with its own map's members |
 | 42103972 at e917838 | The last copy was on a node that the map had forgotten, so `accept-loss` did not ask it | The command asks its seeds too. A node in neither list can't be asked |
 

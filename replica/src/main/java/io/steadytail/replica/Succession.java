@@ -90,8 +90,9 @@ record Succession(
   }
 
   /**
-   * Whether two members can no longer pledge. The newcomer is the first to give up, and goes by
-   * whole members only: one that has just started may have forgotten a pledge that was counted.
+   * Whether two members can no longer pledge. The newcomer is the first to give up. A member that
+   * has just started may have forgotten a pledge, so it counts only if the third says that it has
+   * not promoted.
    */
   boolean isPledgeVoid() {
     if (!own.pledged() || answers.values().stream().noneMatch(this::hasGoneOn)) {
@@ -100,10 +101,9 @@ record Succession(
     if (self != placement().newcomer()) {
       return allOthers(placement().holders(), this::hasGoneOn);
     }
-    return placement().members().stream()
-            .filter(
-                node -> !allOthers(List.of(node), answer -> answer.whole() && hasGoneOn(answer)))
-            .count()
+    boolean heardAll = allOthers(placement().members(), _ -> true);
+    Predicate<Moved> counts = answer -> (heardAll || answer.whole()) && hasGoneOn(answer);
+    return placement().members().stream().filter(node -> !allOthers(List.of(node), counts)).count()
         < 2;
   }
 

@@ -190,9 +190,14 @@ class WrongMapScenariosTest extends Scene {
   void membersThatWentOnAndRestartedFreeTheOthersOfTheirPledges() {
     Placement swap = swapInN();
     Gate apart = stop(PeerMessage.class).across(c, n);
+    Gate noSeal = separate(a, b);
     show(swap.promoted(), c, n);
     show(swap.aborted(), a, b);
     List.of(a, b).forEach(this::restart);
+    await(() -> a.hasStarted() && b.hasStarted());
+    pass(200);
+    assertThat(List.of(a, b)).noneMatch(node -> node.wholePartitions() == 1);
+    noSeal.lift();
     apart.lift();
     show(placement(), c, n);
 
