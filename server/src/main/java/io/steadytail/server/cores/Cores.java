@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * Gives each loop a core, and first call on it. That needs no privilege.
  *
- * <p>It applies only to a process with a loop for each core that it may use. With cores to spare,
- * or under a quota, Linux places the threads better than a fixed choice could.
+ * <p>Cores are dealt only in a process with a loop for each core that it may use. With cores to
+ * spare, or under a quota, Linux places the threads better than a fixed choice could.
  */
 public final class Cores {
   private final int[] numbers;
@@ -30,8 +30,8 @@ public final class Cores {
 
   /** Call it once the node serves. */
   public void favourLoops() {
-    if (numbers.length > 0) {
-      Thread.ofPlatform().name("priorities").daemon().start(new Priorities());
+    if (Epoll.isAvailable()) {
+      Thread.ofPlatform().name("priorities").daemon().start(new Priorities(numbers.length > 0));
     }
   }
 

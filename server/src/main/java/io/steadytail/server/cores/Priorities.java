@@ -21,7 +21,10 @@ final class Priorities implements Runnable {
   /** Pools end their idle threads, and start new ones. */
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
-  private static final List<Rule> RULES =
+  /** Where other programs may use the cores, a thread must keep its place among theirs. */
+  private static final List<Rule> ON_SHARED_CORES = List.of(new Rule("C2 Compiler", 10, 10));
+
+  private static final List<Rule> ON_OWN_CORES =
       List.of(
           new Rule("C2 Compiler", 10, 19),
           new Rule("C1 Compiler", 5, 10),
@@ -34,6 +37,12 @@ final class Priorities implements Runnable {
 
   /** How much nicer. At 10 a thread keeps a tenth of a saturated core, and at 5 a quarter. */
   private record Rule(String nameStart, int whileCold, int onceWarm) {}
+
+  private final List<Rule> rules;
+
+  Priorities(boolean ownCores) {
+    rules = ownCores ? ON_OWN_CORES : ON_SHARED_CORES;
+  }
 
   @Override
   public void run() {
@@ -59,7 +68,7 @@ final class Priorities implements Runnable {
     }
   }
 
-  private static void lower(Path thread, int ownNiceness, boolean warm) {
+  private void lower(Path thread, int ownNiceness, boolean warm) {
     String name;
     try {
       name = Files.readString(thread.resolve("comm"));
@@ -67,7 +76,7 @@ final class Priorities implements Runnable {
       return; // It has just ended.
     }
     int id = Integer.parseInt(thread.getFileName().toString());
-    for (Rule rule : RULES) {
+    for (Rule rule : rules) {
       if (name.startsWith(rule.nameStart())) {
         Threads.setNiceness(id, ownNiceness + (warm ? rule.onceWarm() : rule.whileCold()));
       }
