@@ -45,6 +45,15 @@ class WriteTest {
   }
 
   @Test
+  void anOrdinaryWaitForACommitIsNotAccountedFor() {
+    rig.voters().forEach(node -> node.syncNanos = () -> 6 * Rig.MILLI);
+    assertThat(rig.put("usual").account).isNull();
+
+    rig.voters().forEach(node -> node.syncNanos = () -> 20 * Rig.MILLI);
+    assertThat(rig.put("slow").account).containsPattern("took 20\\.\\d ms over a sync");
+  }
+
+  @Test
   void itOutranksTheFloorAndCarriesTheLowestEra() {
     rig.node(2).floor = 40_000_000;
     rig.node(1).stamp = new Stamp(1, 1, 2);

@@ -337,7 +337,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   private void accountIfSlow() {
     long now = context.loop.nowNanos();
-    if (now - startNanos >= SLOW_NANOS && !background && context.accounts.trySpend(now)) {
+    // Many writes wait that long for a commit, and would leave no budget for the reads.
+    long slowNanos = mayHaveApplied() ? 2 * SLOW_NANOS : SLOW_NANOS;
+    if (now - startNanos >= slowNanos && !background && context.accounts.trySpend(now)) {
       outcome.waited(Diagnosis.ofWait(current, oversleptNanos, now));
     }
   }
