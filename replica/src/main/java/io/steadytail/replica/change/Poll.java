@@ -2,6 +2,7 @@ package io.steadytail.replica.change;
 
 import io.steadytail.core.Loop;
 import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class Poll {
   private final Partition partition;
   private final Loop loop;
   private final Body.Step step;
+  private final Ballot reign;
   private final BiConsumer<Body.Vote, Body.Vote> carried;
   private final Runnable failed;
   private final Map<Integer, Body.Vote> votes = new LinkedHashMap<>();
@@ -44,6 +46,7 @@ final class Poll {
     this.partition = own.partition;
     this.loop = partition.shard.loop();
     this.step = step;
+    this.reign = own.reign();
     this.patienceNanos = patienceNanos;
     this.carried = carried;
     this.failed = failed;
@@ -80,6 +83,9 @@ final class Poll {
       refusals += send == sends ? 1 : 0;
       if (answer instanceof Body.Outbid outbid) {
         own.promises.see(outbid.number());
+        trouble();
+      } else if (!(step instanceof Body.Commit) && !reign.equals(own.reign())) {
+        // A member that has just returned moved the fence, and may be slow to say no as well.
         trouble();
       }
     }

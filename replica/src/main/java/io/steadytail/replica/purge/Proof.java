@@ -4,8 +4,8 @@ import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Standing;
-import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The case for one purge, made step by step from what peers show under one epoch and fence. It
@@ -79,7 +79,7 @@ final class Proof {
    * @param peers what all the others who vote last showed
    * @param pulled what they showed at the head of their logs, as far as it has pulled them
    */
-  void advance(List<Standing> peers, Collection<Standing> pulled) {
+  void advance(List<Standing> peers, Supplier<List<Standing>> pulled) {
     Eras own = partition.state.eras;
     if (stage == Stage.FLOOR && peers.stream().allMatch(peer -> peer.eras().floor() >= floor)) {
       // Peers' eras are inherited on first contact, so ours is the highest.
@@ -89,7 +89,8 @@ final class Proof {
     if (stage == Stage.ERA && own.clean() >= purgeEra && peers.stream().allMatch(this::isInEra)) {
       stage = Stage.PULL;
     }
-    if (stage == Stage.PULL && pulled.stream().filter(this::isInEra).count() == peers.size()) {
+    if (stage == Stage.PULL
+        && pulled.get().stream().filter(this::isInEra).count() == peers.size()) {
       head = partition.shard.store().replication().head().sequence();
       stage = Stage.SPREAD;
     }

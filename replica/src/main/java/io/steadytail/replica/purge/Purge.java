@@ -88,7 +88,7 @@ public final class Purge {
       partition.save();
       return;
     }
-    proof.advance(peers, confirmations(lastPulled));
+    proof.advance(peers, this::pulledInThisEpoch);
     if (proof.isRipe()) {
       ripe = proof;
       proof = null;
@@ -113,6 +113,12 @@ public final class Purge {
     return shard.peers().isRemoved(state.fence.out()) || shard.store().indexShare() >= indexShare;
   }
 
+  private List<Standing> pulledInThisEpoch() {
+    return confirmations(lastPulled).stream()
+        .filter(peer -> peer.placement().equals(state.placement))
+        .toList();
+  }
+
   /** What whole peers have shown under our own fence (R5), outside any move. */
   private List<Standing> confirmations(Map<Integer, Standing> standings) {
     List<Standing> peers = new ArrayList<>();
@@ -123,7 +129,6 @@ public final class Purge {
           && shown.whole()
           && shown.sealed() == state.sealed
           && shown.fence().equals(state.fence)
-          && shown.placement().equals(state.placement)
           && shard.store().replication().hasReached(shown.cursor().position())) {
         peers.add(shown);
       }
