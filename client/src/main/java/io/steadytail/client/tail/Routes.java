@@ -120,6 +120,7 @@ public final class Routes {
    */
   @SuppressWarnings("ReferenceEquality")
   private void adopt(ClusterMap latest, boolean membersChanged, List<?> before) {
+    List<Peer> gone = new ArrayList<>();
     for (Map.Entry<Long, Peer> entry : new TreeMap<>(peers).entrySet()) {
       Peer peer = entry.getValue();
       Member member = latest.member(peer.nodeId());
@@ -127,6 +128,7 @@ public final class Routes {
           || !isPresent(member)
           || !member.endpointOf(peer.endpoint.lane()).equals(peer.endpoint)) {
         peers.remove(entry.getKey());
+        gone.add(peer);
         // Later, because closing resumes operations, which need the new routes.
         loop.execute(peer::close);
       }
@@ -140,7 +142,8 @@ public final class Routes {
       // Operations start over on a stale route, and a growing cluster has many maps a second.
       if (route != null
           && (route.epoch() != latest.placements().get(partition).epoch()
-              || (membersChanged && !route.has(voters(latest, partition))))) {
+              || usesAny(route, gone)
+              || (membersChanged && route.size() < 3 && !route.has(voters(latest, partition))))) {
         route.stale = true;
         routes[partition] = null;
       }
@@ -148,6 +151,15 @@ public final class Routes {
     if (routes.length == 0) {
       routes = new Route[placements.size()];
     }
+  }
+
+  private static boolean usesAny(Route route, List<Peer> peers) {
+    for (int index = 0; index < route.size(); index++) {
+      if (peers.contains(route.voter(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Two members at one address can only be one process, which must not vote twice. */
