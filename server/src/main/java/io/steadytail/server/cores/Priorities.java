@@ -27,13 +27,13 @@ final class Priorities implements Runnable {
   private static final List<Rule> ON_OWN_CORES =
       List.of(
           new Rule("C2 Compiler", 10, 19),
-          new Rule("C1 Compiler", 5, 10),
+          new Rule("C1 Compiler", 5, 15),
           // A flood's garbage takes more than a tenth of a core, and the heap grows by what it
           // lacks.
           new Rule("ZWorker", 5, 5),
-          new Rule("HTTP", 5, 5),
-          new Rule("ForkJoinPool", 5, 5),
-          new Rule("control", 5, 5));
+          new Rule("HTTP", 5, 10),
+          new Rule("ForkJoinPool", 5, 10),
+          new Rule("control", 5, 10));
 
   /** How much nicer. At 10 a thread keeps a tenth of a saturated core, and at 5 a quarter. */
   private record Rule(String nameStart, int whileCold, int onceWarm) {}
