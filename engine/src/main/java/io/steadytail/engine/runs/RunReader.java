@@ -63,22 +63,32 @@ public final class RunReader {
   }
 
   private void read(SectorFile file, int sector) {
-    if (sector >= run.endSector() || (long) sector * Sectors.BYTES >= file.file().sizeBytes()) {
+    if (!hasBlockAt(file, sector)) {
       device.close(file.file());
       device.soon(() -> done.accept(sector >= run.endSector()));
       return;
     }
-
     int length = Math.min(run.blockSectors(), run.endSector() - sector) * Sectors.PAYLOAD;
-    file.from(sector)
-        .read(
-            0,
-            length,
-            pace,
-            span -> {
-              // The next read starts first, so that the disk and the loop overlap.
-              read(file, sector + run.blockSectors());
-              each.accept(new Block(span, length));
-            });
+    file.from(sector).read(0, length, pace, span -> take(file, sector, new Block(span, length)));
+  }
+
+  /** A read leaves for the disk only once its task has ended, so the block gets a later one. */
+  private void take(SectorFile file, int sector, Block block) {
+    int next = sector + run.blockSectors();
+    boolean more = hasBlockAt(file, next);
+    if (more) {
+      read(file, next);
+    }
+    device.soon(
+        () -> {
+          each.accept(block);
+          if (!more) {
+            read(file, next);
+          }
+        });
+  }
+
+  private boolean hasBlockAt(SectorFile file, int sector) {
+    return sector < run.endSector() && (long) sector * Sectors.BYTES < file.file().sizeBytes();
   }
 }
