@@ -14,27 +14,34 @@ import org.jspecify.annotations.Nullable;
 final class PendingPuts {
   private static final int USUAL_SLOTS = 1024;
 
+  /**
+   * For an array of 256 KiB the collector takes 32 MiB in one piece, and may grow the heap to get
+   * it. That stalls the loop just when a backlog has made the table large.
+   */
+  private static final int SLOTS_PER_ARRAY = 16_384;
+
   private final Map<Integer, Long> droppedUpTo = new HashMap<>();
-  private @Nullable Put[] slots = new Put[USUAL_SLOTS];
+  private @Nullable Put[][] slots = newSlots(USUAL_SLOTS);
+  private int slotCount = USUAL_SLOTS;
   private int size;
 
   @Nullable Put get(int partition, long hash, byte[] key) {
-    return slots[slotOf(partition, hash, key)];
+    return at(slotOf(partition, hash, key));
   }
 
   void add(Put put) {
     int slot = slotOf(put.partition(), put.hash(), put.item().key());
-    size += slots[slot] == null ? 1 : 0;
-    slots[slot] = put;
-    if (size > slots.length / 2) {
-      rebuild(2 * slots.length, _ -> true);
+    size += at(slot) == null ? 1 : 0;
+    set(slot, put);
+    if (size > slotCount / 2) {
+      rebuild(2 * slotCount, _ -> true);
     }
   }
 
   /** Says whether the put, now durable, still counts. */
   boolean settle(Put put) {
     int slot = slotOf(put.partition(), put.hash(), put.item().key());
-    Put newest = slots[slot];
+    Put newest = at(slot);
     if (newest != null && newest.sequence() == put.sequence()) {
       vacate(slot);
     }
@@ -44,7 +51,7 @@ final class PendingPuts {
   void drop(int partition, long upToSequence) {
     int before = size;
     if (before > 0) {
-      rebuild(slots.length, put -> put.partition() != partition);
+      rebuild(slotCount, put -> put.partition() != partition);
     }
     if (size < before) {
       droppedUpTo.put(partition, upToSequence);
@@ -53,9 +60,9 @@ final class PendingPuts {
 
   /** The key's slot, or the free one that it would take. */
   private int slotOf(int partition, long hash, byte[] key) {
-    int mask = slots.length - 1;
+    int mask = slotCount - 1;
     for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
-      Put put = slots[slot];
+      Put put = at(slot);
       if (put == null
           || (put.hash() == hash
               && put.partition() == partition
@@ -67,32 +74,48 @@ final class PendingPuts {
 
   /** Moves later puts back, so that no search stops at the hole. */
   private void vacate(int slot) {
-    int mask = slots.length - 1;
+    int mask = slotCount - 1;
     int hole = slot;
-    for (int at = (slot + 1) & mask; ; at = (at + 1) & mask) {
-      Put put = slots[at];
+    for (int next = (slot + 1) & mask; ; next = (next + 1) & mask) {
+      Put put = at(next);
       if (put == null) {
         break;
       }
-      if (((at - (int) put.hash()) & mask) >= ((at - hole) & mask)) {
-        slots[hole] = put;
-        hole = at;
+      if (((next - (int) put.hash()) & mask) >= ((next - hole) & mask)) {
+        set(hole, put);
+        hole = next;
       }
     }
-    slots[hole] = null;
-    if (--size == 0 && slots.length > USUAL_SLOTS) {
-      slots = new Put[USUAL_SLOTS];
+    set(hole, null);
+    if (--size == 0 && slotCount > USUAL_SLOTS) {
+      slots = newSlots(USUAL_SLOTS);
+      slotCount = USUAL_SLOTS;
     }
   }
 
-  private void rebuild(int slotCount, Predicate<Put> kept) {
-    @Nullable Put[] old = slots;
-    slots = new Put[slotCount];
+  private void rebuild(int newCount, Predicate<Put> kept) {
+    @Nullable Put[][] old = slots;
+    slots = newSlots(newCount);
+    slotCount = newCount;
     size = 0;
-    for (Put put : old) {
-      if (put != null && kept.test(put)) {
-        add(put);
+    for (@Nullable Put[] array : old) {
+      for (Put put : array) {
+        if (put != null && kept.test(put)) {
+          add(put);
+        }
       }
     }
+  }
+
+  private @Nullable Put at(int slot) {
+    return slots[slot / SLOTS_PER_ARRAY][slot % SLOTS_PER_ARRAY];
+  }
+
+  private void set(int slot, @Nullable Put put) {
+    slots[slot / SLOTS_PER_ARRAY][slot % SLOTS_PER_ARRAY] = put;
+  }
+
+  private static @Nullable Put[][] newSlots(int count) {
+    return new Put[Math.ceilDiv(count, SLOTS_PER_ARRAY)][Math.min(count, SLOTS_PER_ARRAY)];
   }
 }
