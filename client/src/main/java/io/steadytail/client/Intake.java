@@ -174,6 +174,8 @@ final class Intake {
     for (Call call : batch) {
       bytes += call.bytes();
       sum += call.key().length;
+      // Comparing their classes loads them.
+      sum += call.start().getClass() == call.outcome().getClass() ? 1 : 0;
     }
     touched = sum;
     waitingBytes.addAndGet(-bytes);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One link's unanswered calls, in a ring indexed by their consecutive ids. */
 final class OpenCalls {
   private static final int MOST_CALLS = 1 << 18;
+  private static final int TOUCHED_AT_ONCE = 16;
   private static final long ABANDONED_LIFE_NANOS = 1_000_000_000;
   private static final long LONGEST_LIFE_NANOS = 30_000_000_000L;
 
@@ -16,6 +17,11 @@ final class OpenCalls {
   private int open;
   private int untimed;
   private long sweptNanos;
+  private long touchedId;
+
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   OpenCalls(long firstId) {
     oldestId = firstId;
@@ -50,6 +56,9 @@ final class OpenCalls {
     if (Long.compareUnsigned(id - oldestId, nextId - oldestId) >= 0) {
       return null;
     }
+    if (Long.compareUnsigned(id - touchedId, TOUCHED_AT_ONCE) >= 0) {
+      touchFrom(id);
+    }
     Call call = ring[indexOf(id)];
     if (call != null) {
       ring[indexOf(id)] = null;
@@ -74,6 +83,23 @@ final class OpenCalls {
     if (now - sweptNanos > ABANDONED_LIFE_NANOS / 100 || now - sweptNanos < 0) {
       sweep(now);
     }
+  }
+
+  /** Replies come nearly in order, and short loops have their calls' misses in flight together. */
+  private void touchFrom(long id) {
+    touchedId = id;
+    int count = (int) Math.min(TOUCHED_AT_ONCE, nextId - id);
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      Call call = ring[indexOf(id + i)];
+      sum += call != null && call.open ? 1 : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      Call call = ring[indexOf(id + i)];
+      // Any question about its class loads the caller.
+      sum += call != null && call.caller != null && call.caller.getClass().isHidden() ? 1 : 0;
+    }
+    touched = sum;
   }
 
   private void count(Call call, int change) {
