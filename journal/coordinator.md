@@ -92,3 +92,8 @@ and a write sends its value again behind the copy that is still leaving. A growi
 
 A route now lasts until its epoch or its voters change (12d7015). A move still changes the epoch three times, and each change voids the acknowledgements so far. So a large write keeps waiting for the copies that are under way, and asks a replica
 that has answered only for its version. A vote shows only what is durable, so one at or above the write's version says all that an acknowledgement does.
+
+That was not all. Two `lifecycle` runs side by side on 8 cores, with seeds 15 and 21, failed 30 and 9 requests while growing before that change, and 23 and 7 after it, small ones included. The first nodes' loops had run for 33 s and waited for a core
+for 166, while the optimising compilers of 26 JVMs took 424 s. Only nodes with cores of their own had lowered that compiler. With all nodes doing so (bdc2928), the pair failed 0 and 3.
+
+Those three were large puts through Redis ports, which have 1.5 s. A large value takes dozens of turns of each loop on its way, so that it never holds one, and on a starved host that is too long. Nothing was changed for that.

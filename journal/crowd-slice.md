@@ -97,6 +97,21 @@ Three nodes under one load had their own flags. Cells are C2's CPU seconds until
 
 We had blamed the flags that keep rare branches compiled. They cost nothing. The work was in compiling the same large methods again inside each caller.
 
+## Other threads on a loop's core
+
+With a node dead nothing can be hedged, so the tail is the loops' own lateness. A trace of turns over 2 ms found the collector, the compilers, and the control and HTTP threads in them up to ten times as often as elsewhere.
+Nodes under one load swapped priorities every 6 s. Cells are the share of a loop's ticks that ran over 1, 2.1 and 3.1 ms late:
+
+| Niceness | Two survivors at 20,000 ops/s, 7,400 ticks | Three nodes at 27,000, 13,000 ticks |
+|---|---|---|
+| As it was | 1.57%, 0.54%, 0.27% | 2.99%, 1.02%, 0.52% |
+| Control and HTTP at 10, C1 at 15 (59f7f5d, chosen) | | 2.03%, 0.62%, 0.28% |
+| That, and the young collector at 10 | | 2.44%, 0.84%, 0.41% |
+| Control at 12, HTTP and C1 at 15, background I/O at 8 | 0.89%, 0.38%, 0.16% | |
+| That, and the collector at 12 | 0.65%, 0.15%, 0.07% | |
+
+The two trials disagree about the collector, and lowering it [has cost memory](jvm.md#the-heap-in-a-flood), so it stays at 5. The log can depend on background I/O, so that stays too.
+
 ## A crowd kept a stall going
 
 `ChoiceModel JOLT 256 0.9` has six loops that are 70% busy, two hot keys, and one stall of 100 ms. The clients never recovered from it. A trace showed two causes, both of which one dense client hides.
@@ -122,6 +137,24 @@ Two more ideas were tried in the model only, and dropped:
 |---|---|
 | The emptier the hedges' budget, the longer a read must wait to spend it | Under `HICCUPS` p99 fell from 6.5 to 5.5. Under `LOSS` it rose from 3.3 to 4.4, and a freeze found the reserve smaller |
 | Replies state the shard's rate, and versions go to the less busy replica | The busiest of six fell from 1.2 times the mean to under 1.1. But p99 was 2.3 to 5.4 by the constants, against 2.6, so nothing showed a gain |
+
+## Scenarios on a quarter Slice
+
+One run each at 20,000 ops/s, between d6e48df and bdc2928, with no wrong answer. One of three nodes is a harder loss than one of six, and a one-core node has twice the side threads for its core.
+
+| Scenario | Windows met | Its own conditions |
+|---|---|---|
+| `brownout` | 12 of 12 | Held: 1.046 value requests a read, hedges at 1.2% |
+| `storm` | 2 of 13, p99 up to 18 ms | Held: votes in 14 s, and moved 62 MiB for 64 missed. The earlier 1.6 times did not recur |
+| `rolling` | 2 of 14, up to 27 ms | Held: no failed request |
+| `overload`, 140,000 offered by nine cores | Waived | Held: 94,000 served a second, in order. But 2,500 writes a second ended uncertain |
+
+We had expected `overload` to collapse, since a refusal costs a node the same packet as an answer. It does not, as a backlog puts several of a client's requests in one datagram: an operation then costs 30 µs.
+The uncertain writes were not traced. Full sockets drop datagrams, which would do it.
+
+## The cipher
+
+With TLS it is 6% of a node, and three tenths of that is the key schedule, which is redone because one cipher serves all flows. A cipher for each flow would save under 2%, so it was left.
 
 ## A real client
 
