@@ -74,6 +74,9 @@ class SecureClusterIT {
       writer.put(bytes("map"), large);
       assertThat(reader.get(bytes("map"))).isEqualTo(large);
       assertThatThrownBy(() -> reader.delete(bytes("map"))).isInstanceOf(ForbiddenException.class);
+      assertThatThrownBy(() -> reader.increment(bytes("count"), 1))
+          .isInstanceOf(ForbiddenException.class);
+      assertThat(writer.increment(bytes("count"), 1)).isOne();
     }
   }
 

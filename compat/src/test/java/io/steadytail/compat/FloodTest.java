@@ -93,6 +93,41 @@ class FloodTest {
     }
   }
 
+  /** A value that a conditional write returns can't be dropped and read again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyFailToReplaceTheLargestValuesAndNoneReads(boolean viaGateway) throws Exception {
+    try (var redis = new RawConnection(cluster.port)) {
+      for (int i = 0; i < 20; i++) {
+        insist(redis, set("largest:" + i, LARGE.repeat(4)));
+      }
+    }
+    floodUnread(
+        viaGateway,
+        100,
+        first ->
+            IntStream.range(first, first + 100)
+                .mapToObj(i -> "SET largest:" + i % 20 + " v NX GET\r\n")
+                .collect(joining()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyRenewManyLargeValuesAndNoneReads(boolean viaGateway) throws Exception {
+    floodUnread(
+        viaGateway,
+        100,
+        first ->
+            IntStream.range(first, first + 100)
+                .mapToObj(
+                    i ->
+                        "GETEX large:"
+                            + i % LARGE_KEYS
+                            + (i % 2 == 0 ? " EX 9000" : " PERSIST")
+                            + "\r\n")
+                .collect(joining()));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void manyAskForOneLargeValueAndNoneReads(boolean viaGateway) throws Exception {
