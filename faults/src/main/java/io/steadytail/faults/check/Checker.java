@@ -3,6 +3,7 @@ package io.steadytail.faults.check;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.steadytail.faults.history.Call;
 import io.steadytail.faults.history.History;
 import io.steadytail.faults.history.Note;
 import io.steadytail.faults.history.Op;
@@ -34,7 +35,13 @@ public final class Checker {
     this.history = history;
     upgraded = notes(Note.Kind.UPGRADED).mapToLong(Note::time).max().orElse(0);
     Map<String, List<Op>> byKey = history.ops().stream().collect(groupingBy(Op::key));
-    keys = byKey.size();
+    Map<String, List<Call>> callsByKey = history.calls().stream().collect(groupingBy(Call::key));
+    keys = byKey.size() + callsByKey.size();
+    violations.addAll(
+        callsByKey.values().parallelStream()
+            .flatMap(
+                calls -> new CallSearch(calls, clocksRight, upgraded).firstViolation().stream())
+            .toList());
     violations.addAll(
         byKey.values().parallelStream()
             .flatMap(
@@ -82,10 +89,14 @@ public final class Checker {
   }
 
   private void checkNoFailure(Note change, long end) {
-    List<Op> failed =
-        history.ops().stream()
-            .filter(op -> op.outcome().isFailure())
-            .filter(op -> op.start() >= change.time() && op.end() <= end)
+    List<?> failed =
+        Stream.concat(
+                history.ops().stream()
+                    .filter(op -> op.outcome().isFailure())
+                    .filter(op -> op.start() >= change.time() && op.end() <= end),
+                history.calls().stream()
+                    .filter(call -> call.outcome().isFailure())
+                    .filter(call -> call.start() >= change.time() && call.end() <= end))
             .toList();
     if (!failed.isEmpty()) {
       violations.add(
@@ -98,7 +109,7 @@ public final class Checker {
 
   /** Prints what the record holds, and each promise's verdict. */
   public void report(PrintStream out) {
-    out.printf("%,d operations on %,d keys%n", history.ops().size(), keys);
+    out.printf("%,d operations on %,d keys%n", history.ops().size() + history.calls().size(), keys);
     out.println("Outcomes: " + count(history.ops().stream(), op -> op.kind() + " " + op.outcome()));
     out.println("Succeeded via: " + count(history.ops().stream().filter(Op::ok), Op::via));
     out.println(
@@ -106,6 +117,11 @@ public final class Checker {
             + count(
                 history.ops().stream().filter(op -> op.key().contains("/large")),
                 op -> op.kind() + " " + op.outcome()));
+    List<Call> conditional = history.calls().stream().filter(call -> !call.isPlain()).toList();
+    out.printf(
+        "%,d conditional writes: %s%n",
+        conditional.size(), count(conditional.stream(), call -> call.outcome().name()));
+    out.println("Those succeeded via: " + count(conditional.stream().filter(Call::ok), Call::via));
     out.println("Faults: " + count(notes(Note.Kind.FAULT), note -> note.text().split(" ", 2)[0]));
     out.println("Failed writes that were settled and then read: " + settledFailures);
     out.println("Planned changes: " + notes(Note.Kind.PLANNED).count());

@@ -1,12 +1,19 @@
 package io.steadytail.faults.check;
 
+import io.steadytail.faults.history.Call;
 import io.steadytail.faults.history.Op;
 
-/** When a put's value may expire. The replicas' clocks decide, so both bounds have some slack. */
-final class Lifetime {
+/** When a value may expire. The replicas' clocks decide, so both bounds have some slack. */
+record Lifetime(long earliestEnd, long latestEnd) {
   private static final long SLACK_NANOS = 250_000_000;
 
-  private Lifetime() {}
+  /** A call of unknown outcome may start its life at any later time. */
+  static Lifetime of(Call call, long ttlMillis) {
+    long nanos = ttlMillis * 1_000_000;
+    return new Lifetime(
+        call.start() + nanos - SLACK_NANOS,
+        call.ok() ? call.end() + nanos + SLACK_NANOS : Long.MAX_VALUE);
+  }
 
   static long earliestEnd(Op put) {
     return put.ttlMillis() == 0

@@ -7,6 +7,7 @@ public enum Promise {
   WRITES_SURVIVE("A read returns the last acknowledged write, or a newer one"),
   DELETES_STAY("Deleted and expired keys never reappear"),
   LINEARIZABLE("Operations on one key are linearizable"),
+  CONDITIONAL("Conditional writes are linearizable too, and none applies twice, or if refused"),
   SETTLED("An acknowledged write stands against those that had failed before it"),
   PLANNED_CHANGES("Planned changes fail no request"),
   SHEDS_IN_ORDER("No node was seen to refuse before it shed hedges and background work"),

@@ -24,13 +24,21 @@ public final class Recorder implements AutoCloseable {
     return System.nanoTime() - origin;
   }
 
-  public synchronized void add(Op op) {
-    if (op.ok()) {
+  public void add(Op op) {
+    add(op.outcome(), op.toString());
+  }
+
+  public void add(Call call) {
+    add(call.outcome(), call.toString());
+  }
+
+  private synchronized void add(Op.Outcome outcome, String line) {
+    if (outcome == Op.Outcome.OK) {
       succeeded++;
-    } else if (op.outcome().isFailure()) {
+    } else if (outcome.isFailure()) {
       failed++;
     }
-    write(op.toString());
+    write(line);
   }
 
   public synchronized void note(Note.Kind kind, String text) {

@@ -30,8 +30,10 @@ public final class Bursts {
   private final Sender sender;
   private final Routes routes;
   private final Workload workload;
+  private final Calls calls;
 
-  Bursts(Recorder recorder, Sender sender, Routes routes, Workload workload) {
+  Bursts(Recorder recorder, Sender sender, Routes routes, Workload workload, Calls calls) {
+    this.calls = calls;
     this.recorder = recorder;
     this.sender = sender;
     this.routes = routes;
@@ -107,6 +109,25 @@ public final class Bursts {
                     () -> List.of(workload.stampede(ThreadLocalRandom.current())),
                     () -> recorder.now() < end,
                     Duration.ofMillis(1)));
+      }
+    }
+  }
+
+  /** For a while, many callers of every kind append to one key, and some race on another. */
+  public void contend(Duration length) {
+    long end = recorder.now() + length.toNanos();
+    try (var callers = Executors.newCachedThreadPool()) {
+      IntStream.range(0, STAMPEDE).forEach(i -> callers.execute(() -> contend(i, end)));
+    }
+  }
+
+  private void contend(int caller, long end) {
+    var random = ThreadLocalRandom.current();
+    try (Route route = routes.everyKind(caller)) {
+      while (recorder.now() < end) {
+        boolean ok =
+            caller < 6 ? calls.takeTurn(route, true, random) : calls.appendToLog(route, random);
+        LockSupport.parkNanos(ok ? random.nextLong(SECOND / 200) : SECOND / 20);
       }
     }
   }

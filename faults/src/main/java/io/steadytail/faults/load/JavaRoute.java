@@ -41,6 +41,9 @@ record JavaRoute(SteadytailClient client, boolean async) implements Route {
   private Answer send(Request request) {
     List<byte[]> keys = IntStream.range(0, request.keys().size()).mapToObj(request::key).toList();
     try {
+      if (request.isCall()) {
+        return Answer.replied(new JavaCalls(client, request).send(async));
+      }
       return Answer.ok(
           switch (request.kind()) {
             case GET -> numbers(request, get(keys));
@@ -99,7 +102,7 @@ record JavaRoute(SteadytailClient client, boolean async) implements Route {
     return List.of();
   }
 
-  private static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+  static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {
@@ -107,7 +110,7 @@ record JavaRoute(SteadytailClient client, boolean async) implements Route {
     }
   }
 
-  private static void overwrite(byte @Nullable [] array) {
+  static void overwrite(byte @Nullable [] array) {
     if (array != null) {
       Arrays.fill(array, (byte) SPOILT);
     }

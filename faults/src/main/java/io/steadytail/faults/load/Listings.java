@@ -12,13 +12,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Records scans and backups as reads that last from the listing's start to its end. */
-record Listings(Recorder recorder, Workload workload) {
+record Listings(Recorder recorder, Workload workload, Calls calls) {
   private static final int BACKUP_HEADER_BYTES = 32;
 
   /**
@@ -55,16 +57,24 @@ record Listings(Recorder recorder, Workload workload) {
   /** Each key in a backup has a value that it held at some time during the run. */
   void backup(Path file, long start) throws IOException {
     Map<String, Long> saved = new HashMap<>();
+    Set<String> unsaved = new HashSet<>(calls.allKeys());
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       in.skipNBytes(BACKUP_HEADER_BYTES);
       for (int keyBytes = in.readShort(); keyBytes >= 0; keyBytes = in.readShort()) {
         int valueBytes = in.readInt();
         in.skipNBytes(Long.BYTES); // The expiry.
         String key = new String(in.readNBytes(keyBytes), UTF_8);
-        saved.put(key, Values.numberOf(key, in.readNBytes(valueBytes)));
+        byte[] value = in.readNBytes(valueBytes);
+        if (calls.owns(key)) {
+          unsaved.remove(key);
+          calls.recordSaved(key, value, start);
+        } else {
+          saved.put(key, Values.numberOf(key, value));
+        }
         in.skipNBytes(Integer.BYTES); // The check.
       }
     }
+    unsaved.forEach(key -> calls.recordSaved(key, null, start));
     workload.allKeys().forEach(key -> saved.putIfAbsent(key, Op.ABSENT));
     saved.forEach((key, value) -> read(key, value, start, "backup"));
   }

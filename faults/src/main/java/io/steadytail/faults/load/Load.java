@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -18,27 +19,32 @@ public final class Load implements AutoCloseable {
   private static final int CLIENTS = 72;
   private static final int OWN_CLIENTS = 12;
   private static final int SHARD_CLIENTS = 12;
+  private static final int CALLERS = 12;
+  private static final int TURNS_PER_CALL = 4;
   static final int LARGE_CLIENTS = 6;
   private static final int TURNS_PER_LARGE_TURN = 200;
   private static final long SECOND = 1_000_000_000;
   private static final long LAST_READING_PATIENCE = 120 * SECOND;
 
   private final Recorder recorder;
-  private final Workload workload =
-      new Workload(Long.toString(Instant.now().getEpochSecond(), 36) + "/", CLIENTS);
+  private final String prefix = Long.toString(Instant.now().getEpochSecond(), 36) + "/";
+  private final Workload workload = new Workload(prefix, CLIENTS);
+  private final Calls calls;
   private final Routes routes;
   private final Listings listings;
   private final List<Thread> threads = new ArrayList<>();
   private final Sender sender;
   private volatile boolean running = true;
   private volatile boolean paused;
+  private volatile boolean nodesUpgraded;
 
   /** Starts at once. Each client has one request in flight, so {@code rate} is an upper limit. */
   public Load(Recorder recorder, Routes routes, int rate, long seed) {
     this.recorder = recorder;
     this.routes = routes;
     sender = new Sender(recorder);
-    listings = new Listings(recorder, workload);
+    calls = new Calls(recorder, sender, prefix);
+    listings = new Listings(recorder, workload, calls);
     var seeds = new SplittableRandom(seed);
     for (int i = 0; i < CLIENTS; i++) {
       int client = i;
@@ -55,6 +61,11 @@ public final class Load implements AutoCloseable {
       SplittableRandom random = seeds.split();
       long gap = SECOND * LARGE_CLIENTS * TURNS_PER_LARGE_TURN / rate;
       start(() -> work(route, () -> workload.large(route.speaksRedis(), random), random, gap));
+    }
+    for (int i = 0; i < CALLERS; i++) {
+      Route route = routes.everyKind(i);
+      SplittableRandom random = seeds.split();
+      start(() -> call(route, random, SECOND * CALLERS * TURNS_PER_CALL / rate));
     }
     start(this::scan);
   }
@@ -80,6 +91,23 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  /** All callers send on the same ticks, so that they collide. */
+  private void call(Route route, SplittableRandom random, long tickNanos) {
+    try (route) {
+      while (running) {
+        boolean conditional =
+            routes.hasJavaClients() || (nodesUpgraded && !route.name().equals("gateway"));
+        boolean ok = !paused && calls.takeTurn(route, conditional, random);
+        LockSupport.parkNanos(ok ? tickNanos - recorder.now() % tickNanos : SECOND / 20);
+      }
+    }
+  }
+
+  /** No node of an older build runs any more, so their ports are sent conditional writes. */
+  public void noteNodesUpgraded() {
+    nodesUpgraded = true;
+  }
+
   private void scan() {
     while (running && !routes.hasJavaClients()) {
       LockSupport.parkNanos(SECOND / 10);
@@ -98,7 +126,7 @@ public final class Load implements AutoCloseable {
   }
 
   public Bursts bursts() {
-    return new Bursts(recorder, sender, routes, workload);
+    return new Bursts(recorder, sender, routes, workload, calls);
   }
 
   /** Records the contents of a backup that began at {@code start} and has just ended. */
@@ -117,16 +145,28 @@ public final class Load implements AutoCloseable {
     Route route = routes.forLargeValues(0);
     List<String> keys = workload.allKeys();
     for (List<String> batch : keys.stream().gather(Gatherers.windowFixed(25)).toList()) {
-      long deadline = recorder.now() + LAST_READING_PATIENCE;
-      while (!sender.send(route, List.of(Request.get(batch)))) {
-        if (recorder.now() > deadline) {
-          recorder.note(Note.Kind.BROKEN, "can't read the keys from " + batch.getFirst());
-          return;
-        }
-        Thread.sleep(100);
+      if (!insist(() -> sender.send(route, List.of(Request.get(batch))), batch.getFirst())) {
+        return;
       }
     }
-    recorder.note(Note.Kind.END, "read all " + keys.size() + " keys");
+    for (String key : calls.allKeys()) {
+      if (!insist(() -> calls.read(route, key), key)) {
+        return;
+      }
+    }
+    recorder.note(Note.Kind.END, "read all " + (keys.size() + calls.allKeys().size()) + " keys");
+  }
+
+  private boolean insist(BooleanSupplier read, String firstKey) throws InterruptedException {
+    long deadline = recorder.now() + LAST_READING_PATIENCE;
+    while (!read.getAsBoolean()) {
+      if (recorder.now() > deadline) {
+        recorder.note(Note.Kind.BROKEN, "can't read the keys from " + firstKey);
+        return false;
+      }
+      Thread.sleep(100);
+    }
+    return true;
   }
 
   @Override

@@ -61,14 +61,21 @@ final class RedisRoute implements Route {
       Connection open = connect();
       ifBroken = Outcome.UNANSWERED;
       requests.forEach(request -> write(open, request));
-      List<Object> replies = open.getMany(requests.size());
-      return IntStream.range(0, requests.size())
-          .mapToObj(i -> answer(requests.get(i), replies.get(i)))
+      return requests.stream()
+          .map(request -> answer(request, verdict(open.getMany(RedisCalls.replyCount(request)))))
           .toList();
     } catch (JedisConnectionException e) {
       close();
       return Collections.nCopies(requests.size(), Answer.failed(ifBroken, e));
     }
+  }
+
+  /** The last reply, unless it only says that a transaction had an earlier error. */
+  private static @Nullable Object verdict(List<Object> replies) {
+    return replies.getLast() instanceof JedisDataException last
+            && String.valueOf(last.getMessage()).startsWith("EXECABORT")
+        ? replies.stream().filter(JedisDataException.class::isInstance).findFirst().orElseThrow()
+        : replies.getLast();
   }
 
   /** Empty if the node can't be reached, or has no map yet. */
@@ -121,6 +128,10 @@ final class RedisRoute implements Route {
   }
 
   private static void write(Connection connection, Request request) {
+    if (request.isCall()) {
+      RedisCalls.write(connection, request);
+      return;
+    }
     List<byte[]> arguments = new ArrayList<>();
     for (int i = 0; i < request.keys().size(); i++) {
       arguments.add(request.key(i));
@@ -152,6 +163,9 @@ final class RedisRoute implements Route {
         case "UNCERTAIN" -> Answer.failed(Outcome.UNCERTAIN, error);
         default -> throw new IllegalStateException("an undocumented reply to " + request, error);
       };
+    }
+    if (request.isCall()) {
+      return Answer.replied(RedisCalls.replies(request, reply));
     }
     if (request.kind() != Kind.GET) {
       return Answer.ok(List.of());

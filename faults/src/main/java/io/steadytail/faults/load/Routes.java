@@ -87,6 +87,15 @@ public final class Routes implements AutoCloseable {
     return redis(number % 3 - 1);
   }
 
+  /** By turns both shared Java clients, one of its own, and each way of Redis. */
+  Route everyKind(int number) {
+    return switch (number % 6) {
+      case 0, 1 -> java(number);
+      case 2 -> own();
+      default -> redis(number);
+    };
+  }
+
   /** Asynchronous calls on one loop, which gathers them when they are many. */
   Route gathering() {
     return new JavaRoute(client(), true);

@@ -52,16 +52,19 @@ final class Sender {
                 request.ttlMillis(),
                 route.name()));
       }
-      if (ok) {
-        recorder.noteSuccessSentAt(start);
-      }
-      boolean failed = answer.outcome().isFailure();
-      if (failed && nextErrorNote.get() < start) {
-        nextErrorNote.set(recorder.now() + ERROR_NOTE_GAP_NANOS);
-        recorder.note(Note.Kind.INFO, "a failure via " + route.name() + ": " + answer.error());
-      }
-      allOk &= !failed;
+      noteOutcome(route, answer, start);
+      allOk &= !answer.outcome().isFailure();
     }
     return allOk;
+  }
+
+  void noteOutcome(Route route, Answer answer, long start) {
+    if (answer.outcome() == Op.Outcome.OK) {
+      recorder.noteSuccessSentAt(start);
+    }
+    if (answer.outcome().isFailure() && nextErrorNote.get() < start) {
+      nextErrorNote.set(recorder.now() + ERROR_NOTE_GAP_NANOS);
+      recorder.note(Note.Kind.INFO, "a failure via " + route.name() + ": " + answer.error());
+    }
   }
 }

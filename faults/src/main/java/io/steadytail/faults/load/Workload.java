@@ -264,7 +264,7 @@ final class Workload {
   }
 
   /** Some values outlive the run, to show an expiry that a wrong clock brings forward. */
-  private static long timeToLive(RandomGenerator random) {
+  static long timeToLive(RandomGenerator random) {
     return switch (random.nextInt(4)) {
       case 0 -> random.nextLong(1, 100);
       case 1 -> random.nextLong(100, 3_000);

@@ -59,6 +59,10 @@ public enum Fault {
   REBUILD,
   /** So many writers of one key that its puts are shared, with another fault meanwhile. */
   STAMPEDE,
+  /** Many conditional writers of one key, while nodes freeze briefly, and another fault. */
+  CONTEND,
+  /** A node stops in good order, and starts with a saved cache whose keys have since changed. */
+  OLD_CACHE,
   /** Hundreds of Java clients, each on its own, with another fault meanwhile. */
   SWARM,
   /** One node's file system is frozen for a long time, and another node restarts meanwhile. */

@@ -92,6 +92,8 @@ public final class Nemesis {
       case LAG -> outages.lag(load);
       case RUSH -> burst(fault, load.bursts()::rush);
       case STAMPEDE -> burst(fault, load.bursts()::stampede);
+      case CONTEND -> contend();
+      case OLD_CACHE -> new OldCaches(outages, load.bursts()).run();
       case SLOW -> badDisks.slow();
       case REBUILD -> badDisks.rebuildTinyValues();
       case FAILING -> badDisks.fail();
@@ -260,6 +262,14 @@ public final class Nemesis {
     outages.stutter(cluster.members());
     perhapsAnOutage();
     bulk.join();
+  }
+
+  private void contend() throws IOException, InterruptedException {
+    recorder.note(Note.Kind.FAULT, "CONTEND");
+    Thread burst = Thread.startVirtualThread(() -> load.bursts().contend(Duration.ofSeconds(15)));
+    outages.stutter(cluster.members());
+    perhapsAnOutage();
+    burst.join();
   }
 
   private void burst(Fault fault, Consumer<Duration> traffic)

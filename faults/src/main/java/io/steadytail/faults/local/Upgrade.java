@@ -38,6 +38,7 @@ public record Upgrade(
     recorder.note(Note.Kind.FAULT, "UPGRADE");
     operator.stop(cluster.members(), false);
     recorder.note(Note.Kind.UPGRADED, "no node of the older build runs");
+    load.noteNodesUpgraded();
     cluster.useBuild(Shell.HOME);
     operator.start(cluster.members());
     operator.awaitHealthy();

@@ -1,0 +1,83 @@
+package io.steadytail.faults.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.faults.history.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.Protocol.Command;
+
+/** A call's steps as Redis commands. Several make a transaction. */
+final class RedisCalls {
+  private RedisCalls() {}
+
+  static int replyCount(Request request) {
+    return request.steps().size() > 1 ? request.steps().size() + 2 : 1;
+  }
+
+  static void write(Connection connection, Request request) {
+    if (request.steps().size() > 1) {
+      connection.sendCommand(Command.MULTI);
+    }
+    request.steps().forEach(step -> write(connection, request.keys().getFirst(), step));
+    if (request.steps().size() > 1) {
+      connection.sendCommand(Command.EXEC);
+    }
+  }
+
+  private static void write(Connection connection, String key, Step step) {
+    String life = step.ttlMillis() == 0 ? "" : " PX life";
+    String form =
+        switch (step.verb()) {
+          case GET, DEL, GETDEL, PERSIST -> step.verb() + " key";
+          case SET -> "SET key value" + life;
+          case SET_NX -> "SET key value NX" + life;
+          case SET_XX -> "SET key value XX" + life;
+          case SET_XX_KEEPTTL -> "SET key value XX KEEPTTL";
+          case SET_IFEQ -> "SET key value IFEQ expected" + life;
+          case SET_GET -> "SET key value GET" + life;
+          case DELIFEQ -> "DELIFEQ key expected";
+          case APPEND, INCRBY -> step.verb() + " key value";
+          case EXPIRE -> "PEXPIRE key life";
+          case EXPIRE_NX -> "PEXPIRE key life NX";
+          case GETEX -> "GETEX key" + life;
+        };
+    List<byte[]> words = new ArrayList<>();
+    for (String word : form.split(" ", -1)) {
+      words.add(
+          switch (word) {
+            case "key" -> key.getBytes(UTF_8);
+            case "value" -> Texts.of(key).bytes(step.value());
+            case "expected" -> Texts.of(key).bytes(step.expected());
+            case "life" -> Long.toString(step.ttlMillis()).getBytes(UTF_8);
+            default -> word.getBytes(UTF_8);
+          });
+    }
+    byte[] name = words.removeFirst();
+    connection.sendCommand(() -> name, words.toArray(byte[][]::new));
+  }
+
+  static List<String> replies(Request request, @Nullable Object last) {
+    Texts texts = Texts.of(request.keys().getFirst());
+    List<Step> steps = request.steps();
+    return IntStream.range(0, steps.size())
+        .mapToObj(
+            i -> reply(steps.get(i), last instanceof List<?> each ? each.get(i) : last, texts))
+        .toList();
+  }
+
+  private static String reply(Step step, @Nullable Object reply, Texts texts) {
+    if (reply instanceof Exception error) {
+      throw new IllegalStateException("an undocumented reply to " + step, error);
+    }
+    return switch (step.verb().shows()) {
+      case NOTHING -> Texts.whether(reply != null);
+      case WHETHER_DONE -> Texts.whether(reply != null && !reply.equals(0L));
+      case VALUE_FOUND -> texts.text((byte[]) reply);
+      case NEW_LENGTH, SUM -> reply instanceof Long number ? texts.length(number) : Step.GARBLED;
+    };
+  }
+}
