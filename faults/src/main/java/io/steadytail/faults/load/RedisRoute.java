@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisSocketFactory;
@@ -106,9 +105,8 @@ final class RedisRoute implements Route {
 
   private Socket openSocket() {
     Socket socket = new DefaultJedisSocketFactory(HostAndPort.from(address)).createSocket();
-    SSLSocketFactory tls = signIn.sockets();
     try {
-      return tls == null ? socket : tls.createSocket(socket, null, socket.getPort(), true);
+      return signIn.secure(socket);
     } catch (IOException e) {
       throw new JedisConnectionException(e);
     }

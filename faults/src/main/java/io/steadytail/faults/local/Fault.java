@@ -63,6 +63,8 @@ public enum Fault {
   CONTEND,
   /** A node stops in good order, and starts with a saved cache whose keys have since changed. */
   OLD_CACHE,
+  /** With TLS, the password, the certificates and their authority change. */
+  ROTATE,
   /** Hundreds of Java clients, each on its own, with another fault meanwhile. */
   SWARM,
   /** One node's file system is frozen for a long time, and another node restarts meanwhile. */

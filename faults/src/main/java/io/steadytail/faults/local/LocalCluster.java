@@ -21,7 +21,7 @@ public final class LocalCluster implements AutoCloseable {
   static final int ZONES = 3;
   private static final int GATEWAY_OFFSET = 299;
   private static final String SHARD_PORT_STEP = "shard-port-step";
-  private static final String USER = "ops";
+  static final String USER = "ops";
 
   private final Path dir;
   private final int firstPort;
@@ -171,6 +171,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public int shardPortStep() {
     return Integer.parseInt(settings.getOrDefault(SHARD_PORT_STEP, "0"));
+  }
+
+  boolean isSecured() {
+    return tls;
   }
 
   public SignIn signIn() throws IOException {

@@ -94,6 +94,7 @@ public final class Nemesis {
       case STAMPEDE -> burst(fault, load.bursts()::stampede);
       case CONTEND -> contend();
       case OLD_CACHE -> new OldCaches(outages, load.bursts()).run();
+      case ROTATE -> rotate();
       case SLOW -> badDisks.slow();
       case REBUILD -> badDisks.rebuildTinyValues();
       case FAILING -> badDisks.fail();
@@ -270,6 +271,12 @@ public final class Nemesis {
     outages.stutter(cluster.members());
     perhapsAnOutage();
     burst.join();
+  }
+
+  private void rotate() throws IOException, InterruptedException {
+    if (cluster.isSecured()) {
+      new Rotation(cluster, outages).run(this::perhapsAnOutage);
+    }
   }
 
   private void burst(Fault fault, Consumer<Duration> traffic)
