@@ -9,9 +9,9 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.testkit.SimLoop;
-import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,7 +29,7 @@ public final class Operator {
   private final SimLoop loop;
   private final Network network;
   private final List<SimNode> condemned = new ArrayList<>();
-  private final List<SimNetwork.Filter> lastingCuts = new ArrayList<>();
+  private final Set<SimNode> cutOff = new HashSet<>();
   private int openCommands;
   private int openRemovals;
 
@@ -64,7 +64,8 @@ public final class Operator {
    */
   private CompletableFuture<ClusterMap> doAsTold(SimNode node, String name, Throwable failure) {
     String told = AdminClient.reason(failure);
-    if (told.contains("add one first")
+    if (cluster.mayHaveForgotten()
+        && told.contains("add one first")
         && cluster.members().stream().allMatch(SimNode::hasStarted)) {
       cluster.history().note("operator: starts " + cluster.addNode());
     } else if (cluster.mayHaveForgotten() && told.contains("no node named")) {
@@ -104,14 +105,16 @@ public final class Operator {
     }
   }
 
-  /** A cut that outlasts the faults, unless a loss must be accepted. */
-  public void mendBeforeAnyLoss(SimNetwork.Filter cut) {
-    lastingCuts.add(cut);
+  /** Notes whether commands can't reach a node, which may outlast the faults. */
+  public void setCutOff(SimNode node, boolean isCutOff) {
+    var _ = isCutOff ? cutOff.add(node) : cutOff.remove(node);
   }
 
-  /** The command names the nodes that don't answer, so that their copies can be used. */
+  boolean reaches(SimNode node) {
+    return !cutOff.contains(node);
+  }
+
   public void acceptLoss(List<SimNode> nodes) {
-    lastingCuts.forEach(cluster.network()::removeFilter);
     insist(
         "accept-loss " + nodes,
         () -> admin().acceptLoss(nodes.stream().map(this::nameOf).toList()));

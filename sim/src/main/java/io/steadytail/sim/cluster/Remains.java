@@ -16,7 +16,8 @@ import java.util.Objects;
 /**
  * What the running nodes, members or not, held of one partition when an operator accepted its loss,
  * and so what must be there afterwards (R11): the newest value of every key, unless a good copy
- * shows that it may be a deleted one. Then it must be gone.
+ * shows that it may be a deleted one. Then it must be gone. A node that is no member and that the
+ * command can't reach is named as unheard, and need not be used.
  */
 final class Remains {
   private final SimCluster cluster;
@@ -55,7 +56,8 @@ final class Remains {
             anyGood && entry.version().counter() <= floor && copies(clean, entry).isEmpty();
         if (mayBeDeleted) {
           dropped.add(entry);
-        } else if (copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))
+        } else if ((holders.contains(node) || cluster.operator().reaches(node))
+            && copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))
             && running.stream().noneMatch(holder -> hasOpenRecord(holder, entry))) {
           kept.add(entry);
           if (!holders.contains(node) && copies(holders, entry).isEmpty()) {

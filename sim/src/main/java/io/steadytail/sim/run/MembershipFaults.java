@@ -68,12 +68,13 @@ final class MembershipFaults {
       chaos.note("removal of a live node", node);
       SimNetwork.Filter exile = controlCut(node);
       cluster.network().addFilter(exile);
-      cluster.operator().mendBeforeAnyLoss(exile);
+      cluster.operator().setCutOff(node, true);
       chaos.repeat(
           1000,
           () -> {
             if (node.isRetired() && dice.oneIn(4)) {
               cluster.network().removeFilter(exile);
+              cluster.operator().setCutOff(node, false);
             }
           });
     }
