@@ -18,14 +18,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts the folders that released versions left behind when all three nodes were killed: format 1
- * from 01d2cac (0.1.0), and format 2 from fa83151. Their maps fix their ports.
+ * from 01d2cac (0.1.0), format 2 from fa83151, and format 3 from b245f88. Their maps fix their
+ * ports.
  */
 class ReleasedDataTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @CsvSource({"format-1, 10280", "format-2, 10290"})
-  void aReleasedClusterStartsWholeAndRebuildsANode(String release, int port) throws Exception {
+  @CsvSource({"format-1, 10280, 0", "format-2, 10290, 0", "format-3, 27650, 41"})
+  void aReleasedClusterStartsWholeAndRebuildsANode(String release, int port, long rides)
+      throws Exception {
     unpack(Path.of("releases", release + ".zip"));
     try (var cluster = new TestCluster(dir)) {
       cluster.run("up").succeeded();
@@ -33,17 +35,17 @@ class ReleasedDataTest {
       assertThat(cluster.run("status", "--json").succeeded())
           .as("the Raft log was resumed, and not rebuilt")
           .containsPattern("\"mapVersion\" ?: 1,");
-      checkContents(port);
+      checkContents(port, rides);
 
       cluster.run("down").succeeded();
       Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));
       cluster.run("up").succeeded();
       cluster.awaitHealthy();
-      checkContents(port);
+      checkContents(port, rides);
     }
   }
 
-  private static void checkContents(int port) {
+  private static void checkContents(int port, long rides) {
     var settings = ClientSettings.of(TestCluster.HOST + ":" + port);
     try (var client = SteadytailClient.connect(settings.withTimeout(Duration.ofSeconds(30)))) {
       for (int i = 0; i < 200; i++) {
@@ -53,6 +55,11 @@ class ReleasedDataTest {
       assertThat(client.get(bytes("large"))).isEqualTo(bytes("0123456789".repeat(20_000)));
       assertThat(client.lookUp(bytes("expires")).expiresAtMillis()).isEqualTo(4_102_444_800_000L);
       client.put(bytes("rider:1"), bytes("fare 1"));
+      if (rides > 0) {
+        // A conditional write left this key a record and a step.
+        assertThat(client.increment(bytes("rides"), 1)).isEqualTo(rides + 1);
+        assertThat(client.increment(bytes("rides"), -1)).isEqualTo(rides);
+      }
     }
   }
 
