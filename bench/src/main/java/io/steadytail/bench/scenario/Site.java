@@ -96,6 +96,9 @@ final class Site implements AutoCloseable {
         cleaning = poller == null || options.form == Form.CI || turnLogOver(poller);
         target.divert(null);
       }
+      if (poller != null && options.form != Form.CI) {
+        awaitRepair(poller);
+      }
     }
     setCaps(1);
     return cleaning;
@@ -120,6 +123,23 @@ final class Site implements AutoCloseable {
             ? plan.cacheMib()
             : Math.max(8, (long) (nodeBytes / 4 / Conclusion.MIB));
     return Map.of("cache", cacheMib + "MiB", "experiments", "true");
+  }
+
+  /**
+   * The slowest replica drops many of the filling's writes. Their repair would count as a
+   * scenario's own work, and as bytes moved for an outage that did not cause them.
+   */
+  private void awaitRepair(Poller poller) throws IOException, InterruptedException {
+    double fetched = poller.poll(-1000, Map.of()).sum(Stat.REPAIR_BYTES);
+    for (int round = 0; round < 60; round++) {
+      Thread.sleep(2000);
+      double before = fetched;
+      fetched = poller.poll(-1000, Map.of()).sum(Stat.REPAIR_BYTES);
+      if (fetched == before) {
+        return;
+      }
+      rig.requireAlive();
+    }
   }
 
   /** Overwrites at full speed until every node has cleaned a tenth as much as it holds. */
