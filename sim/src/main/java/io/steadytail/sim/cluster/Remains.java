@@ -1,12 +1,19 @@
 package io.steadytail.sim.cluster;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Records;
+import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Wire;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.Violation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -57,9 +64,9 @@ final class Remains {
         if (mayBeDeleted) {
           dropped.add(entry);
         } else if ((holders.contains(node) || cluster.operator().reaches(node))
-            && copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))
-            && running.stream().noneMatch(holder -> hasOpenRecord(holder, entry))) {
+            && copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))) {
           kept.add(entry);
+          running.forEach(holder -> spareIfProposedToEnd(holder, entry));
           if (!holders.contains(node) && copies(holders, entry).isEmpty()) {
             cluster.coverage().count("accept-loss: values that no member had");
           }
@@ -90,9 +97,29 @@ final class Remains {
     return other.version().isAtLeast(entry.version()) && (other.isTombstone() || other.hasExpiry());
   }
 
-  /** An uncertain conditional write may then still delete the key, or make it expire. */
-  private boolean hasOpenRecord(SimNode node, Entry entry) {
-    return HeldRecords.isOpen(node.storeOf(partition).get(Records.of(partition), entry.key()));
+  /** An uncertain conditional write may yet delete the key, or make it expire. */
+  private void spareIfProposedToEnd(SimNode node, Entry entry) {
+    Store store = node.storeOf(partition);
+    if (HeldRecords.isOpen(store.get(Records.of(partition), entry.key()))) {
+      store.readValue(
+          Records.of(partition),
+          entry.key(),
+          Work.SCRUB,
+          cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
+          record -> {
+            if (record != null && mayEnd(proposedBy(entry.key(), record), entry)) {
+              kept.remove(entry);
+            }
+          });
+    }
+  }
+
+  /** By the layout in {@code docs/conditional-writes.md}. */
+  private static Entry proposedBy(byte[] key, byte[] record) {
+    ByteBuf in = Unpooled.wrappedBuffer(record).skipBytes(1);
+    Version proposed = Wire.readVersion(in);
+    Wire.readVersion(in);
+    return new Entry(key, proposed, in.readLong(), in.readInt());
   }
 
   private static Violation violation(String what, Entry entry) {
