@@ -45,6 +45,8 @@ a failed plain write, and the guarantees say so.
 - **The check of an accepted loss** took a value for lost that an uncertain conditional write, still in an open record, rightly deleted afterwards. It now spares a key whose open record proposes a delete or an expiry.
 - **A record takes a place in the index,** so with a full index a conditional write of a stored key hung until its timeout. The proposer now declines it at once.
 - **After an upgrade** no key could be created conditionally for two eras, over two minutes, in a partition that had ever purged. That one purge now skips the eras' least length: on three real nodes, upgraded from ba88fb7, `SETNX` stopped failing 7 s after they served.
+- **Receipts first kept no value over 256 bytes,** since every round writes them again. The guess was that repeats are rare. With slow replicas and 1 KB values, the fault checker saw one conditional write in 200
+  end uncertain, and a `GETDEL` then lost its value. Memory at the proposer would not do, as a rival may finish its round. Receipts now keep the newest values, within a budget.
 - **Scenarios that could not fail.** 300 seeds found only 14 of the first 38 breaks, and three were missed by the scenarios too. Two scripts crashed a client to stop its retries, which also dropped the
   repeat that they meant to deliver. Another waited less time than a blocked fetch takes to time out, so nothing was purged either way. Each break now fails a scenario, but for one that seeds find.
 

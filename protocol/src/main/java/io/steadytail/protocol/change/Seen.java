@@ -34,6 +34,17 @@ public record Seen(Content content, long nowMillis, boolean asRead, byte @Nullab
         : new Seen(content.withValue(null), nowMillis, asRead, digestOf(value));
   }
 
+  /** The same, but a value stays if its digest would not give these commands' answers. */
+  public Seen forReceiptOf(List<Command> commands) {
+    return commands.stream().allMatch(Seen::atMostCompares) ? forReceipt() : this;
+  }
+
+  /** The size of a value that {@link #forReceipt} would leave out, or zero. */
+  public int largeBytes() {
+    byte[] value = content.value();
+    return value == null || value.length <= RECEIPT_VALUE_BYTES ? 0 : value.length;
+  }
+
   public Seen withValue(byte[] value) {
     return new Seen(content.withValue(value), nowMillis, asRead, digest);
   }

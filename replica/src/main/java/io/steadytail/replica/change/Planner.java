@@ -103,6 +103,7 @@ final class Planner {
     Batch batch = new Batch(base.version(), found, earlier.copy());
     List<Optional<Seen>> answers = opening.batch().stream().map(batch::apply).toList();
     batch.receipts.trim(mostReceipts, batch.result);
+    batch.receipts.shedValues(batch.result, nowMillis);
     Item result =
         new Item(
             opening.key(), batch.result, batch.content.expiresAtMillis(), batch.content.value());
@@ -158,7 +159,9 @@ final class Planner {
       Invariant.check(!isTooLarge(next), "commands keep a value within the limit");
       boolean isMark = !changed && content.exists() && base.equals(request.mark());
       Seen seen = Seen.of(request.commands(), content, nowMillis, isMark);
-      receipts.add(request.coordinator(), new Receipt(request.number(), result, seen.forReceipt()));
+      receipts.add(
+          request.coordinator(),
+          new Receipt(request.number(), result, seen.forReceiptOf(request.commands())));
       changed |= !next.equals(content);
       content = next;
       return Optional.of(seen);

@@ -1,6 +1,7 @@
 package io.steadytail.replica.change;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
 import io.steadytail.protocol.change.Seen;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * result is at or below {@code forgotten}. Its mark is always below its result.
  */
 final class Receipts {
+  /** Receipts are written again with every round, so earlier rounds' values get little room. */
+  private static final int EARLIER_VALUE_BYTES = 256 << 10;
+
+  /** Longer than requests usually wait. A wrong clock costs only room, or an uncertain answer. */
+  private static final long VALUE_MILLIS = 10_000;
+
   /** Oldest first. */
   private final SequencedMap<Long, Receipt> byCoordinator = new LinkedHashMap<>();
 
@@ -41,6 +48,23 @@ final class Receipts {
     while (byCoordinator.size() > most
         && !byCoordinator.firstEntry().getValue().result().isAtLeast(result)) {
       forgotten = byCoordinator.pollFirstEntry().getValue().result();
+    }
+  }
+
+  /** Keeps the newest large values that repeats may need, and only a digest of the others. */
+  void shedValues(Version result, long nowMillis) {
+    long keptBytes = 0;
+    for (var each : byCoordinator.reversed().entrySet()) {
+      Receipt receipt = each.getValue();
+      Seen seen = receipt.seen();
+      int room =
+          receipt.result().equals(result) ? Limits.MAX_CHANGED_VALUE_BYTES : EARLIER_VALUE_BYTES;
+      if ((keptBytes == 0 || keptBytes + seen.largeBytes() <= room)
+          && nowMillis - seen.nowMillis() < VALUE_MILLIS) {
+        keptBytes += seen.largeBytes();
+      } else if (seen.largeBytes() > 0) {
+        each.setValue(new Receipt(receipt.number(), receipt.result(), seen.forReceipt()));
+      }
     }
   }
 

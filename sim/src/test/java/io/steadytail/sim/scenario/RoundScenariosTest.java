@@ -192,6 +192,20 @@ class RoundScenariosTest extends RoundScene {
     assertEveryPairReads(first + suffix.length);
   }
 
+  @Scenario
+  void aRepeatGetsTheLargeValueThatItsRequestTook() {
+    putBytes();
+    stopRepair();
+    Write take = hold(b, _ -> new Command.Delete(null, true));
+    String large = saved(client.put(KEY, 1000, Expiry.NEVER, PATIENT, NOTHING)).value();
+    Gate lost = stop(Reply.Changed.class).to(take.client());
+    take.release();
+    lost.awaitCatch().lift();
+    append(a);
+
+    assertThat(saved(take.operation()).found().value()).hasSize(lengthOf(large));
+  }
+
   @Scenario("model: no_mark")
   void aRepeatWhoseReceiptWasDroppedIsRefused() {
     stopRepair();
