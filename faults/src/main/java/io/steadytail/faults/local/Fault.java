@@ -65,6 +65,12 @@ public enum Fault {
   OLD_CACHE,
   /** With TLS, the password, the certificates and their authority change. */
   ROTATE,
+  /**
+   * Some or all nodes die, and lose what they had not synced. It may strike again as they start.
+   */
+  POWER_CUT,
+  /** All traffic shares one slow link with a long queue, and another fault strikes meanwhile. */
+  NARROW,
   /** Hundreds of Java clients, each on its own, with another fault meanwhile. */
   SWARM,
   /** One node's file system is frozen for a long time, and another node restarts meanwhile. */
@@ -99,8 +105,8 @@ public enum Fault {
 
   public Optional<Need> need() {
     return switch (this) {
-      case CUT, MISROUTE, STRAY, MANGLE, BLOCK -> Optional.of(Need.NETWORK);
-      case HUNG, FULL, ALL_FULL -> Optional.of(Need.DISKS);
+      case CUT, MISROUTE, STRAY, MANGLE, BLOCK, NARROW -> Optional.of(Need.NETWORK);
+      case HUNG, FULL, ALL_FULL, POWER_CUT -> Optional.of(Need.DISKS);
       case CLOCKS -> Optional.of(Need.CLOCKS);
       default -> Optional.empty();
     };

@@ -3,6 +3,7 @@ package io.steadytail.faults.local;
 import io.steadytail.faults.history.Note;
 import io.steadytail.faults.history.Recorder;
 import io.steadytail.faults.load.Load;
+import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,7 +93,9 @@ public final class Nemesis {
       case LAG -> outages.lag(load);
       case RUSH -> burst(fault, load.bursts()::rush);
       case STAMPEDE -> burst(fault, load.bursts()::stampede);
-      case CONTEND -> contend();
+      case CONTEND -> contend(this::perhapsAnOutage);
+      case POWER_CUT -> cutPower();
+      case NARROW -> narrow();
       case OLD_CACHE -> new OldCaches(outages, load.bursts()).run();
       case ROTATE -> rotate();
       case SLOW -> badDisks.slow();
@@ -265,12 +268,31 @@ public final class Nemesis {
     bulk.join();
   }
 
-  private void contend() throws IOException, InterruptedException {
+  private void contend(Operator.Step outage) throws IOException, InterruptedException {
     recorder.note(Note.Kind.FAULT, "CONTEND");
     Thread burst = Thread.startVirtualThread(() -> load.bursts().contend(Duration.ofSeconds(15)));
     outages.stutter(cluster.members());
-    perhapsAnOutage();
+    outage.run();
     burst.join();
+  }
+
+  private void cutPower() throws IOException, InterruptedException {
+    contend(outages::cutPower);
+    if (random.nextBoolean()) {
+      outages.pause(10_000);
+      outages.cutPower();
+    }
+  }
+
+  private void narrow() throws IOException, InterruptedException {
+    int megabits = random.nextInt(20, 200);
+    recorder.note(Note.Kind.FAULT, "NARROW to " + megabits + " Mbit/s");
+    Shell.callLine("tc qdisc add dev lo root handle 1: htb default 2 r2q 1000");
+    Shell.callLine("tc class add dev lo parent 1: classid 1:2 htb rate " + megabits + "mbit");
+    Shell.callLine("tc qdisc add dev lo parent 1:2 pfifo limit 1000");
+    contend(this::perhapsAnOutage);
+    outages.pause(10_000);
+    Shell.callLine("tc qdisc del dev lo root");
   }
 
   private void rotate() throws IOException, InterruptedException {

@@ -42,6 +42,20 @@ record Outages(LocalCluster cluster, Operator operator, Recorder recorder, Rando
     operator.start(servers);
   }
 
+  void cutPower() throws IOException, InterruptedException {
+    List<Server> nodes =
+        random.nextInt(3) > 0 ? cluster.members() : shuffled().subList(0, random.nextInt(1, 3));
+    recorder.note(Note.Kind.FAULT, "POWER_CUT " + nodes);
+    operator.stop(nodes, true);
+    for (Server node : nodes) {
+      new OwnDisk(node).cutPower();
+    }
+    for (Server node : nodes) {
+      new OwnDisk(node).attach();
+    }
+    operator.start(nodes);
+  }
+
   void freeze() throws IOException, InterruptedException {
     List<Server> servers =
         random.nextInt(6) == 0

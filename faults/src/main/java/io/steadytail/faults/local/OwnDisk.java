@@ -10,6 +10,15 @@ import java.time.Duration;
 record OwnDisk(Server node) {
   private static final String SIZE = "8G";
 
+  /** EXT4_IOC_SHUTDOWN with no flush. It refuses whatever is not the root of a loop device. */
+  private static final String SHUT_DOWN =
+      """
+      open(my $root, '<', $ARGV[0]) or die $!;
+      my ($device, $inode) = stat $root;
+      (($device >> 8) & 0xfff) == 7 && $inode == 2 or die 'not the root of a loop device';
+      ioctl($root, 0x8004587d, my $flags = pack('L', 2)) or die $!;
+      """;
+
   Path root() {
     return node.file("disk");
   }
@@ -17,7 +26,18 @@ record OwnDisk(Server node) {
   void mount() throws IOException, InterruptedException {
     String image = node.file("image").toString();
     Shell.call("mkfs.ext4", "-q", "-m0", "-N20000", "-Jsize=16", image, SIZE);
-    Shell.call("mount", "-oloop,discard", image, Files.createDirectory(root()).toString());
+    Files.createDirectory(root());
+    attach();
+  }
+
+  void attach() throws IOException, InterruptedException {
+    Shell.call("mount", "-oloop,discard", node.file("image").toString(), root().toString());
+  }
+
+  /** Drops what the kernel has not yet written to the device, until the next {@link #attach}. */
+  void cutPower() throws IOException, InterruptedException {
+    Shell.call("perl", "-e", SHUT_DOWN, root().toString());
+    Shell.call("umount", root().toString());
   }
 
   /** Takes every free byte, which ext4 leaves with the file although the call fails. */
