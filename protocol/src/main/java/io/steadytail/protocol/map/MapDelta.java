@@ -24,6 +24,10 @@ public record MapDelta(
   public static final long NOTHING = 0;
 
   public static MapDelta between(@Nullable ClusterMap old, ClusterMap map) {
+    if (old != null && !map.members().keySet().containsAll(old.members().keySet())) {
+      // A rebuilt map may have forgotten a member, and only a whole map can say so.
+      return between(null, map);
+    }
     List<Member> members =
         map.members().values().stream()
             .filter(member -> old == null || !member.equals(old.member(member.id())))
