@@ -58,3 +58,6 @@ a failed plain write, and the guarantees say so.
 | One key, 256 Java clients | 7,197 a second, each counted once | The same run, with the generator's two cores 96% busy |
 | One key, 256 Redis connections to one node | 17,352 a second, each counted once | `redis-benchmark -c 256 -n 100000 incr hot`, three nodes on 12 cores of a busy machine |
 | What a plain read costs a replica | No more time, and the same 145 or 297 bytes of garbage | `ServingCost` before and after df525d0, three runs each. A read of a key that has not expired tests one more bit |
+
+Whether 7f0ef57, which stops a round from waiting for a member that is starting, cures the 50 ms is not known. The one repeat of that run, at 11936da, lost 2 to 4.6 of its 8 cores
+to steal, and missed every target for speed, plain reads' too. Every increment still counted once.
