@@ -73,4 +73,4 @@ A load is all inserts, and appending was what the old index did best. About 3.4 
 growing the tables 12% (each slot is copied about eight times), prefetching 10% and decoding 5%.
 
 577a147 took 20 to 27 s. Raw addresses, appending in place of inserting when a table grows, prefetching in the loader and a quicker search for a free page together gave the figures above.
-Not tried: a count of keys for each partition in the manifest, so that a table starts at its size; and taking the page faults on another thread.
+Starting each table at its size, and taking the page faults on another thread, [came later](dense-cost.md#a-restart).

@@ -114,4 +114,4 @@ maximum from inside the node, which knows its shards, would bring back the stall
 
 At 42765c5 a profile near capacity caught a shard's loop growing the heap, in stalls of 12 to 112 ms. One cure would be to collect earlier, so that pages already touched are in hand for a burst.
 With `-XX:SoftMaxHeapSize=380m` under a heap of 480, three one-core nodes at 130,000 ops/s collected 28 to 39 times, against 20 to 27. But the collector's log showed no growth either way, so the
-run could not show a gain, and the flag stays as it was. The stall has not been looked for on four-core nodes since.
+run could not show a gain, and the flag stays as it was. The cause [turned out to be](dense-cost.md#the-heap-that-grew) a large array.
