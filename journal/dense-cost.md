@@ -72,7 +72,7 @@ A dense run once failed 27,000 operations, and the roofline saw failures with th
   40,000 writes a second refused 2,251, though the replicas kept up. Held writes now go in order (428e01c), and none fails.
 - **"This client's loop is saturated" is true.** A loop serves 100,000 to 200,000 calls a second, depending on the host. Past that, calls are refused by design. It needs more loops.
 
-Short of that, a node's core was full for 75 to 150 ms at a time, 1 to 2% of the time. In seven of the eight spells a young collection was running. With 1 MiB alive one still takes about 70 ms at its low priority,
+Short of that, a node's core was full for 75 to 150 ms at a time, 1 to 2% of the time. In six of the eight spells a young collection was running. With 1 MiB alive one still takes about 70 ms at its low priority,
 so what remains is its fixed cost, and only less garbage would make it rarer.
 
 ## A restart
