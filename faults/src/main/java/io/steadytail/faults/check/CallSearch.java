@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class CallSearch {
   private static final int SHOWN = 25;
 
+  /** Met by an appended key that lacks its last read. The key then fails, unjudged. */
+  private static final int MOST_STATES = 1_000_000;
+
   private record Event(long time, boolean ends, int call) {}
 
   /** What the key holds, and which of the running successful calls have been placed. */
@@ -54,6 +57,7 @@ final class CallSearch {
   private final boolean growsUntilRead;
   private final BitSet running = new BitSet();
   private final BitSet unknown = new BitSet();
+  private boolean gaveUp;
   private List<State> states =
       List.of(new State(new Position(Cell.ABSENT, new BitSet()), new BitSet()));
 
@@ -98,7 +102,7 @@ final class CallSearch {
                       .toList();
               return new Violation(
                   Promise.CONDITIONAL,
-                  "no order has a place for " + stuck,
+                  (gaveUp ? "the search gave up at " : "no order has a place for ") + stuck,
                   before.subList(Math.max(0, before.size() - SHOWN), before.size()));
             });
   }
@@ -129,7 +133,8 @@ final class CallSearch {
     var seen = new Frontier();
     var survivors = new Frontier();
     var queue = new ArrayDeque<>(states);
-    while (!queue.isEmpty()) {
+    for (int tried = 0; !queue.isEmpty() && !gaveUp; tried++) {
+      gaveUp = tried + queue.size() > MOST_STATES;
       State state = placeLookers(queue.remove());
       Position position = state.position();
       if (!seen.add(state)) {
@@ -149,7 +154,7 @@ final class CallSearch {
           .forEach(call -> Optional.ofNullable(place(state, call)).ifPresent(queue::add));
     }
     running.clear(ending);
-    states = survivors.states();
+    states = gaveUp ? List.of() : survivors.states();
   }
 
   private State placeLookers(State first) {
