@@ -163,3 +163,19 @@ where **half of the old cost is 46 and 124.** Even with turns 1 ms apart the pro
 
 A blocking call at 5,000 ops/s had 133 µs in a profile: 42 to send, of which half wakes the nodes; 39 to park and wake the caller; 19 for the loop's sleep and receiving; and 33 for the rest.
 A caller that read the socket itself could save the wake-up and the loop's sleep, about a quarter, but only while no other call waits. It was not built.
+
+`bench client --cores 0-7 --cores-per-node 1 --generator-cores 5 --calls async,platform --seconds 6 --warm-up 8`, three runs in turn on one 8-core VM. Net µs an operation:
+
+| Calls | ops/s | 0dce02a | 59f7f5d |
+|---|---|---|---|
+| Asynchronous | 5,000 | 108, 90, 97 | 112, 91, 99 |
+| | 500 | 276, 225, 269 | 269, 206, 217 |
+| Platform threads | 5,000 | 123, 121, 134 | 139, 139, 131 |
+| | 500 | 265, 368, 395 | 293, 309, 304 |
+
+The aim is missed, and blocking calls at 5,000 ops/s still cost up to 14% more than in the release.
+
+## The dense client
+
+Three one-core nodes at 70,000 ops/s, after 45 s, three runs in turn on another such VM. Server + client µs an operation were 37.6 + 20.0, 35.6 + 18.8 and 36.5 + 18.7 at 0dce02a, and 31.2 + 22.1, 28.3 + 20.1 and 28.7 + 19.8 at 59f7f5d.
+The sum fell by 7 to 12%, mostly through other work on the nodes. The client's own part is 6 to 10% higher, which was not traced.
