@@ -69,7 +69,7 @@ Four failures were the simulator's own.
 
 ## Sweeps once seeds could fork the map
 
-Each sweep had new seeds. None gave a wrong answer.
+Each sweep had new seeds. None gave a wrong answer within the fault model.
 
 | Commit | Plain seeds failed | With membership | What failed |
 |---|---|---|---|
@@ -79,8 +79,13 @@ Each sweep had new seeds. None gave a wrong answer.
 | a782a6e | 0 of 101,200 | 3 of 101,200 | A removed node with a rival map; two wipes that the loss budget took for one; `accept-loss` during a fork |
 | bf9a1a7 | 0 of 101,200 | 3 of 101,200 | A move whose members were all removed (5b62949), and the two below |
 | d86f0e0 | 0 of 46,000 | 1 of 46,000 | Seed 8600214: after old control folders, `node remove` is refused for ever, since it would leave two nodes. See below |
+| b32af83 | | 3 of 80,000 | Below |
+| e917838 | | 1 of 90,000 | Below |
+| 7b91629, with the change of 4571cfb | 0 of 102,000 | 0 of 102,000 | |
+| e938c25 | | 1 of 102,000 | Below |
+| aad1bdd | | 0 of 102,000 | |
 
-The rate stayed at 3 in 100,000 while each was mended, so more are to be expected.
+A clean sweep has twice been followed by one that found something new, so about 1 in 100,000 is still to be expected.
 The one revival of a deleted key in this work, [after a pair's purge](purging-as-a-pair.md), was found by reading and by no seed.
 
 | Membership seed | Cause | Cure |
@@ -92,9 +97,10 @@ The one revival of a deleted key in this work, [after a pair's purge](purging-as
 | 32236315 at b32af83 | The leaver counted C's pledge, and promoted the newcomer unheard. C was then rolled back, forgot its pledge, and went on with A. The newcomer took those two for an abort and gave up its copy, so one bad disk needed an operator. No write was lost, since C could not fence past the leaver | The newcomer needs two whole members, or answers from all three. My first cure had only the former, and hung 0.2% of seeds: members can't become whole past a pledged leaver. A pledge that is still in flight across a whole rollback can yet cost an operator; no seed has reached that |
 | 32226570 at b32af83 | A node held a false placement that it could never act on, and so ignored the map's members, which needed it to fence. The canvass had brought this in | It gives way to any placement with its own map's members |
 | 42103972 at e917838 | The last copy was on a node that the map had forgotten, so `accept-loss` did not ask it | The command asks its seeds too. A node in neither list can't be asked |
+| 82204083 at e938c25 | A rebuild missed a join. A delta can't drop a member, so followers made a second map of that version | Such a map is sent whole |
 
-Four more kinds were the simulator's own. Its check of `accept-loss` counted the copy of a removed node that was cut off for good, so the operator now mends that cut first
-(0.2% of seeds at 2bd2a7c). It judged a lone survivor's disk by a standing from before the damage (22203550). And its operator went by the map of a node that was given up
+Four more kinds were the simulator's own. Its check of `accept-loss` counted the copy of a removed node that was cut off for good, which the command names as unheard
+(0.2% of seeds at 2bd2a7c). Mending the cut first hid that case altogether, so the check now leaves out just that copy. It judged a lone survivor's disk by a standing from before the damage (22203550). And its operator went by the map of a node that was given up
 (32226577), or overlooked one that lingered (22100235).
 
 Seed 5583125 at a782a6e lost a key to `accept-loss` during a fork, with all three disks bad. It now [pulls from removed and former members](accept-loss.md#copies-outside-the-members).
