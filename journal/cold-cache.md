@@ -43,8 +43,27 @@ should matter where traffic is too light to fill a cache in three minutes, but i
 
 `pause` and `storm` failed no read at ee5bd17, in one run each. `storm` had failed none before either.
 
-## Not tried
+## Saving the cache at a stop
 
-- `lost`, and a whole Slice.
-- Keeping a second copy warm. With uniform keys it would take room from the first, one for one.
-- Saving the list of cached keys at a stop. It would bring back the hot keys of skewed traffic, which the newest-first order finds only if they are also written.
+The wait is why a rolling restart took twice as long as the baseline's. On a quarter of a Slice a node was whole 27 s after its start, and then filled its cache for 42 s more. It wants a third of the live values, from a log that is
+half garbage, so it read 750 MB for a cache of 244.
+
+| Option | Verdict |
+|---|---|
+| Read the log faster | The floor allows 28 MB/s at most. Faster would hit the cap while the node serves |
+| Call the node ready once most reads hit | Ten lines, and Zipf traffic gets there in seconds. But one hot key would hide a cold cache, and uniform keys gain nothing. What matters is misses against the disk's limit, which is often unknown |
+| Save the list of cached keys | One disk operation a value, to read them back |
+| **Save the values** | Built (101bb0e): `SavedCache`. It costs a write of the cache at the stop, 8 s for a Slice node at its cap, and ten at most |
+
+On that quarter of a Slice the cache was then full 3 s after the node was whole. The builds also took turns, once each, on a busy 32-core machine: `rolling --form short --time-scale 0.5` with three one-core nodes,
+600,000 keys and 10,000 ops/s. No run is quiet, and the baseline's first step shows how much that matters.
+
+| Build | The first two steps, with 5 s of rest each |
+|---|---|
+| The baseline, which does not wait for its cache | 52 s, 27 s |
+| A refill from the log (ba88fb7) | 55 s, 58 s |
+| The saved cache | 36 s, 32 s |
+
+On the 8-core VM steps still took 70 to 87 s, while its host was at its slowest (a calm p99 of 65 ms). Half of that was the stop, the JVM's start and loading the index on one core.
+
+[Replacing a node](replacing-a-node.md) has `lost`, and why neither a second warm copy nor catch-up in log order was built. A whole Slice has not run with uniform keys.

@@ -8,9 +8,9 @@ measuring, which took several tries.
 |---|---|
 | A throttle on background work | Yes. Without one, 5,000 to 93,000 reads fail in a run |
 | Adapting it, against a fixed rate | Yes. 16 MiB/s did not drain a debt, and 32 MiB/s ran into the cap during a catch-up |
-| The learned model, against feedback alone | No. On real nodes feedback alone did as well in all three pairs of runs |
+| The learned model, against feedback alone | Yes, in [a long copy near the cap](#with-a-crowd). In easier runs feedback alone did as well |
 | Choosing replicas by latency | Yes in `pause`, where fixed order about triples the p99 |
-| Hedges | No. A client without them had the same tail, to within the noise |
+| Hedges | Yes, [with a crowd](#with-a-crowd). One dense client had the same tail without them |
 | The hedge budget | Only with uniform keys, and only in counts: 6.8% of reads hedged against 0.03% |
 
 ## The rig: half a Slice on an 8-core virtual machine
@@ -29,6 +29,34 @@ then falls on both. It understates a control that works through the nodes' cache
 
 The nodes' controls are ranked by the share of foreground disk reads that took over 17 ms, from the nodes' own histograms. A cap does that
 to thousands of reads, and a busy host hardly ever.
+
+## With a crowd
+
+Two controls had earned nothing. Neither tied this time.
+
+**The learned model.** `lost` with uniform keys on [disks of 3,000 operations a second](replacing-a-node.md), at 335bef8. Earlier runs had left background work at its floors, which fitted under the cap. Here the floor for repair is the whole disk, and only the model knows to cut it.
+
+| While copying | Feedback and model | Feedback alone |
+|---|---|---|
+| Clients' disk reads over 17 ms | 0.48% | 9.0% |
+| Refusals by the nodes (no read failed) | 411 | 13,235 |
+| Usual p99 | 7 to 13 ms | 45 to 200 ms |
+| Three copies in | 127 s | 130 s |
+
+That is one pair, and the host slowed during the second. The first minute is the cleaner comparison: at the same 2,200 to 2,300 reads a second for clients, one node had about 22 stalled reads a second against 106.
+A later default run, with the cores 97% busy, stalled 5.2%. So the model stays, on evidence that is real but thin.
+
+**The client's controls.** `pause` with `--versus`, on three one-core nodes at 8,000 ops/s, on a machine that ran other work. One run each, as p99 / p999 in ms over alternate seconds.
+
+| Switch | With it | Default |
+|---|---|---|
+| `hedging=off` | 14.2 / 67 | 7.1 / 15 |
+| `choice=fixed` | 12.5 / 18 | 5.7 / 11 |
+
+The likely reason for the first is that a dense client learns of a freeze from its first few requests, while each of 256 quiet ones must find out for itself.
+
+**One detector.** Six classes told lasting trouble from a hiccup, each with its own counters. They now share `Spell` (c5dbcc5). Two had been leaky counts and are now a run of signs with a memory.
+The tests of shedding passed unchanged.
 
 ## Making `overload` overload something
 

@@ -88,5 +88,14 @@ and the generator passed its limit, so those runs show overload rather than the 
 | | 15,000 | 0dce02a | 0 of 16 | 7.7 to 163 | none | 186 + 152 µs |
 | | | a782a6e | 0 of 32 | 12 to 54 | none | 182 + 154 µs |
 
-Halving the load freed far less than half of the CPU, since an operation cost much more. Two results are worse than the baseline's, and neither was traced: `storm` moved 1.6 times what the node had missed,
-against a limit of 1.3, and `rolling` took twice as long.
+Halving the load freed far less than half of the CPU, since an operation cost much more. Two results are worse than the baseline's: `storm` moved 1.6 times what the node had missed,
+against a limit of 1.3, and `rolling` took twice as long. The second was [the cache's refill](cold-cache.md#saving-the-cache-at-a-stop).
+
+### The bytes that `storm` moved
+
+Two more runs moved 0.97 times, one of them at a782a6e. I suspected lost datagrams, and starved the returning node's core: 45 MiB for 27, with a vote after 32 s, just as above. But its socket had dropped nothing, and it got every live write.
+Its counters from before the kill had the cause. The filling runs at the pace of the two quicker replicas, and this one had dropped 121,922 writes. Being whole, it fetched them at the routine floor, about 500 a second, and was killed with
+some 17,000 to go. Which node falls behind is chance. The original run's counters were not kept, so that it had the same cause is an inference.
+
+That is a fault of the product too: after a burst, writes stayed on two disks for minutes. A whole replica that keeps fetching for 2 s now gets a catch-up's floor, unless the node is busy (c783f1c). In a later run one that had dropped 553,139 fetched
+2,300 to 4,400 a second. It still had not finished when `peak` killed it, and moved 64 MiB for 24. So a scenario now starts only once the filling is repaired (0101389).

@@ -99,7 +99,7 @@ two VMs (half a Slice, short forms, 86686ba). Each figure is one run.
 
 No read failed, and the two can't be told apart. The model did find the cap: most nodes of the `storm` runs had learned 9,800 to 10,100 reads a second. Our reading, not traced, is
 that background work runs at its floors in these runs, and a ceiling then has little to decide. The model stays for the case that the modelled disks show, a long copy above
-the floor. On real nodes its worth is unproven.
+the floor. On real nodes it was [shown later](controls.md#with-a-crowd).
 
 ### What missed at first
 
