@@ -37,6 +37,7 @@ against 19.1, and 32.1 before, at 2,500 puts a second) and would double the wait
 What I had missed: the Redis protocol answers in order, so a read's reply waits behind a write's, and a 4 ms commit would be in the read tail. Those writes now
 ask for 1 ms, and keep it for their whole shard. They also lose the old rule that ended a small batch at a block, so by arithmetic a shard with 5,000 such
 writes a second pads about 40% where it padded under 10%. That was not measured. The rule went because it made some writes wait two intervals, and different ones on each replica.
+Since then, [only writes that reads do queue behind](redis-cost.md) ask for it.
 
 ## Each change alone
 

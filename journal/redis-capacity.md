@@ -295,4 +295,4 @@ Past its limit the port does not degrade gently: on a large machine that was sho
 | Moving connections off the top key's loop | Up to a tenth of that loop. A connection can move only while it is idle |
 | Compiling without the steady-code flags | About a tenth of a node's user time, in one noisy comparison. They [protect the tail when a peer fails](replica-away.md) |
 
-[The gateway](gateway.md) has a journal of its own.
+[The gateway](gateway.md) has a journal of its own, and [a later entry](redis-cost.md) accounts for the remaining cost.
