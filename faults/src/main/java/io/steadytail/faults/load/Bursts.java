@@ -21,6 +21,7 @@ public final class Bursts {
   private static final int PATIENT_CLIENTS = 8;
   private static final int CROWD = 48;
   private static final int STAMPEDE = 60;
+  private static final int LEASE_HOLDERS = 12;
   private static final int SWEEPERS = 200;
   private static final int CHURNERS = 200;
   private static final int RUSHING_CALLERS = 300;
@@ -128,6 +129,23 @@ public final class Bursts {
         boolean ok =
             caller < 6 ? calls.takeTurn(route, true, random) : calls.appendToLog(route, random);
         LockSupport.parkNanos(ok ? random.nextLong(SECOND / 200) : SECOND / 20);
+      }
+    }
+  }
+
+  /** For a while, callers of every kind renew keys just as they expire. */
+  public void leases(Duration length) {
+    long end = recorder.now() + length.toNanos();
+    try (var holders = Executors.newCachedThreadPool()) {
+      IntStream.range(0, LEASE_HOLDERS).forEach(i -> holders.execute(() -> lease(i, end)));
+    }
+  }
+
+  private void lease(int number, long end) {
+    try (Route holder = routes.everyKind(number);
+        Route reader = routes.any(number)) {
+      while (recorder.now() < end) {
+        calls.renewAtTheLastMoment(holder, reader, ThreadLocalRandom.current());
       }
     }
   }

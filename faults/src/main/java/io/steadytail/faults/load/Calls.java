@@ -8,10 +8,12 @@ import io.steadytail.faults.history.Step.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *       values from 8, 320 and 20,000 bytes.
  *   <li>{@code call-count}: every command but APPEND, on numbers.
  *   <li>{@code call-log}: only appended to, so the last read shows how often each call was applied.
+ *   <li>{@code call-lease}: put, and renewed just as it expires.
  * </ul>
  */
 final class Calls {
@@ -96,6 +99,31 @@ final class Calls {
                     () -> Request.call(name, List.of(new Step(Verb.APPEND, token(), "", 0))))
                 .limit(route.speaksRedis() && random.nextInt(8) == 0 ? 4 : 1)
                 .toList()));
+  }
+
+  /** Renews a new key just as its life ends, and reads it without a pause meanwhile. */
+  void renewAtTheLastMoment(Route holder, Route reader, RandomGenerator random) {
+    String name = prefix + "lease/" + ids.incrementAndGet();
+    keys.put(name, new Key());
+    long lifeMillis = random.nextLong(20, 200);
+    long start = recorder.now();
+    send(holder, List.of(Request.call(name, List.of(new Step(Verb.SET, token(), "", lifeMillis)))));
+    // A renewal takes a few times as long as that put did.
+    long lead = random.nextLong(3 * (recorder.now() - start));
+    LockSupport.parkNanos(start + lifeMillis * 1_000_000 - lead - recorder.now());
+    Step renewal =
+        random.nextBoolean()
+            ? new Step(Verb.PERSIST, "", "", 0)
+            : new Step(Verb.GETEX, "", "", 5_000);
+    var renewing =
+        CompletableFuture.runAsync(
+            () -> send(holder, List.of(Request.call(name, List.of(renewal)))),
+            Thread::startVirtualThread);
+    while (read(reader, name) && !renewing.isDone()) {
+      LockSupport.parkNanos(500_000);
+    }
+    renewing.join();
+    read(reader, name);
   }
 
   boolean read(Route route, String key) {

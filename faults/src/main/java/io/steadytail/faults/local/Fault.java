@@ -71,6 +71,8 @@ public enum Fault {
   POWER_CUT,
   /** All traffic shares one slow link with a long queue, and another fault strikes meanwhile. */
   NARROW,
+  /** Keys are renewed and read just as they expire, with another fault meanwhile. */
+  LEASES,
   /** Hundreds of Java clients, each on its own, with another fault meanwhile. */
   SWARM,
   /** One node's file system is frozen for a long time, and another node restarts meanwhile. */

@@ -98,6 +98,7 @@ public final class Nemesis {
       case NARROW -> narrow();
       case OLD_CACHE -> new OldCaches(outages, load.bursts()).run();
       case ROTATE -> rotate();
+      case LEASES -> burst(fault, load.bursts()::leases);
       case SLOW -> badDisks.slow();
       case REBUILD -> badDisks.rebuildTinyValues();
       case FAILING -> badDisks.fail();
