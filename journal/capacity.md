@@ -245,7 +245,7 @@ On a slower one nothing that we tried with the new build held, in runs that bega
 | 8, uniform | 486,000 held; 540,000 missed at 8.3 | 780,000 to 607,000 missed, the last at 8.4 (eight threads; the VM waited 204 s for its host) |
 | 1, uniform | | 200,000 to 156,000 missed, the last at 6.0 (one thread) |
 
-That led to [the trial that removed the pacing](transport.md#fewer-packets-under-load-a-worse-tail). The figures in [Performance](../docs/performance.md#by-cores-a-node) came after it, on a third VM.
+That led to [the trial that removed the pacing](transport.md#fewer-packets-under-load-a-worse-tail). The figures in [the table by cores](past-figures.md#by-cores-a-node) came after it, on a third VM.
 
 ### What did not help a node
 
@@ -271,3 +271,29 @@ To test the first, 6009581 and f7c66df took turns on one more VM, with `bench si
 
 So the older code stalls too, and runs differ by more than the commits do. But the worst run was the new code's: 57,233 reads and 30,853 writes failed, apparently in one window, and the cause is unknown.
 No answer was wrong in the five runs that ended. The VM's cores hardly waited for their host. Four client loops have little slack at this rate, so six should be tried next.
+
+## The last runs on a quiet machine
+
+A 32-core VM, three runs of each build in turn, with no wrong answer. 0dce02a has the product of 42765c5. Tails are p99 / p999 of the worst window, in ms. [Performance](../docs/performance.md) has the commands.
+
+**Four client loops were too few.** At 800,000 ops/s, with `--clients 1 --threads 4 --cores 0-23 --generator-cores 10`, every run of both builds failed requests.
+
+| Commit | Served, thousands | Server µs | Client µs |
+|---|---|---|---|
+| 0dce02a | 665, 736, 654 | 12.3, 14.1, 11.9 | 7.3, 6.3, 7.4 |
+| b32af83 | 739, 770, 784 | 10.8, 9.6, 9.8 | 6.7, 6.3, 6.0 |
+
+**Eight loops,** on 16 cores. Each row is the only rate that its runs tried.
+
+| Commit | ops/s | Held for | Tail | Write p99 | Server µs | Client µs |
+|---|---|---|---|---|---|---|
+| 0dce02a | 600,000 | 20 s | 4.96 / 7.71, 4.22 / 6.43, 4.45 / 6.78 | | 18.6, 18.4, 18.5 | 10 |
+| 7b91629 | 960,000 | 20 s | 4.45 / 6.82, 3.57 / 6.05, 4.80 / 7.52 | 15.6, 12.3, 16.0 | 10.2, 9.6, 10.4 | 8.0, 7.7, 8.0 |
+
+**Redis pipelines** to the nodes' ports, in trials of 20 s. No request failed.
+
+| Commit | ops/s | Verdict | Read p99, or tail | Server + client µs |
+|---|---|---|---|---|
+| 0dce02a | 170,000, the only rate tried | held | 4.22 / 7.68, 4.64 / 8.16, 4.16 / 7.42 | 56 + 9.4 |
+| 7b91629 | 400,000 | missed | 10.5, 14.2, 12.9 | 27 + 5 |
+| 7b91629 | 340,000, the lowest tried | missed | 8.0, 7.5, 7.1 | 30 + 5.5 |

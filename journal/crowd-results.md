@@ -1,7 +1,7 @@
 # The crowd, before and after
 
 The baseline is 0dce02a: the product of 42765c5, with [the crowd's generator](crowd-generator.md). The builds took turns on one machine, and every run is here. No run reported a wrong answer.
-[Performance](../docs/performance.md#a-crowd-of-256-clients) has the commands. *Steal* is the mean number of cores that the host withheld during a run. Tails are p99 / p999 of the worst window, in ms.
+[Past figures](past-figures.md#a-crowd-of-256-clients) has the commands. *Steal* is the mean number of cores that the host withheld during a run. Tails are p99 / p999 of the worst window, in ms.
 
 ## Capacity
 
@@ -99,3 +99,53 @@ some 17,000 to go. Which node falls behind is chance. The original run's counter
 
 That is a fault of the product too: after a burst, writes stayed on two disks for minutes. A whole replica that keeps fetching for 2 s now gets a catch-up's floor, unless the node is busy (c783f1c). In a later run one that had dropped 553,139 fetched
 2,300 to 4,400 a second. It still had not finished when `peak` killed it, and moved 64 MiB for 24. So a scenario now starts only once the filling is repaired (0101389).
+
+## The last runs on a quiet machine
+
+A 32-core VM, three runs of each build in turn, with no wrong answer and no disturbed window in a hold. [Performance](../docs/performance.md) has the commands.
+The new build's benchmark has [cheaper clients, and on the Slice no bridge](crowd-slice.md#the-rig), so part of each gain is the rig's.
+
+**Capacity,** in holds of 30 s, with no failed request in any. The new build began at 280,000 and the old at 110,000, so a first rate that held is a lower bound.
+
+| Commit | Held, ops/s | Tail | Write p99 | Server + client µs | Generator | Missed first |
+|---|---|---|---|---|---|---|
+| 0dce02a | 83,259 | 2.53 / 4.29 | 6.05 | 109.3 + 116.4 | 51% | 110,000: 11.9 / 20.0; 96,000: 12.0 / 20.7 |
+| 11936da | 280,000 | 2.80 / 6.56 | 7.62 | 37.3 + 41.1 | 61% | |
+| 0dce02a | 110,000 | 4.58 / 11.2 | 11.9 | 90.7 + 100.1 | 58% | |
+| 11936da | 280,000 | 4.35 / 10.4 | 9.92 | 38.1 + 42.2 | 62% | |
+| 0dce02a | 83,259 | 3.47 / 7.33 | 8.32 | 108.4 + 116.0 | 51% | 110,000: 7.5 / 13.8; 96,000: 5.6 / 10.4 |
+| 11936da | 280,000 | 4.90 / 9.47 | 10.9 | 38.5 + 43.0 | 63% | |
+
+That is 23,300 ops/s a server core. In the first run the VM waited 210 core-seconds for its host, and in the others under 20.
+
+**`pause`,** with `--time-scale 0.3`. No request of the new build failed.
+
+| Commit | Windows met, of 4 | Tail | Server + client µs | Generator |
+|---|---|---|---|---|
+| 0dce02a | 0, 0, 0 | 27.8 / 51.2, 29.7 / 76.3, 22.0 / 40.7 | 93.2 + 92.9, 92.9 + 94.6, 91.4 + 90.9 | 74, 76, 73% |
+| b32af83 | 4, 4, 4 | 4.05 / 8.13, 3.02 / 6.85, 2.67 / 5.54 | 80.4 + 85.3, 76.9 + 83.1, 74.4 + 82.0 | 68, 66, 66% |
+
+**`conditional`, and then `lost` on the same nodes,** at 11936da, with 1.5 million keys and `--time-scale 0.5`. The baseline ran neither. Both **missed** in every run.
+
+| `conditional` | First run | Second | Third |
+|---|---|---|---|
+| Increments in calm, p50 / p99 / p999 | 7.6 / 28 / 67 | 8.3 / 21 / 33 | 7.8 / 26 / 47 |
+| While a node is dead | 8.8 / 49 / 88 | 11.3 / 46 / 80 | 10.5 / 62 / 191 |
+| While it returns | 9.4 / 56 / 86 | 11.2 / 67 / 165 | 9.7 / 48 / 74 |
+| Whole, s after that phase | 21 | 21 | 23 |
+| One key: a second, and p99 | 11,041, 41 | 8,707, 44 | 3,555, 90 |
+| The usual load: windows met, and tail | 0 of 6, 481 / 664 | 0 of 6, 247 / 381 | 1 of 7, 151 / 258 |
+| Its failed reads and writes | 9 and 2,026 | 0 and 925 | none |
+| Server + client µs | 93.7 + 86.2 | 94.5 + 86.3 | 92.7 + 83.5 |
+| The generator's busiest window | 79% | 77% | 76% |
+
+No increment failed in those windows. The nodes have 100 µs for an operation, so they were nearly full, and the generator was over its limit.
+
+| `lost` | First run | Second | Third |
+|---|---|---|---|
+| Windows met, of 6, and tail | 5, 85.5 / 170 | 4, 51.2 / 134 | 4, 80.9 / 165 |
+| Worst write p99 | 129 | 94 | 137 |
+| Three copies in, s | 37 | 39 | 37 |
+| Server + client µs | 69.6 + 64.2 | 71.7 + 65.3 | 71.8 + 67.6 |
+
+No request failed. Only the runs' summaries were kept, so which windows missed is not known. On a small rig it was [those of the removal](replacing-a-node.md#every-run-with-uniform-keys).

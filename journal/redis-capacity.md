@@ -283,7 +283,7 @@ though it was cheaper afterwards (18.7 µs against 22.2). The priority stays.
 
 ## What is left
 
-[Performance](../docs/performance.md#through-the-redis-protocol) has the same search on a quiet machine. `MGET`s held 315,000 ops/s once, but the Java client rose too, and the old build was not run there. So the
+[Past figures](past-figures.md#through-the-redis-protocol) has the same search on a quiet machine. `MGET`s held 315,000 ops/s once, but the Java client rose too, and the old build was not run there. So the
 gain since 611269f may be partly the machine's. Shards' ports against nodes' ports, on one machine and at about the same tail, carried 300,000 for 220,000.
 
 Past its limit the port does not degrade gently: on a large machine that was short of its host's CPU, 310,000 ops/s in
