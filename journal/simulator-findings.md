@@ -44,6 +44,24 @@ Sending every placement in every report would be exact, but is 2,048 entries a n
 one sum of hashes over its whole replicas and their members, and the command works out the same sum from its map. The seeds now also run the real `status`, and lose the next
 disk as soon as either it or their own view allows.
 
+### One file under two names
+
+At 2fe1da8 one of 102,000 plain seeds, 70040712, waited for an operator after only one node was wiped. The other bad disk had really lost data, and the engine had done it.
+
+On a full disk the engine [reuses files by renaming them](full-disk.md#no-free-byte). One process renamed `log-2` to `log-49`, and was killed. The next renamed that to `log-55`,
+with no sync of the folder in between. A power cut kept only the second rename, so `log-2` and `log-55` were one file. Each name became a blank: one took cleaning's values, and
+the other a run, which overwrote them. The names were reused again, until a start found a segment of the log's tail with the wrong label. Calling that damage was right.
+
+| Option | Why not, or why |
+|---|---|
+| Let the simulated disk keep a rename only with those before it | A journal keeps that order. But `Disk` promises none, and nothing asks users for a journalled file system |
+| Sync the folder once at each start | It covers this seed, but leaves each caller to show that it never renames twice |
+| Sync the folder before every rename, until that succeeds | Chosen. It is one place, and costs one sync for each reused file, only on a full disk |
+
+Control files are safe as they are: each draft is renamed once. The simulated disk now checks at every power cut that no file has two names, since the harm shows late and rarely.
+Seeds seldom get that far: with the check and without the cure, 1,500 passed. So the guard is `crashesAndPowerCutsOnAFullDiskLoseNothing`, which failed under all five of its seeds.
+A single rename is still taken to be atomic across a power cut. That was not tried on a real file system, with a journal or without.
+
 ## In the simulator
 
 Four failures were the simulator's own.

@@ -1,5 +1,6 @@
 package io.steadytail.testkit;
 
+import io.steadytail.core.Invariant;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import java.util.ArrayList;
@@ -61,6 +62,10 @@ public final class SimDisk {
     unsyncedNames.clear();
     files.clear();
     files.putAll(syncedFiles);
+    // The second of two renames can survive alone. The harm would show much later, and rarely.
+    Invariant.check(
+        files.values().stream().distinct().count() == files.size(),
+        "a power cut leaves no file with two names");
     files.values().forEach(file -> file.losePower(random));
   }
 

@@ -100,8 +100,7 @@ final class BlankFiles {
               then);
         };
     String renamed = SegmentInfo.name(fileId);
-    device.disk.rename(
-        name, renamed, device.then(_ -> device.open(renamed, rewrite, _ -> {}), _ -> {}));
+    rename(name, renamed, () -> device.open(renamed, rewrite, _ -> {}), () -> {});
   }
 
   /**
@@ -114,8 +113,18 @@ final class BlankFiles {
       return;
     }
     device.close(blank.file);
-    device.disk.rename(
-        SegmentInfo.name(blank.fileId), name, device.then(_ -> then.run(), _ -> then.run()));
+    rename(SegmentInfo.name(blank.fileId), name, then, then);
+  }
+
+  /**
+   * The old name may come from a rename that is not yet durable, even one of an earlier process. A
+   * power cut could keep only the second, and the file would then be used under two names.
+   */
+  private void rename(String from, String to, Runnable done, Runnable failed) {
+    Runnable rename =
+        () -> device.disk.rename(from, to, device.then(_ -> done.run(), _ -> failed.run()));
+    Runnable again = () -> rename(from, to, done, failed);
+    device.disk.syncFolder(device.then(_ -> rename.run(), _ -> device.retry(again)));
   }
 
   /** Makes one more, unless that is under way. The task runs after success or failure. */

@@ -267,6 +267,39 @@ class DiskScenariosTest extends Scene {
     }
   }
 
+  /** Each start on a full disk renames the spare files. Under two names one would be used twice. */
+  @Scenario
+  void crashesAndPowerCutsOnAFullDiskLoseNothing() {
+    String value = put(KEY);
+    pass(500);
+    SimDisk disk = dataOf(a);
+    disk.capacity(disk.usedBytes());
+    for (int round = 0; round < 10; round++) {
+      List<String> renamed = restartUntilOneIsRenamed(a, disk.fileNames());
+      restartUntilOneIsRenamed(a, renamed);
+      a.cutPower();
+      a.start();
+      await(a::hasStarted);
+      pass(100);
+    }
+    disk.heal();
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+
+    assertEveryPairReads(KEY, value);
+  }
+
+  /** Gives the names that are new by then. */
+  private List<String> restartUntilOneIsRenamed(SimNode node, List<String> files) {
+    SimDisk disk = dataOf(node);
+    node.crash();
+    List<String> before = disk.fileNames();
+    node.start();
+    await(() -> !disk.fileNames().containsAll(files));
+    return disk.fileNames().stream().filter(name -> !before.contains(name)).toList();
+  }
+
   @Scenario("pitfall 17: the cleaner writes back a value that was deleted and purged meanwhile")
   void aSlowCleanerRevivesNothing() {
     dataOf(a).latency(1_000_000, 40_000_000);
