@@ -51,8 +51,10 @@ record Rotation(LocalCluster cluster, Outages outages) {
     Files.move(file(from), file(to), StandardCopyOption.ATOMIC_MOVE);
   }
 
+  /** A step ends when all use its files, which a node that is still starting does not. */
   private void await(Operator.Step outage) throws IOException, InterruptedException {
     outage.run();
+    outages.operator().awaitHealthy();
     Thread.sleep(TAKE_UP_MILLIS);
   }
 
