@@ -372,3 +372,73 @@ docs/fault-tests.md has the runs at bf9a1a7. At a782a6e, with the same seed, `li
 
 With d86f0e0's change to the client, but without 5b62949, these held: `lifecycle` 679,545, and 689,908 with seed 15; `disks` 439,863; `sick` 700,838; `members` 794,685; `stops` 569,339;
 `network` 830,750; `traffic` 1,408,311; `tls` 1,622,129. At d86f0e0, with `RUN_SECONDS=0`: `members` 625,521; `disks` 261,975.
+
+## The sixth check, after ba88fb7
+
+| Promise or new path | Met by |
+|---|---|
+| Conditional writes | Twelve callers in every run, `contend` and `leases` |
+| A cache that is saved at a stop | `old_cache` |
+| Passwords and certificates change while running | `rotate` |
+| Unsynced writes are lost, and the network is slow | `power_cut` and `narrow`. Both had needed other machines |
+
+### Choices
+
+**A second search, on keys of its own.** The first rests on each put having its own value and no condition, so an unread put can be dropped. An unread `SET NX` can't:
+it makes the next one fail. So the new search runs every command on a model of the key, and keeps the set of uncertain writes that each state has spent. That is exponential, and the load pays
+for it: keys move on after 24 turns, and take no more writes once nine are open. Keys that are only appended to need no such limit, since the last read shows the order. They take the crowds.
+The model follows docs/commands.md, and the brute-force reference shares it, so only the 35 planted histories and the real runs check the model itself.
+
+**Short texts in the record.** Each character is sent 1, 40 or 2,500 times. So `APPEND` and `IFEQ` work on values of tens of KB, and a failure is still readable.
+
+**A power cut on one machine.** The node is killed, and its ext4 file system is then shut down without a flush. Copying the image file was the other option, but the kernel may write to it during the copy.
+
+### Planted faults
+
+| Build | `--faults` | Result |
+|---|---|---|
+| Receipts are not looked at | `contend` | Caught: 24 keys |
+| A promise binds nobody | `contend` | Caught: 15 keys |
+| Files are not synced | `power_cut` | Caught: every disk was known bad, and the cluster never healed |
+| A value with an expiry is not pinned | `contend,freeze`, with 37,364 conditional writes | **Missed** |
+| | `leases`, with 1,781 | Caught: 21 keys |
+
+Half of the steady lives are under 40 ms, and the guess was that this would do. But a read must fall between the expiry and the commit, and the value must be seen again afterwards. `leases` aims at that.
+No fault was planted for `old_cache`, `rotate` or `narrow`.
+
+### What it found
+
+A `GETDEL` or `SET GET` of a value over 256 bytes could end as uncertain with no fault at all, and the value was then lost to its caller. It had raced with a write, and was answered from its
+receipt, which left such a value out. 11936da keeps it.
+
+The first full run, at 2fe1da8, shared 32 cores with a build and simulator sweeps, at a load average of 90 to 180. Of its 19 sets, 12 held. The others:
+
+| Set | What happened | Cause |
+|---|---|---|
+| `lifecycle`, `crashes`, `rotation` | Requests timed out in planned changes: 52 in `lifecycle`, nearly all conditional writes | Plain puts took up to 1.5 s too, and a conditional write took 1.5 to 2.5 times as long at the median. Whether rival proposers add to that was not measured |
+| `sick` | Requests still failed a minute after a restart | The node took over 20 s to start, and was serving again at the limit |
+| `disks` | `accept-loss` refused to act | A node that had just started did not answer it in time. The run ended there, with no last reading |
+| `stops` | A value was read 402 ms after its expiry, where the check allows 250 | One node was away, and puts stalled for a second just then. By the code, a late answer makes a peer's clock look behind by its delay. The guarantees allow late expiry. The bound stays |
+| `rotation` | A node stopped at its start | The check's fault: see below |
+| `network` | No verdict | The first search did not end, with up to 35 overlapping writes of one key. Without the 244 keys that had 14 or more, the record holds |
+
+A fix for full disks then landed, so all sets ran again, with the same seed and limits but with cores of their own. docs/fault-tests.md has that run. It does not show that the product copes with such starvation.
+Shorter runs on the same busy machine had failed `lifecycle` twice and `rotation` twice, by timeouts and by the lost answer above. `crashes`, `disks`, `members`, `contention`, `power`, `clocks`, `network` and `upgrade-2` held in theirs.
+
+### Where the check was wrong
+
+- **`rotate`** went on while a node was still starting, which then read the old certificate and the new key. The procedure says to wait until all use each delivery, so it now waits for `healthy`. This was reviewed separately.
+- **The new search did not end** on a record with no last reading. It now gives up, and fails that key.
+
+### Changed tests
+
+Every changed test, and the simulator's checks of `accept-loss`, convergence and expiry, were compared with their form at ba88fb7. Three had become weaker, and were mended:
+
+| Check | What it had come to excuse | Mended by |
+|---|---|---|
+| The simulated operator lifted a cut before `accept-loss` | Any loss that is accepted beside a node that runs but is cut off | e938c25 |
+| It added a node whenever a removal asked for one | A wrong refusal in a seed with no fork | e938c25 |
+| What must survive `accept-loss` | Losing any key that had an open record | b2c0c19 |
+
+That last check also takes a node's own word that its disk is bad (e917838), which is a little weaker. The benchmarks now wait for the filling's repair before a scenario (0101389), so they start with less
+background work, and figures from before and after can't be compared.
