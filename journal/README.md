@@ -92,10 +92,12 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 
 - [The baseline, and what the first measurements found](baseline.md)
 - [Where the CPU went, and what bought capacity](capacity.md)
+- [What a dense load still costs](dense-cost.md)
 - [Generating a crowd's load](crowd-generator.md)
 - [The crowd, before and after](crowd-results.md)
 - [Why a crowd costs so much on the Slice](crowd-slice.md)
 - [What sixty machines taught](fleet.md)
+- [Sixty machines with dense clients](fleet-dense.md)
 - [A crowd on sixty machines](fleet-crowd.md)
 - [Past figures](past-figures.md)
 - [Giving Cassandra its best chance](cassandra-tuning.md)

@@ -49,3 +49,28 @@ Holding acknowledgements for datagrams was not built: it would save those 6,000 
 - On 102 node processes crowded onto six machines, `init` said "no confirmation" of a cluster that it had created. One connection that took over a second ended its survey. It now waits its whole 10 s.
 - After a power cut of those 102, with one machine not returning, the cluster was whole 77 s after `node remove`, and all 200,000 keys read back right.
 - The echo had only one client. It now takes `--clients`.
+
+## The fill collapsed onto three nodes
+
+Filling 120 million keys ran at a sixth of its later speed. Three nodes that share partitions took in 24,000 to 40,000 packets a second, and the other 57 took 3,400. One of the three had a host that withheld over a core.
+
+The fill is a closed loop, which retried a refused write at once. So all 61,000 open writes ended up on the slowest keys. Passing over failures (a408cd3) cured the main part, but the last keys, which were all on those three, then collapsed in the same way for four minutes.
+Pausing the generators, and resuming them 0.7 s apart, finished the fill in 40 s.
+
+The benchmark was at fault, but it shows a gap in the product. A client paces its packets by its *median* round trip, so nothing slows its datagrams to one swamped node, and their queue in the tunnel is out of that node's reach.
+We would try a window for each node that shrinks on loss and on refusals. Only the advice to back off is in the manual.
+
+## The run that counts, and the one before it
+
+The first run of 2fe1da8 had a merged p99 of 61 and 83 **seconds**, and 20,380 failures. One generator makes all writes of the most popular key, 10,000 a second, and it was on the slowest machine, which took four times as long as the quickest
+for the same simulator seeds. It fell over a minute behind its schedule. The median generator had 113 to 117. We moved that generator to a quick machine. The last release's two runs had it on the slow one, and coped: 187 and 157, then 136 and 136.
+So that run may also show a real loss, on a starved client with a hot key. It was not profiled.
+
+The destroyed node was the one with the starved host, which flatters the later windows a little. The echo that should have followed the events did not start, because that machine was among its servers.
+
+In the rehearsal the store's p99 equalled the echo's, and here it is 1.7 to 2.2 times it. The echo was quicker on this day's hosts (65 against 95), and the store slower (124 against 78). With 120 million keys in place of 6 million, 10% of reads
+fetched a value again, against 6%. With uniform keys at half the load almost none did, and p99 was 37 to 40 against Zipf's 54 to 57. Disks were not the cause: no node's mean read took 3 ms in any busy second.
+
+A second round waits for another whole gap. We would next let a read's second round leave at once, outside the pacing, since it is a tenth of the packets.
+
+Restarted nodes were not ready for three minutes, the limit of a cache's refill. The likely cause is that clients report a high tail all the time on this network, which holds background work at its floor. That was not checked.

@@ -1,6 +1,6 @@
 # What sixty machines taught
 
-The figures that stand are in [docs/fleet.md](../docs/fleet.md). These are the steps on the way, one run each, on shared
+The figures that these fleets ended with are on [their own page](fleet-dense.md). These are the steps on the way, one run each, on shared
 virtual machines whose network is a tunnel that costs CPU for each packet. Runs minutes apart differ a lot, so only large
 differences mean anything.
 
