@@ -22,6 +22,9 @@ import picocli.CommandLine.ParameterException;
 public final class Sim implements Callable<Integer> {
   private static final long PROGRESS_EVERY_SEEDS = 10_000;
 
+  /** The search for an order recurses for each operation of a key. */
+  private static final long STACK_BYTES = 256 << 20;
+
   @Option(names = "--seeds", description = "How many seeds to run.")
   private long seeds = 1000;
 
@@ -61,7 +64,9 @@ public final class Sim implements Callable<Integer> {
     }
     long startNanos = System.nanoTime();
     for (Thread worker :
-        Stream.generate(() -> Thread.ofPlatform().start(this::work)).limit(threads).toList()) {
+        Stream.generate(() -> Thread.ofPlatform().stackSize(STACK_BYTES).start(this::work))
+            .limit(threads)
+            .toList()) {
       worker.join();
     }
     PrintWriter out = commandLine.getOut();
@@ -81,6 +86,9 @@ public final class Sim implements Callable<Integer> {
           (membership ? " --membership" : "") + (conditional ? " --conditional" : ""));
     }
     out.printf("%d passed, %d failed%n", finished - failed.size(), failed.size());
+    if (finished < seeds) {
+      out.printf("%d have no verdict%n", seeds - finished);
+    }
     return failed.isEmpty() && finished == seeds ? 0 : 1;
   }
 
