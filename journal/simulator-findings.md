@@ -122,3 +122,13 @@ Four more kinds were the simulator's own. Its check of `accept-loss` counted the
 (32226577), or overlooked one that lingered (22100235).
 
 Seed 5583125 at a782a6e lost a key to `accept-loss` during a fork, with all three disks bad. It now [pulls from removed and former members](accept-loss.md#copies-outside-the-members).
+
+## The last two sweeps
+
+| Commit | Plain | `--membership` | `--conditional` | Both |
+|---|---|---|---|---|
+| 2fe1da8 | 1 of 102,000 failed: 70040712, above | 0 of 102,000 | 0 of 24,000 | 0 of 24,000 |
+| 556ba86 | 0 of 103,020 | 0 of 103,020 | Not swept | Not swept |
+
+Two of the conditional seeds first had no verdict: the search for an order overflowed its thread's stack, and the summary said only "199 passed, 0 failed". Their ranges passed whole on another machine.
+The workers now have larger stacks, and the summary counts seeds without a verdict.
