@@ -63,7 +63,8 @@ We would try a window for each node that shrinks on loss and on refusals. Only t
 ## The run that counts, and the one before it
 
 The first run of 2fe1da8 had a merged p99 of 61 and 83 **seconds**, and 20,380 failures. One generator makes all writes of the most popular key, 10,000 a second, and it was on the slowest machine, which took four times as long as the quickest
-for the same simulator seeds. It fell over a minute behind its schedule. The median generator had 113 to 117. We moved that generator to a quick machine. The last release's two runs had it on the slow one, and coped: 187 and 157, then 136 and 136.
+for the same simulator seeds. It fell over a minute behind its schedule. The median generator had 113 to 117. We moved that generator to a quick machine. Still behind, it missed the start of the echo and of the last release's first run (187 and 157).
+The last release's second run had it, on the slow machine, and coped: 136 and 136, with 11,791 failures in the warm-up and none after. The run that counts had 1,155 in its warm-up.
 So that run may also show a real loss, on a starved client with a hot key. It was not profiled.
 
 The destroyed node was the one with the starved host, which flatters the later windows a little. The echo that should have followed the events did not start, because that machine was among its servers.
