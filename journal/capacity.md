@@ -297,3 +297,19 @@ A 32-core VM, three runs of each build in turn, with no wrong answer. 0dce02a ha
 | 0dce02a | 170,000, the only rate tried | held | 4.22 / 7.68, 4.64 / 8.16, 4.16 / 7.42 | 56 + 9.4 |
 | 7b91629 | 400,000 | missed | 10.5, 14.2, 12.9 | 27 + 5 |
 | 7b91629 | 340,000, the lowest tried | missed | 8.0, 7.5, 7.1 | 30 + 5.5 |
+
+**Five-minute holds,** on another such VM, with eight loops. No request failed in a hold. The second run of 2fe1da8 had a disturbed window, and met the objective in it too.
+
+| Commit | Held, ops/s | For, s | Tail | Write p99 | Server + client µs | Missed first |
+|---|---|---|---|---|---|---|
+| 0dce02a | 600,000 | 30 | 3.95 / 5.95 | 8.45 | 18.3 + 9.8 | |
+| 2fe1da8 | 883,200 | 250 | 3.36 / 5.47 | 12.7 | 9.9 + 7.8 | 960,000, in its fifth window: 5.12 / 9.60 |
+| 0dce02a | 552,000 | 20 | 4.58 / 6.88 | 9.22 | 20.1 + 10.5 | 600,000: 7.49 / 11.8 |
+| 2fe1da8 | 960,000 | 310 | 4.83 / 9.86 | 16.4 | 9.5 + 7.5 | |
+| 0dce02a | 600,000 | 30 | 4.10 / 6.11 | 10.6 | 18.3 + 9.9 | |
+| 2fe1da8 | 960,000 | 300 | 3.87 / 17.8 | 13.4 | 9.4 + 7.5 | |
+
+Redis pipelines at 2fe1da8 followed each of those. Two runs missed 270,000 (p99 5.60 and 6.21) and held 229,500 for 20 s (4.74 / 9.34 and 4.74 / 7.97, at 40 + 7 µs). The third held 270,000 (4.90 / 8.26, at 35 + 6).
+
+Valkey 9.1.0, untuned, got the same client, starting at 300,000 ops/s. Our time limit cut off all three runs before a verdict. Their last windows were disturbed, and served 192,000, 159,000 and 192,000 ops/s for 20 to 23 µs
+of server CPU, with a read p99 of 248 ms, failed requests, and 232 ms. That shows an overloaded Valkey, and not its capacity. A search should start near 150,000.
