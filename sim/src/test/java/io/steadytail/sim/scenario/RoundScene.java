@@ -11,14 +11,12 @@ import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.peer.Ballot.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -50,26 +48,7 @@ abstract class RoundScene extends Scene {
 
   @Override
   Blueprint blueprint() {
-    Blueprint usual = Blueprint.onePartition();
-    ReplicaSettings pace = usual.replica();
-    return new Blueprint(
-        usual.nodes(),
-        usual.maxShards(),
-        usual.throughCodecs(),
-        usual.cluster(),
-        new ReplicaSettings(
-            pace.pingInterval(),
-            Duration.ofSeconds(1),
-            pace.repairInterval(),
-            pace.sealAfter(),
-            pace.eraInterval(),
-            pace.rescanInterval(),
-            pace.pageEntries(),
-            pace.missingKeysBudget(),
-            pace.pairPurgesAt(),
-            pace.receipts()),
-        usual.engine(),
-        usual.scheduler());
+    return retryingEverySecond();
   }
 
   /** A, B and C are then in the order in which coordinators try them. */

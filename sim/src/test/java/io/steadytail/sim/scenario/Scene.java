@@ -9,6 +9,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
@@ -54,6 +55,30 @@ abstract class Scene {
 
   Blueprint blueprint() {
     return Blueprint.onePartition();
+  }
+
+  /** One partition, whose replicas wait a whole second before they try again. */
+  static Blueprint retryingEverySecond() {
+    Blueprint usual = Blueprint.onePartition();
+    ReplicaSettings pace = usual.replica();
+    return new Blueprint(
+        usual.nodes(),
+        usual.maxShards(),
+        usual.throughCodecs(),
+        usual.cluster(),
+        new ReplicaSettings(
+            pace.pingInterval(),
+            Duration.ofSeconds(1),
+            pace.repairInterval(),
+            pace.sealAfter(),
+            pace.eraInterval(),
+            pace.rescanInterval(),
+            pace.pageEntries(),
+            pace.missingKeysBudget(),
+            pace.pairPurgesAt(),
+            pace.receipts()),
+        usual.engine(),
+        usual.scheduler());
   }
 
   @BeforeEach
