@@ -58,7 +58,7 @@ spec:
               app: steadytail
       containers:
         - name: node
-          image: steadytail:0.2.0
+          image: steadytail:0.3.0
           env:
             - name: NAMESPACE
               valueFrom:

@@ -22,7 +22,7 @@ record Hello(
   /** Starts no Redis command, no UTF-8 text and no TLS record. */
   static final byte MAGIC = (byte) 0xF5;
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final int HEADER_BYTES = 3;
   private static final int MAX_BYTES = 4096;

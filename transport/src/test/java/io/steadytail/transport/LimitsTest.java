@@ -81,7 +81,7 @@ class LimitsTest {
     send(socket, new Hello(null, 0, "", false, null).write(Unpooled.buffer()).setShort(3, 1));
     assertThat(socket.getInputStream().readAllBytes())
         .asString(StandardCharsets.UTF_8)
-        .contains("speaks format version 2, not 1", "same release");
+        .contains("speaks format version 3, not 1", "same release");
   }
 
   @Test
