@@ -14,6 +14,7 @@ import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -79,7 +80,9 @@ public final class RedisFront {
   }
 
   private void install(Channel channel, Host host) {
-    var session = new Session(host, ++lastId, (InetSocketAddress) channel.localAddress());
+    var session =
+        new Session(
+            host, ++lastId, (InetSocketAddress) channel.localAddress(), Visitor.of(channel));
     var connection = new Connection(channel, loop, operations, session, admission);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));

@@ -19,6 +19,7 @@ import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.Visitor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -52,7 +53,12 @@ class RequestFuzzTest {
     assertThat(shown(parse(input, 1))).isEqualTo(shown(whole));
     assertThat(shown(parse(input, 7))).isEqualTo(shown(whole));
 
-    var session = new Session(HOST, 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+    var session =
+        new Session(
+            HOST,
+            1,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 1),
+            new Visitor(null, () -> false));
     for (Request request : whole) {
       if (request instanceof Request.Words(byte[][] words)) {
         byte[] framed = TestServer.Client.framed(texts(words)).getBytes(ISO_8859_1);

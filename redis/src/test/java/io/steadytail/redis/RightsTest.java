@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Visitor;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,8 @@ class RightsTest {
     }
 
     @Override
-    public CompletableFuture<Optional<Rights>> authenticate(Credentials credentials) {
+    public CompletableFuture<Optional<Rights>> authenticate(
+        Credentials credentials, Visitor visitor) {
       return CompletableFuture.supplyAsync(() -> Optional.ofNullable(users.get(credentials)));
     }
   }

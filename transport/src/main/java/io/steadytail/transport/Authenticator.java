@@ -17,7 +17,8 @@ public interface Authenticator {
         }
 
         @Override
-        public CompletableFuture<Optional<Rights>> authenticate(Credentials credentials) {
+        public CompletableFuture<Optional<Rights>> authenticate(
+            Credentials credentials, Visitor visitor) {
           return CompletableFuture.completedFuture(Optional.of(Rights.NODE));
         }
       };
@@ -29,10 +30,10 @@ public interface Authenticator {
    * Completes, perhaps on another thread, with the user's rights, or with none if the name or the
    * password is wrong. It fails if too many checks are waiting.
    */
-  CompletableFuture<Optional<Rights>> authenticate(Credentials credentials);
+  CompletableFuture<Optional<Rights>> authenticate(Credentials credentials, Visitor visitor);
 
-  /** Cheaply says whether a user has had these rights ever since this call. */
-  default BooleanSupplier standing(String user, Rights rights) {
+  /** Cheaply says whether credentials that have passed have given these rights ever since. */
+  default BooleanSupplier standing(Credentials credentials, Rights rights) {
     return () -> true;
   }
 }

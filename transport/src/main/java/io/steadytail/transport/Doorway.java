@@ -129,21 +129,23 @@ final class Doorway extends ChannelInboundHandlerAdapter {
       stopReading();
       listener
           .authenticator()
-          .authenticate(credentials)
+          .authenticate(credentials, Visitor.of(channel))
           .whenComplete(
               (rights, busy) ->
                   listener
                       .loop()
                       .execute(
                           busy == null
-                              ? () -> checked(hello, credentials.user(), rights)
-                              : channel::close));
+                              ? () -> checked(hello, credentials, rights)
+                              : () -> refuse("too many sign-ins are waiting")));
     }
   }
 
-  private void checked(Hello hello, String user, Optional<Rights> rights) {
+  private void checked(Hello hello, Credentials credentials, Optional<Rights> rights) {
     if (rights.isPresent()) {
-      listener.standings().watch(channel, listener.authenticator().standing(user, rights.get()));
+      listener
+          .standings()
+          .watch(channel, listener.authenticator().standing(credentials, rights.get()));
       toLane(hello, rights.get());
     } else {
       refuse("the user name or the password is wrong");

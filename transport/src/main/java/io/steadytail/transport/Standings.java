@@ -1,7 +1,9 @@
 package io.steadytail.transport;
 
 import io.netty.channel.Channel;
+import io.steadytail.core.Loop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
@@ -16,10 +18,13 @@ final class Standings {
   /** After a change of authority every peer dials again, and they should not all do so at once. */
   private static final int SWEEPS_TO_CLOSE_ALL = 12;
 
-  private final NettyLoop loop;
+  private final Loop loop;
   private final Map<Channel, BooleanSupplier> standings = new LinkedHashMap<>();
 
-  Standings(NettyLoop loop) {
+  /** The most that have waited to be closed at once, since none did. It sets the pace. */
+  private int mostDue;
+
+  Standings(Loop loop) {
     this.loop = loop;
   }
 
@@ -32,10 +37,13 @@ final class Standings {
 
   private void sweep() {
     standings.keySet().removeIf(channel -> !channel.isOpen());
-    standings.entrySet().stream()
-        .filter(each -> !each.getValue().getAsBoolean())
-        .limit(1 + standings.size() / SWEEPS_TO_CLOSE_ALL)
-        .forEach(each -> each.getKey().close());
+    List<Channel> due =
+        standings.entrySet().stream()
+            .filter(each -> !each.getValue().getAsBoolean())
+            .map(Map.Entry::getKey)
+            .toList();
+    mostDue = due.isEmpty() ? 0 : Math.max(mostDue, due.size());
+    due.stream().limit(Math.ceilDiv(mostDue, SWEEPS_TO_CLOSE_ALL)).forEach(Channel::close);
     if (!standings.isEmpty()) {
       loop.schedule(SWEEP_NANOS, this::sweep);
     }

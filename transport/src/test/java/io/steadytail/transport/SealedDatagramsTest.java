@@ -86,7 +86,8 @@ class SealedDatagramsTest implements Authenticator {
   }
 
   @Override
-  public CompletableFuture<Optional<Rights>> authenticate(Credentials credentials) {
+  public CompletableFuture<Optional<Rights>> authenticate(
+      Credentials credentials, Visitor visitor) {
     return CompletableFuture.completedFuture(Optional.of(Rights.READ));
   }
 }

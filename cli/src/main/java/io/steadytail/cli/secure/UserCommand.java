@@ -82,7 +82,7 @@ public final class UserCommand implements Subcommand {
     String password = given == null || draws ? SecretFiles.newPassword() : given;
     users.put(name, rights, password);
     if (draws) {
-      SecretFiles.write(passwordFile, password + "\n");
+      SecretFiles.update(passwordFile, password + "\n");
     }
     if (newRights) {
       System.out.println(name + " now has the rights: " + rights);
@@ -119,7 +119,7 @@ public final class UserCommand implements Subcommand {
     String password = chosen ? SecretFiles.readPassword(passwordFile) : SecretFiles.newPassword();
     users.put(name, rights, password);
     if (!chosen) {
-      SecretFiles.write(passwordFile, password + "\n");
+      SecretFiles.update(passwordFile, password + "\n");
     }
     users.write(file);
   }

@@ -11,6 +11,7 @@ import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.Tls;
+import io.steadytail.transport.Visitor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -83,7 +84,8 @@ class DiallerTrustTest implements Authenticator {
   }
 
   @Override
-  public CompletableFuture<Optional<Rights>> authenticate(Credentials credentials) {
+  public CompletableFuture<Optional<Rights>> authenticate(
+      Credentials credentials, Visitor visitor) {
     heard.add(credentials);
     return CompletableFuture.completedFuture(Optional.empty());
   }

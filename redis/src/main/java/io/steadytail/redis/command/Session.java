@@ -7,6 +7,7 @@ import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Redirects;
 import io.steadytail.redis.topology.Topology;
 import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.Set;
@@ -30,16 +31,18 @@ public final class Session {
   boolean resp3;
   byte @Nullable [] name;
 
+  private final Visitor visitor;
   private final Redirects redirects;
   private @Nullable Rights rights;
   private BooleanSupplier standing = () -> true;
   private @Nullable Transaction transaction;
   private boolean ended;
 
-  public Session(Host host, long id, InetSocketAddress local) {
+  public Session(Host host, long id, InetSocketAddress local, Visitor visitor) {
     this.host = host;
     this.id = id;
     this.local = local;
+    this.visitor = visitor;
     this.redirects = new Redirects(host.topologies());
     this.rights = host.authenticator().anonymous();
   }
@@ -123,6 +126,8 @@ public final class Session {
   void require(Rights needed, String command) {
     if (!standing.getAsBoolean()) {
       signOut();
+      // Clients sign in only as they connect, so a pool would keep a useless connection for ever.
+      ended |= rights == null;
     }
     if (rights == null) {
       throw new Rejected("NOAUTH Authentication required.");
@@ -146,21 +151,20 @@ public final class Session {
         reply -> {
           var _ =
               host.authenticator()
-                  .authenticate(credentials)
+                  .authenticate(credentials, visitor)
                   .whenCompleteAsync(
                       (granted, busy) ->
-                          reply.accept(
-                              busy == null ? admit(credentials.user(), granted, welcome) : BUSY),
+                          reply.accept(busy == null ? admit(credentials, granted, welcome) : BUSY),
                       host.loop()::execute);
         });
   }
 
-  private Resp admit(String user, Optional<Rights> granted, Supplier<Resp> welcome) {
+  private Resp admit(Credentials credentials, Optional<Rights> granted, Supplier<Resp> welcome) {
     if (granted.isEmpty()) {
       return Resp.error("WRONGPASS invalid username-password pair or user is disabled.");
     }
     rights = granted.get();
-    standing = host.authenticator().standing(user, rights);
+    standing = host.authenticator().standing(credentials, rights);
     return welcome.get();
   }
 

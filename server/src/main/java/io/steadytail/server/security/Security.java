@@ -90,7 +90,7 @@ public final class Security {
   /** An empty file is far more likely to be a failed copy than a wish to lock everyone out. */
   private static Users readSome(Path file) throws IOException {
     Users users = Users.read(file);
-    if (users.isEmpty()) {
+    if (users.isBlank()) {
       throw new IOException(file + " names no user");
     }
     return users;

@@ -29,7 +29,11 @@ public final class Users {
     NEITHER
   }
 
+  /** Tells a file whose last user was removed from one whose copying failed. */
+  private static final String NOBODY = "nobody may sign in";
+
   private final Map<String, User> byName = new TreeMap<>();
+  private boolean saysNobody;
 
   /** Errors name the line but never quote it, since it may hold a password. */
   public static Users read(Path file) throws IOException {
@@ -56,6 +60,10 @@ public final class Users {
 
   private void readLine(String line) {
     if (line.isEmpty() || line.startsWith("#")) {
+      return;
+    }
+    if (line.equals(NOBODY)) {
+      saysNobody = true;
       return;
     }
     String[] fields = line.split("\\s+", -1);
@@ -122,8 +130,9 @@ public final class Users {
     return user == null ? List.of() : user.passwords();
   }
 
-  boolean isEmpty() {
-    return byName.isEmpty();
+  /** Whether the file neither names a user nor says that there is none. */
+  boolean isBlank() {
+    return byName.isEmpty() && !saysNobody;
   }
 
   public boolean remove(String name) {
@@ -131,7 +140,7 @@ public final class Users {
   }
 
   public void write(Path file) throws IOException {
-    var text = new StringBuilder();
+    var text = new StringBuilder(byName.isEmpty() ? NOBODY + "\n" : "");
     byName.forEach(
         (name, user) -> {
           String rights = user.rights().name().toLowerCase(Locale.ROOT);
@@ -139,7 +148,7 @@ public final class Users {
           user.passwords().forEach(hash -> text.append(' ').append(hash.encoded()));
           text.append('\n');
         });
-    SecretFiles.write(file, text.toString());
+    SecretFiles.update(file, text.toString());
   }
 
   public static Rights rightsNamed(String name) {

@@ -4,18 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.testkit.process.Shell;
 import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Visitor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SecurityTest {
+  private static final Visitor HERE = new Visitor(InetAddress.getLoopbackAddress(), () -> false);
+  private static final Credentials MATCHER = new Credentials("matcher", "open sesame");
+
   @TempDir Path folder;
 
   @Test
@@ -31,10 +42,10 @@ class SecurityTest {
     var check = new PasswordCheck(Users.read(file), null);
     var right = new Credentials("matcher", "open sesame");
     assertThat(check.anonymous()).isNull();
-    assertThat(check.authenticate(right).join()).contains(Rights.READ);
-    assertThat(check.authenticate(right).resultNow()).contains(Rights.READ);
-    assertThat(check.authenticate(new Credentials("matcher", "")).join()).isEmpty();
-    assertThat(check.authenticate(new Credentials("other", "open sesame")).join()).isEmpty();
+    assertThat(check.authenticate(right, HERE).join()).contains(Rights.READ);
+    assertThat(check.authenticate(right, HERE).resultNow()).contains(Rights.READ);
+    assertThat(check.authenticate(new Credentials("matcher", ""), HERE).join()).isEmpty();
+    assertThat(check.authenticate(new Credentials("other", "open sesame"), HERE).join()).isEmpty();
     assertThat(right.toString()).doesNotContain("sesame");
   }
 
@@ -46,11 +57,11 @@ class SecurityTest {
     var check =
         new PasswordCheck(Users.only(right.user(), List.of(right.password())), null, hashes::add);
 
-    var early = Stream.generate(() -> check.authenticate(old)).limit(400).toList();
+    var early = Stream.generate(() -> check.authenticate(old, HERE)).limit(400).toList();
     assertThat(hashes).hasSize(1);
     hashes.remove().run();
-    var late = Stream.generate(() -> check.authenticate(old)).limit(400).toList();
-    var welcome = check.authenticate(right);
+    var late = Stream.generate(() -> check.authenticate(old, HERE)).limit(400).toList();
+    var welcome = check.authenticate(right, HERE);
     assertThat(hashes).hasSize(1);
     hashes.remove().run();
 
@@ -65,17 +76,19 @@ class SecurityTest {
     var hashes = new ArrayDeque<Runnable>();
     var check =
         new PasswordCheck(Users.only("matcher", List.of(old.password())), null, hashes::add);
-    var passed = check.authenticate(old);
-    var refused = check.authenticate(fresh);
+    var passed = check.authenticate(old, HERE);
+    var refused = check.authenticate(fresh, HERE);
     hashes.remove().run();
     hashes.remove().run();
     assertThat(passed.join()).isPresent();
     assertThat(refused.join()).isEmpty();
-    var underWay = check.authenticate(new Credentials("default", old.password()));
+    var underWay = check.authenticate(new Credentials("default", old.password()), HERE);
 
     check.replace(Users.only("matcher", List.of(fresh.password())));
-    var later = Stream.of(old, fresh).map(check::authenticate).toList();
-    hashes.forEach(Runnable::run);
+    var later = Stream.of(old, fresh).map(each -> check.authenticate(each, HERE)).toList();
+    while (!hashes.isEmpty()) {
+      hashes.remove().run();
+    }
     assertThat(underWay.join()).isEmpty();
     assertThat(later.getFirst().join()).isEmpty();
     assertThat(later.getLast().join()).isPresent();
@@ -84,13 +97,96 @@ class SecurityTest {
   @Test
   void aSignInStandsUntilItsRightsAreTakenAwayAndNotAgainAfter() {
     var check = new PasswordCheck(matcher("write"), null);
-    var standing = check.standing("matcher", Rights.WRITE);
+    assertThat(check.authenticate(MATCHER, HERE).join()).isPresent();
+    var standing = check.standing(MATCHER, Rights.WRITE);
     check.replace(matcher("admin"));
     assertThat(standing.getAsBoolean()).isTrue();
     check.replace(matcher("read"));
-    assertThat(check.standing("matcher", Rights.WRITE).getAsBoolean()).isFalse();
+    assertThat(check.standing(MATCHER, Rights.WRITE).getAsBoolean()).isFalse();
     check.replace(matcher("write"));
     assertThat(standing.getAsBoolean()).isFalse();
+  }
+
+  @Test
+  void aSignInEndsOnceItsPasswordIsRetiredAndNoOtherDoes() throws IOException {
+    var fresh = new Credentials("matcher", "the new password");
+    Users users = matcher("write");
+    users.put("matcher", "write", fresh.password());
+    var check = new PasswordCheck(savedAndRead(users), null);
+    Stream.of(MATCHER, fresh).forEach(each -> check.authenticate(each, HERE).join());
+    var old = check.standing(MATCHER, Rights.WRITE);
+    var current = check.standing(fresh, Rights.WRITE);
+    assertThat(old.getAsBoolean()).isTrue();
+
+    users.retireOldPassword("matcher");
+    check.replace(savedAndRead(users));
+
+    assertThat(old.getAsBoolean()).isFalse();
+    assertThat(check.standing(MATCHER, Rights.WRITE).getAsBoolean()).isFalse();
+    assertThat(current.getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void removingTheLastUserShutsItOutButABlankFileIsAFailedCopy() throws Exception {
+    Path file = folder.resolve("users");
+    Users users = matcher("write");
+    users.write(file);
+    var check = Security.load(null, file).authenticator();
+    assertThat(check.authenticate(MATCHER, HERE).join()).isPresent();
+    var standing = check.standing(MATCHER, Rights.WRITE);
+
+    users.remove("matcher");
+    users.write(file);
+
+    assertThat(Security.load(null, file).authenticator().authenticate(MATCHER, HERE).join())
+        .isEmpty();
+    Shell.eventually(() -> assertThat(standing.getAsBoolean()).isFalse());
+    Path blank = Files.writeString(folder.resolve("blank"), "# users\n");
+    assertThatThrownBy(() -> Security.load(null, blank)).hasMessageContaining("names no user");
+  }
+
+  @Test
+  void aUsersFileKeepsItsModeAndTheLinkToIt() throws IOException {
+    Path file = Files.writeString(folder.resolve("users"), "");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    Path link = Files.createSymbolicLink(folder.resolve("link"), file);
+
+    matcher("read").write(link);
+
+    assertThat(link).isSymbolicLink();
+    assertThat(Users.read(file).rightsOf("matcher")).isEqualTo(Rights.READ);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-r-----");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.2, matcher,   false",
+    "127.0.0.1, matcher,   true",
+    "127.0.0.1, default,   false",
+    "127.0.0.1, nobody-%d, false"
+  })
+  void aRightPasswordGoesAheadOfAFloodOfGuesses(String address, String name, boolean hangsUp) {
+    var hashes = new ArrayDeque<Runnable>();
+    var check =
+        new PasswordCheck(Users.only("matcher", List.of(MATCHER.password())), null, hashes::add);
+    var guesser = new Visitor(InetAddress.ofLiteral(address), () -> hangsUp);
+    IntConsumer guess =
+        i -> {
+          var _ = check.authenticate(new Credentials(name.formatted(i), "" + i), guesser);
+        };
+
+    IntStream.range(0, 300).forEach(guess);
+    var welcome = check.authenticate(MATCHER, HERE);
+    IntStream.range(300, 600).forEach(guess);
+    hashes.remove().run();
+
+    assertThat(welcome).isCompletedWithValue(Optional.of(Rights.WRITE));
+  }
+
+  private Users savedAndRead(Users users) throws IOException {
+    users.write(folder.resolve("users"));
+    return Users.read(folder.resolve("users"));
   }
 
   private static Users matcher(String rights) {

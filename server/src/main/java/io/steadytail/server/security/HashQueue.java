@@ -1,0 +1,120 @@
+package io.steadytail.server.security;
+
+import static java.util.Comparator.comparing;
+
+import io.steadytail.transport.Visitor;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whose password is hashed next, and whose is turned away, so that those who guess delay
+ * only one another. Not thread-safe.
+ *
+ * <p>Visitors who have hung up come last. The others go first the fewer attempts their address has
+ * made, and then the fewer it has made for their user. Attempts count if they wait, or have proved
+ * wrong since the queue was last empty.
+ */
+final class HashQueue<T> {
+  static final int MAX_WAITING = 256;
+  private static final int MAX_SOURCES = 16_384;
+
+  /**
+   * Where attempts come from.
+   *
+   * @param user null for every name that no user has, since a guesser can make up any number
+   */
+  record Source(@Nullable InetAddress address, @Nullable String user) {}
+
+  /** Counts attempts. */
+  private static final class Tally {
+    private final Map<Optional<InetAddress>, Integer> byAddress = new HashMap<>();
+    private final Map<Source, Integer> bySource = new HashMap<>();
+
+    void add(Source source) {
+      byAddress.merge(Optional.ofNullable(source.address()), 1, Integer::sum);
+      bySource.merge(source, 1, Integer::sum);
+    }
+
+    int ofAddress(Source source) {
+      return byAddress.getOrDefault(Optional.ofNullable(source.address()), 0);
+    }
+
+    int of(Source source) {
+      return bySource.getOrDefault(source, 0);
+    }
+  }
+
+  private static final class Place<T> {
+    final T attempt;
+    final Source source;
+    Visitor visitor;
+
+    Place(T attempt, Source source, Visitor visitor) {
+      this.attempt = attempt;
+      this.source = source;
+      this.visitor = visitor;
+    }
+  }
+
+  /** Whether a visitor has hung up may change at any time, so it is read once for each choice. */
+  private record Rank(int index, boolean hasHungUp, int ofAddress, int ofSource) {
+    static final Comparator<Rank> BEST_FIRST =
+        comparing(Rank::hasHungUp)
+            .thenComparingInt(Rank::ofAddress)
+            .thenComparingInt(Rank::ofSource)
+            .thenComparingInt(Rank::index);
+  }
+
+  private final List<Place<T>> places = new ArrayList<>();
+  private Tally wrong = new Tally();
+
+  /** Returns the attempt that has to give way, which may be this one, or null if all fit. */
+  @Nullable T add(T attempt, Source source, Visitor visitor) {
+    places.add(new Place<>(attempt, source, visitor));
+    return places.size() > MAX_WAITING ? removeFirstBy(Rank.BEST_FIRST.reversed()) : null;
+  }
+
+  /** Another visitor has sent the same, so the first one's hanging up no longer counts. */
+  void join(T attempt, Visitor visitor) {
+    for (Place<T> place : places) {
+      if (place.attempt.equals(attempt) && place.visitor.hasHungUp().getAsBoolean()) {
+        place.visitor = visitor;
+      }
+    }
+  }
+
+  /** Some attempt must be waiting. */
+  T take() {
+    return removeFirstBy(Rank.BEST_FIRST);
+  }
+
+  /** Notes how an attempt that was taken has ended. */
+  void finish(Source source, boolean wasRight) {
+    if (places.isEmpty() || wrong.bySource.size() == MAX_SOURCES) {
+      wrong = new Tally();
+    } else if (!wasRight) {
+      wrong.add(source);
+    }
+  }
+
+  private T removeFirstBy(Comparator<Rank> order) {
+    var waiting = new Tally();
+    places.forEach(place -> waiting.add(place.source));
+    var ranks = new ArrayList<Rank>();
+    for (Place<T> place : places) {
+      ranks.add(
+          new Rank(
+              ranks.size(),
+              place.visitor.hasHungUp().getAsBoolean(),
+              wrong.ofAddress(place.source) + waiting.ofAddress(place.source),
+              wrong.of(place.source) + waiting.of(place.source)));
+    }
+    return places.remove(ranks.stream().min(order).orElseThrow().index()).attempt;
+  }
+}
