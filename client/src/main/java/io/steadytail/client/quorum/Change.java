@@ -95,7 +95,7 @@ public final class Change {
   private void decide(Held mark) {
     List<Command> commands = batch.commands().stream().map(this::endingPastLives).toList();
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis());
-    Commands.Applied applied = Commands.apply(commands, content, mark.nowMillis());
+    Commands.Applied applied = apply(commands, content, mark.nowMillis(), Failure.REFUSED);
     if (!applied.changes()) {
       batch.succeeded(applied.answers());
       return;
@@ -136,7 +136,18 @@ public final class Change {
       context.counters.add(Count.UNCERTAIN);
       batch.failed(Failure.UNCERTAIN, "the answer was lost, and was too large for its receipt");
     } else {
-      batch.succeeded(Commands.apply(commands, found, nowMillis).answers());
+      batch.succeeded(apply(commands, found, nowMillis, Failure.UNCERTAIN).answers());
+    }
+  }
+
+  /** No operation is in progress here, so nothing else would end the batch and free its key. */
+  private Commands.Applied apply(
+      List<Command> commands, Content content, long nowMillis, Failure ifItThrows) {
+    try {
+      return Commands.apply(commands, content, nowMillis);
+    } catch (RuntimeException bug) {
+      batch.failed(ifItThrows, "its commands could not be worked out: " + bug);
+      throw bug;
     }
   }
 

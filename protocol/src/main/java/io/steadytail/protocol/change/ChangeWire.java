@@ -76,8 +76,7 @@ public final class ChangeWire {
         out.writeByte(expire.conditions()).writeBoolean(expire.returnsOld());
       }
       case Add add -> out.writeByte(ADD).writeLong(add.amount()).writeBoolean(add.creates());
-      case AddDecimal add ->
-          Wire.writeValue(out.writeByte(ADD_DECIMAL), add.amount().toString().getBytes(ISO_8859_1));
+      case AddDecimal add -> writeDecimal(out.writeByte(ADD_DECIMAL), add.amount());
       case Append append -> Wire.writeValue(out.writeByte(APPEND), append.suffix());
     }
   }
@@ -110,8 +109,14 @@ public final class ChangeWire {
     return new Life(LIVES[in.readUnsignedByte()], in.readLong());
   }
 
+  /** All amounts that are out of range have one effect, so their digits are left out. */
+  private static void writeDecimal(ByteBuf out, BigDecimal amount) {
+    Wire.writeValue(out, Numbers.isInRange(amount) ? amount.toString().getBytes(ISO_8859_1) : null);
+  }
+
   private static BigDecimal readDecimal(ByteBuf in) {
-    BigDecimal number = Numbers.decimal(readOperand(in));
+    byte[] digits = Wire.readValue(in);
+    BigDecimal number = digits == null ? Numbers.OUT_OF_RANGE : Numbers.decimal(digits);
     if (number == null) {
       throw new IllegalArgumentException("an amount is no number in range");
     }

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.change;
 
 import java.math.BigDecimal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a conditional write. {@link Commands#apply} gives each its meaning. */
@@ -51,6 +52,15 @@ public sealed interface Command {
    */
   record Put(byte[] value, Life life, When when, byte @Nullable [] expected, boolean returnsOld)
       implements Command {
+    // In the compact form, javac drops the parameter's @Nullable.
+    public Put(byte[] value, Life life, When when, byte @Nullable [] expected, boolean returnsOld) {
+      this.value = Objects.requireNonNull(value, "value");
+      this.life = Objects.requireNonNull(life, "life");
+      this.when = Objects.requireNonNull(when, "when");
+      this.expected = expected;
+      this.returnsOld = returnsOld;
+    }
+
     @Override
     public boolean readsValue() {
       return returnsOld || expected != null;
@@ -91,6 +101,13 @@ public sealed interface Command {
     public static final int IF_LATER = 4;
     public static final int IF_SOONER = 8;
 
+    public Expire {
+      Objects.requireNonNull(life, "life");
+      if ((conditions & ~(IF_ENDLESS | IF_EXPIRING | IF_LATER | IF_SOONER)) != 0) {
+        throw new IllegalArgumentException(conditions + " is no sum of an expiry's conditions");
+      }
+    }
+
     @Override
     public boolean readsValue() {
       return returnsOld;
@@ -112,7 +129,9 @@ public sealed interface Command {
     }
   }
 
-  /** The same for a number with a fraction, within the range of {@link Numbers#decimal}. */
+  /**
+   * The same for a number with a fraction. One outside {@link Numbers#decimal}'s range overflows.
+   */
   record AddDecimal(BigDecimal amount) implements Command {
     @Override
     public boolean readsValue() {

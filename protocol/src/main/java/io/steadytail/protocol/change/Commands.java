@@ -133,6 +133,10 @@ public final class Commands {
       if (old == null) {
         return not(Status.NOT_A_NUMBER);
       }
+      // The sum would have as many digits as the exponent says.
+      if (!Numbers.isInRange(amount)) {
+        return not(Status.OVERFLOW);
+      }
       BigDecimal sum = old.add(amount);
       return Numbers.isInRange(sum) ? rewrite(Numbers.bytes(sum)) : not(Status.OVERFLOW);
     }

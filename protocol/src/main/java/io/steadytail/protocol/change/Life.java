@@ -1,6 +1,7 @@
 package io.steadytail.protocol.change;
 
 import io.steadytail.core.Item;
+import java.util.Objects;
 
 /** The expiry that a command gives a key. */
 public record Life(Kind kind, long millis) {
@@ -13,6 +14,10 @@ public record Life(Kind kind, long millis) {
     ENDLESS,
     AFTER,
     AT
+  }
+
+  public Life {
+    Objects.requireNonNull(kind, "kind");
   }
 
   public static Life after(long millis) {

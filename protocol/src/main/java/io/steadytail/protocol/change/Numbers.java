@@ -14,6 +14,8 @@ public final class Numbers {
   /** About the range of a double. It bounds what one addition costs a replica's loop. */
   private static final int MOST_DIGITS = 309;
 
+  static final BigDecimal OUT_OF_RANGE = BigDecimal.ONE.scaleByPowerOfTen(MOST_DIGITS);
+
   private Numbers() {}
 
   /** Null unless the bytes are exactly how a 64-bit integer is written. */
