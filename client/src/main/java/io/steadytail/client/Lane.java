@@ -57,7 +57,8 @@ public final class Lane {
     try {
       coordinator.close();
     } finally {
-      loop.close();
+      // Callers who shared an operation hear of its end in tasks, which must run first.
+      loop.execute(loop::close);
     }
   }
 }

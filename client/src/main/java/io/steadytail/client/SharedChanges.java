@@ -8,11 +8,12 @@ import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class SharedChanges {
   private final Context context;
   private final Loop loop;
   private final boolean background;
-  private final Map<OwnKey, ArrayDeque<Caller>> lines = new HashMap<>();
+  private final Map<OwnKey, Line> lines = new HashMap<>();
   private long id;
   private long requests;
   private int waiting;
@@ -49,54 +50,92 @@ final class SharedChanges {
     context.counters().add(Count.CONDITIONAL_WRITES);
     var own = new OwnKey(key);
     var caller = new Caller(commands, deadlineNanos, outcome);
-    ArrayDeque<Caller> line = lines.get(own);
+    Line line = lines.get(own);
     if (line == null) {
-      line = new ArrayDeque<>();
+      line = new Line(own);
       lines.put(own, line);
-      new Flight(own, line, new ArrayList<>(List.of(caller))).start();
+      line.run(new ArrayList<>(List.of(caller)));
     } else if (waiting >= MAX_WAITING || waitingBytes >= MAX_WAITING_BYTES) {
       context.counters().add(Count.REFUSED);
       outcome.failed(Failure.REFUSED, "too many conditional writes wait for hot keys");
     } else {
-      waiting++;
-      waitingBytes += caller.bytes;
       line.add(caller);
-      caller.watchDeadline();
     }
   }
 
-  private void startNext(OwnKey key, ArrayDeque<Caller> line) {
-    List<Caller> callers = new ArrayList<>();
-    int weight = 0;
-    long bytes = 0;
-    for (Caller next = line.peek(); next != null; next = line.peek()) {
-      if (!next.ended) {
-        weight += Commands.weight(next.commands);
-        bytes += next.bytes;
-        if (!callers.isEmpty() && (weight > Commands.MAX_WEIGHT || bytes > SHARED_BYTES)) {
+  /** A key that has a request in flight, and the callers who wait for the next. */
+  private final class Line {
+    private final OwnKey key;
+    private final SequencedSet<Caller> callers = new LinkedHashSet<>();
+    private boolean inFlight;
+    private boolean starting;
+
+    Line(OwnKey key) {
+      this.key = key;
+    }
+
+    void add(Caller caller) {
+      callers.add(caller);
+      waiting++;
+      waitingBytes += caller.bytes;
+      caller.watchDeadline(() -> remove(caller));
+    }
+
+    void onFlightEnded() {
+      inFlight = false;
+      if (!starting) {
+        run(takeNext());
+      }
+    }
+
+    /** A loop, since any number of requests in a row may fail within the call that starts them. */
+    void run(List<Caller> first) {
+      for (List<Caller> next = first; !next.isEmpty(); next = takeNext()) {
+        inFlight = true;
+        starting = true;
+        try {
+          new Flight(this, next).start();
+        } finally {
+          starting = false;
+        }
+        if (inFlight) {
+          return;
+        }
+      }
+      lines.remove(key);
+    }
+
+    private List<Caller> takeNext() {
+      List<Caller> next = new ArrayList<>();
+      int weight = 0;
+      long bytes = 0;
+      while (!callers.isEmpty()) {
+        Caller caller = callers.getFirst();
+        weight += Commands.weight(caller.commands);
+        bytes += caller.bytes;
+        if (!next.isEmpty() && (weight > Commands.MAX_WEIGHT || bytes > SHARED_BYTES)) {
           break;
         }
-        callers.add(next);
+        next.add(caller);
+        remove(caller);
       }
-      line.remove();
-      waiting--;
-      waitingBytes -= next.bytes;
+      return next;
     }
-    if (callers.isEmpty()) {
-      lines.remove(key);
-    } else {
-      new Flight(key, line, callers).start();
+
+    private void remove(Caller caller) {
+      if (callers.remove(caller)) {
+        waiting--;
+        waitingBytes -= caller.bytes;
+      }
     }
   }
 
   /** One request. It runs to the last of its callers' deadlines. */
   private final class Flight implements Change.Batch {
-    private final OwnKey key;
-    private final ArrayDeque<Caller> line;
+    private final Line line;
     private final List<Caller> callers;
 
-    Flight(OwnKey key, ArrayDeque<Caller> line, List<Caller> callers) {
-      this.key = key;
+    Flight(Line line, List<Caller> callers) {
       this.line = line;
       this.callers = callers;
     }
@@ -110,7 +149,7 @@ final class SharedChanges {
       if (requests == 0) {
         id = loop.random().nextLong();
       }
-      new Change(context, key.bytes(), id, ++requests, background, last.deadlineNanos, this)
+      new Change(context, line.key.bytes(), id, ++requests, background, last.deadlineNanos, this)
           .start();
     }
 
@@ -133,13 +172,13 @@ final class SharedChanges {
         from += own.size();
         caller.end(() -> caller.outcome.succeeded(own));
       }
-      startNext(key, line);
+      line.onFlightEnded();
     }
 
     @Override
     public void failed(Failure failure, String reason) {
       callers.forEach(caller -> caller.end(() -> caller.outcome.failed(failure, reason)));
-      startNext(key, line);
+      line.onFlightEnded();
     }
   }
 
@@ -159,8 +198,14 @@ final class SharedChanges {
       bytes = Commands.bytes(commands);
     }
 
-    void watchDeadline() {
-      timer = loop.schedule(Math.max(0, deadlineNanos - loop.nowNanos()), this::leave);
+    void watchDeadline(Runnable onLeaving) {
+      timer =
+          loop.schedule(
+              Math.max(0, deadlineNanos - loop.nowNanos()),
+              () -> {
+                onLeaving.run();
+                leave();
+              });
     }
 
     void stopWatching() {

@@ -44,9 +44,8 @@ final class SharedPuts {
   void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Flight flight = flights.computeIfAbsent(new OwnKey(key), Flight::new);
     var put = new Put(value, expiry, deadlineNanos);
-    // A caller waits for another put only if that must end by the caller's own deadline.
-    if (flight.puts < MOST_AT_ONCE
-        || deadlineNanos - flight.lastDeadlineNanos < 0
+    if (flight.puts.count() < MOST_AT_ONCE
+        || !flight.puts.oneEndsBy(deadlineNanos)
         || waiting >= MAX_WAITING) {
       flight.start(put, outcome);
     } else {
@@ -57,10 +56,9 @@ final class SharedPuts {
   /** The puts of one key that are under way. */
   private final class Flight {
     private final OwnKey key;
+    private final UnderWay puts = new UnderWay();
     private List<Caller<Boolean>> next = new ArrayList<>();
     private @Nullable Put last;
-    private int puts;
-    private long lastDeadlineNanos;
 
     Flight(OwnKey key) {
       this.key = key;
@@ -79,8 +77,7 @@ final class SharedPuts {
     }
 
     void start(Put put, Outcome<Boolean> outcome) {
-      puts++;
-      lastDeadlineNanos = put.deadlineNanos();
+      long number = puts.start(put.deadlineNanos());
       writer.put(
           key.bytes(),
           put.value(),
@@ -89,13 +86,13 @@ final class SharedPuts {
           new Outcome<>() {
             @Override
             public void succeeded(Boolean existed) {
-              onPutEnded();
+              onPutEnded(number);
               outcome.succeeded(existed);
             }
 
             @Override
             public void failed(Failure failure, String reason) {
-              onPutEnded();
+              onPutEnded(number);
               outcome.failed(failure, reason);
             }
 
@@ -111,8 +108,8 @@ final class SharedPuts {
           });
     }
 
-    private void onPutEnded() {
-      puts--;
+    private void onPutEnded(long number) {
+      puts.end(number);
       Put put = last;
       if (put != null) {
         List<Caller<Boolean>> callers = next;
@@ -120,7 +117,7 @@ final class SharedPuts {
         last = null;
         waiting -= callers.size();
         start(put, new Sharers<>(loop, callers, existed -> existed));
-      } else if (puts == 0) {
+      } else if (puts.count() == 0) {
         flights.remove(key);
       }
     }

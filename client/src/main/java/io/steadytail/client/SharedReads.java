@@ -46,10 +46,9 @@ final class SharedReads {
 
   void read(byte[] key, long deadlineNanos, Outcome<@Nullable Found> outcome) {
     Flight flight = flights.computeIfAbsent(new OwnKey(key), newFlight);
-    boolean hasRoom = flight.reads < MOST_AT_ONCE;
-    // A caller waits for another read only if that must end by the caller's own deadline.
-    if (flight.reads == 0
-        || (!hasRoom && deadlineNanos - flight.lastDeadlineNanos < 0)
+    boolean hasRoom = flight.reads.count() < MOST_AT_ONCE;
+    if (flight.reads.count() == 0
+        || (!hasRoom && !flight.reads.oneEndsBy(deadlineNanos))
         || waiting >= MAX_WAITING) {
       flight.start(1, deadlineNanos, outcome);
     } else {
@@ -67,17 +66,15 @@ final class SharedReads {
   /** The reads of one key that are under way. */
   private final class Flight {
     private final OwnKey key;
+    private final UnderWay reads = new UnderWay();
     private List<Caller<@Nullable Found>> next = List.of();
-    private int reads;
-    private long lastDeadlineNanos;
 
     Flight(OwnKey key) {
       this.key = key;
     }
 
     void start(int callers, long deadlineNanos, Outcome<@Nullable Found> outcome) {
-      reads++;
-      lastDeadlineNanos = deadlineNanos;
+      long number = reads.start(deadlineNanos);
       reader.read(
           key.bytes(),
           callers,
@@ -85,13 +82,13 @@ final class SharedReads {
           new Outcome<>() {
             @Override
             public void succeeded(@Nullable Found found) {
-              onReadEnded();
+              onReadEnded(number);
               outcome.succeeded(found);
             }
 
             @Override
             public void failed(Failure failure, String reason) {
-              onReadEnded();
+              onReadEnded(number);
               outcome.failed(failure, reason);
             }
 
@@ -102,9 +99,9 @@ final class SharedReads {
           });
     }
 
-    private void onReadEnded() {
-      reads--;
-      if (reads == 0 && next.isEmpty()) {
+    private void onReadEnded(long number) {
+      reads.end(number);
+      if (reads.count() == 0 && next.isEmpty()) {
         flights.remove(key);
       } else {
         startNext();

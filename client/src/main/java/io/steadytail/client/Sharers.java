@@ -56,7 +56,8 @@ final class Sharers<T extends @Nullable Object> implements Outcome<T> {
     for (Caller<T> caller : allButOwner()) {
       loop.execute(() -> caller.outcome().failed(ofOthers, reason));
     }
-    callers.getLast().outcome().failed(failure, reason);
+    // This may be within the call that ended the operation before, whose caller has yet to hear.
+    loop.execute(() -> callers.getLast().outcome().failed(failure, reason));
   }
 
   @Override

@@ -3,7 +3,11 @@ package io.steadytail.client;
 import static io.steadytail.client.Rig.KEY;
 import static io.steadytail.client.Rig.MILLI;
 import static io.steadytail.client.Rig.bytes;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.core.Item;
@@ -19,11 +23,15 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Stamp;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator's side of a conditional write (C3). */
 class ChangeTest {
@@ -146,6 +154,83 @@ class ChangeTest {
     assertThat(overtaken(take, read, other).failure).isEqualTo(Failure.UNCERTAIN);
   }
 
+  @Test
+  void aLongLineThatFailsAtOnceEndsEveryCallAndFreesItsKey() {
+    Command heavy = new Command.Append(new byte[1]);
+    var callers = Stream.generate(() -> begin(nCopies(32, heavy), 5)).limit(16_000).toList();
+    rig.coordinator.close();
+    rig.world.runFor(Duration.ZERO);
+    assertThat(callers).allMatch(caller -> caller.failure == Failure.REFUSED);
+    assertThat(run(INCREMENT).reason).contains("closed");
+  }
+
+  @Test
+  void callersWhoLeftAStuckKeyTakeNoRoomFromOtherKeys() {
+    rig.voters()
+        .forEach(
+            voter ->
+                voter.declines =
+                    request ->
+                        request instanceof Request.Read read && Arrays.equals(read.key(), KEY)
+                            ? Reason.ABSTAINS
+                            : null);
+    begin(INCREMENT, 1000);
+    var left = Stream.generate(() -> begin(INCREMENT, 5)).limit(16_384).toList();
+    rig.world.await(() -> left.getLast().ended);
+
+    Rig.Heard<List<Answer>> second = rig.new Heard<>();
+    rig.coordinator.change(bytes("other"), List.of(INCREMENT), rig.deadline(), rig.new Heard<>());
+    rig.coordinator.change(bytes("other"), List.of(INCREMENT), rig.deadline(), second);
+    rig.world.await(() -> second.ended);
+    assertThat(sum(second)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1e400", "1e-6000", "1e-2000000000", "1e999999999"})
+  void anAmountOutOfRangeFailsOnlyItsOwnCommand(String amount) {
+    begin(INCREMENT, 1000);
+    var odd = begin(List.of(new Command.AddDecimal(new BigDecimal(amount)), INCREMENT), 1000);
+    var beside = run(INCREMENT);
+    assertThat(odd.success())
+        .extracting(Answer::status)
+        .containsExactly(Answer.Status.OVERFLOW, Answer.Status.DONE);
+    assertThat(sum(beside)).isEqualTo(3);
+  }
+
+  @Test
+  void aMalformedCommandCannotBeMade() {
+    assertThatNullPointerException()
+        .isThrownBy(() -> new Command.Put(KEY, null, When.ALWAYS, null, false));
+    assertThatNullPointerException()
+        .isThrownBy(() -> new Command.Put(KEY, Life.KEEP, null, null, false));
+    assertThatNullPointerException().isThrownBy(() -> new Command.Expire(null, 0, false));
+    assertThatNullPointerException().isThrownBy(() -> new Life(null, 0));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Command.Expire(Life.ENDLESS, 256, false));
+  }
+
+  @Test
+  void aCallbackThatThrowsKeepsNoOtherCallFromHearingOfTheClose() {
+    var before = begin(INCREMENT, 1000);
+    rig.coordinator.delete(
+        KEY,
+        rig.deadline(),
+        new Operations.Outcome<>() {
+          @Override
+          public void succeeded(Boolean existed) {}
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            throw new IllegalStateException("its own mistake");
+          }
+        });
+    Rig.Heard<Boolean> after = rig.new Heard<>();
+    rig.coordinator.delete(KEY, rig.deadline(), after);
+    assertThatIllegalStateException().isThrownBy(rig.coordinator::close);
+    rig.world.runFor(Duration.ZERO);
+    assertThat(List.of(before, after)).allMatch(heard -> heard.failure == Failure.REFUSED);
+  }
+
   /** Another write lands between the command's read and its round. */
   private Rig.Heard<List<Answer>> overtaken(Command command, byte[] read, byte[] found) {
     long counter = rig.node(1).item(KEY).version().counter();
@@ -180,8 +265,12 @@ class ChangeTest {
   }
 
   private Rig.Heard<List<Answer>> begin(Command command, long millis) {
+    return begin(List.of(command), millis);
+  }
+
+  private Rig.Heard<List<Answer>> begin(List<Command> commands, long millis) {
     Rig.Heard<List<Answer>> heard = rig.new Heard<>();
-    rig.coordinator.change(KEY, List.of(command), rig.world.nowNanos() + millis * MILLI, heard);
+    rig.coordinator.change(KEY, commands, rig.world.nowNanos() + millis * MILLI, heard);
     return heard;
   }
 

@@ -84,6 +84,15 @@ class SharedPutsTest {
     assertThat(sent).containsKey("a");
   }
 
+  @Test
+  void aHurriedPutThatHasEndedMakesNobodyWait() {
+    put("a", 10);
+    succeed("a");
+    put("b", 10);
+
+    assertThat(sent).containsKey("b");
+  }
+
   private void succeed(String value) {
     sent.get(value).succeeded(true);
     world.runFor(Duration.ZERO);

@@ -70,6 +70,15 @@ class SharedReadsTest {
   }
 
   @Test
+  void aHurriedReadThatHasEndedMakesNobodyWait() {
+    read("a", 10);
+    started.getLast().failed(Failure.REFUSED, "late");
+    read("b", 10);
+
+    assertThat(started).hasSize(SharedReads.MOST_AT_ONCE + 2);
+  }
+
+  @Test
   void eachSharerKeepsItsOwnDeadline() {
     read("a", 100);
     read("b", 500);

@@ -16,6 +16,7 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.ClusterId;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -49,6 +51,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client over real sockets, against scripted replicas that share one loop. */
 @Timeout(60)
 class SteadytailClientTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
   private final Queue<Throwable> fatal = new ConcurrentLinkedQueue<>();
   private final NettyLoop loop = new NettyLoop("replicas", fatal::add);
   private final List<ScriptedReplica> replicas = new ArrayList<>();
@@ -279,6 +283,64 @@ class SteadytailClientTest {
     blocked.join();
     closed.join();
     assertThat(client.lanes()).allMatch(lane -> lane.loop().eventLoop().isTerminated());
+  }
+
+  @Test
+  void closingEndsTheBlockingCallOfACallback() {
+    var ready = new CompletableFuture<Void>();
+    var asked = new CompletableFuture<Void>();
+    var blocked =
+        blockedCallback(
+            () -> {
+              ready.join();
+              decline(
+                  request -> {
+                    if (request instanceof Request.Read read && read.want() == Want.TO_WRITE) {
+                      asked.complete(null);
+                    }
+                    return Reason.CATCHING_UP;
+                  });
+              client.increment(KEY, 1);
+            });
+    ready.complete(null);
+    asked.join();
+    // Telling these makes the closing outlast a turn of the loop.
+    var others = IntStream.range(0, 5000).mapToObj(_ -> client.incrementAsync(KEY, 1)).toList();
+    client.close();
+    assertThat(blocked).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("closed");
+    assertThat(CompletableFuture.allOf(others.toArray(CompletableFuture[]::new)))
+        .failsWithin(PATIENCE)
+        .withThrowableThat()
+        .withMessageContaining("closed");
+  }
+
+  @Test
+  void itDialsAndCallsBackWhileNoVirtualThreadCanRun() {
+    var release = new CompletableFuture<Void>();
+    var blocked = blockedCallback(release::join);
+    var spinning = new AtomicInteger();
+    int carriers = Runtime.getRuntime().availableProcessors();
+    try {
+      for (int i = 0; i < carriers; i++) {
+        Thread.startVirtualThread(
+            () -> {
+              spinning.incrementAndGet();
+              while (!release.isDone()) {
+                Thread.onSpinWait();
+              }
+            });
+      }
+      while (spinning.get() < carriers) {
+        LockSupport.parkNanos(1_000_000);
+      }
+      assertThat(client.getAsync(KEY)).succeedsWithin(PATIENCE);
+      try (var other = SteadytailClient.connect(settings.withConnectTimeout(PATIENCE))) {
+        assertThat(other.get(KEY)).isNull();
+      }
+    } finally {
+      release.complete(null);
+    }
+    blocked.join();
   }
 
   /** The loop passes between its thread and the stand-in, with calls of every kind under way. */

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs an application's callbacks on a loop's own thread, which saves waking another. If they keep
- * that thread, a stand-in turns the loop until it is back, and callbacks get a thread each.
+ * that thread, a stand-in turns the loop until it is back, and callbacks run on others.
  *
  * <p>Invariant: the loop's state belongs to the {@link #holder}. The loop's thread lets go of it
  * for each callback, at a point where no work of the loop is half done.
@@ -96,7 +96,7 @@ final class Callbacks {
     if (wary || isStoodInFor()) {
       for (Runnable each = due.poll(); each != null; each = due.poll()) {
         Runnable callback = each;
-        Thread.startVirtualThread(() -> loop.guarded(callback));
+        SideThreads.CALLBACKS.execute(() -> loop.guarded(callback));
       }
       return;
     }
@@ -171,7 +171,7 @@ final class Callbacks {
   private void standInFor(Thread own) {
     if (System.nanoTime() - warnedNanos >= WARNING_GAP_NANOS) {
       warnedNanos = System.nanoTime();
-      Thread.startVirtualThread(() -> warn(own));
+      SideThreads.CALLBACKS.execute(() -> warn(own));
     }
     while (!wantedBack && !ended) {
       if (!loop.turn()) {

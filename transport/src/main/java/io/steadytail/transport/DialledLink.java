@@ -129,7 +129,7 @@ final class DialledLink implements Link {
 
   /** Looking up a name, a password or an authority can block, so it happens away from the loop. */
   void dial() {
-    Thread.startVirtualThread(() -> loop.execute(prepare()));
+    SideThreads.DIALLING.execute(() -> loop.execute(prepare()));
   }
 
   private Runnable prepare() {

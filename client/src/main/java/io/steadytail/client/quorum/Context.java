@@ -73,13 +73,24 @@ public final class Context {
     return counters;
   }
 
-  /** Fails what is in progress, and refuses what comes later. */
+  /**
+   * Fails what is in progress, and refuses what comes later. A callback that throws stops neither.
+   */
   public void close() {
     closed = true;
+    RuntimeException thrown = null;
     for (Alarmed operation = alarms.any(); operation != null; operation = alarms.any()) {
-      operation.failNow(Failure.REFUSED, CLOSED);
+      try {
+        operation.failNow(Failure.REFUSED, CLOSED);
+      } catch (RuntimeException ofCallback) {
+        alarms.unlink(operation);
+        thrown = ofCallback;
+      }
     }
     routes.close();
+    if (thrown != null) {
+      throw thrown;
+    }
   }
 
   /** Counts up from a random start, so that no two writes anywhere share a version (R1). */
