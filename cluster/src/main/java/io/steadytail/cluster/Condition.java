@@ -14,6 +14,7 @@ import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.Contact;
 import io.steadytail.replica.Dispute;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Behind;
@@ -136,6 +137,7 @@ final class Condition {
                   shards.stream().mapToInt(ShardStatus::whole).sum(),
                   shards.stream().mapToLong(ShardStatus::membersDigest).sum(),
                   shards.stream().flatMap(shard -> shard.behind().stream()).toList(),
+                  Contact.of(shards),
                   outlook(),
                   NANOSECONDS.toMillis(unledNanos()),
                   seats.state(),
@@ -155,15 +157,18 @@ final class Condition {
     List<Dispute> disputes = shards.stream().flatMap(shard -> shard.disputes().stream()).toList();
     NavigableSet<Integer> behind = new TreeSet<>();
     disputes.forEach(dispute -> behind.add(dispute.partition()));
-    for (ShardStatus shard : shards) {
-      shard.behind().stream()
-          .filter(
-              each ->
-                  each.stage() != ShardStatus.Stage.MOVING
-                      || placements.get(each.partition()).voters().contains(self))
-          .map(Behind::partition)
-          .forEach(behind::add);
+    NavigableSet<Integer> starved = new TreeSet<>();
+    for (Behind each : shards.stream().flatMap(shard -> shard.behind().stream()).toList()) {
+      if (each.stage() == ShardStatus.Stage.SHORT_OF_ROOM) {
+        starved.add(each.partition());
+      } else if (each.stage() != ShardStatus.Stage.MOVING
+          || placements.get(each.partition()).voters().contains(self)) {
+        behind.add(each.partition());
+      }
     }
+    SortedMap<Integer, NavigableSet<Integer>> leftOut = Contact.of(shards).leftOut();
+    // Or every roll would bring the leader a long list for each dead node.
+    leftOut.keySet().removeAll(silentMillis().keySet());
     boolean emptied =
         wasStarted
             && !maps.identity().isRemoved()
@@ -174,6 +179,8 @@ final class Condition {
         !wasStarted || isDraining(),
         shards.stream().anyMatch(ShardStatus::isOutOfService),
         behind,
+        starved,
+        leftOut,
         new TreeMap<>(done),
         disputes,
         emptied,

@@ -53,7 +53,7 @@ final class Checkup {
           ? Trouble.DISK_FAILING
           : Trouble.DISK_HUNG;
     }
-    if (parts.space.isFull()) {
+    if (parts.space.refusesValues()) {
       return Trouble.DISK_FULL;
     }
     return parts.index.isFull(false) ? Trouble.INDEX_FULL : Trouble.NONE;

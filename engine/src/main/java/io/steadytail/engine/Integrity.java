@@ -5,6 +5,9 @@ import io.steadytail.engine.format.Change;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
 import io.steadytail.engine.log.StoredValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
 
 /** What damage has cost a {@link Store}, at opening and since (R9). */
 public final class Integrity {
@@ -12,6 +15,16 @@ public final class Integrity {
   public interface DamageListener {
     void valueDamaged(int partition, byte[] key);
   }
+
+  /**
+   * A page of damaged values. Any page may be empty.
+   *
+   * @param reached the sequence number past which the next one starts
+   */
+  public record Damaged(List<Entry> entries, long reached, boolean last) {}
+
+  /** About half a millisecond's worth. */
+  private static final int ENTRIES_PER_LOOK = 4096;
 
   private final Parts parts;
   private final Index index;
@@ -53,6 +66,50 @@ public final class Integrity {
     damageListener = listener;
   }
 
+  /**
+   * Whether the next start may miss something that is not counted as damaged: a suspect file has
+   * yet to be read through, or one that is lost has yet to be written again.
+   */
+  public boolean isInDoubt() {
+    return parts.inspection.isRunning() || parts.files.missesFile() || parts.runs.hasDamaged();
+  }
+
+  /** How many values were found damaged or unreadable, and have not been put again. */
+  public int damagedValues(int partition) {
+    return index.damagedValues(partition);
+  }
+
+  /**
+   * Looks through some of the entries past a sequence number for those values. It stops at a number
+   * of them, or once they reach a size.
+   */
+  public Damaged damagedAfter(int partition, long sequence, int mostValues, int enoughBytes) {
+    var page =
+        new IntPredicate() {
+          final List<Entry> found = new ArrayList<>();
+          long reached = sequence;
+          long bytes;
+          int visited;
+
+          @Override
+          public boolean test(int ref) {
+            if (visited++ == ENTRIES_PER_LOOK
+                || found.size() == mostValues
+                || bytes >= enoughBytes) {
+              return false;
+            }
+            reached = entries.sequence(ref);
+            if (entries.isDamaged(ref)) {
+              found.add(entries.entry(ref, entries.key(ref)));
+              bytes += entries.valueBytes(ref);
+            }
+            return true;
+          }
+        };
+    boolean last = damagedValues(partition) == 0 || index.walk(partition, sequence, page);
+    return new Damaged(page.found, page.reached, last);
+  }
+
   /** Whether a value was found damaged. One that only fails to read may yet be intact (R11). */
   public boolean isValueLost(int partition, byte[] key) {
     int ref = index.find(partition, key);
@@ -72,8 +129,11 @@ public final class Integrity {
   void found(StoredValue value) {
     int ref = index.find(value.partition(), value.tag(), value.sequence());
     if (ref != Index.NONE && entries.location(ref) == value.location()) {
-      parts.device.counters.damagedValues += entries.isDamaged(ref) ? 0 : 1;
-      entries.markDamaged(ref);
+      if (!entries.isDamaged(ref)) {
+        parts.device.counters.damagedValues++;
+        index.markDamaged(value.partition(), ref);
+        parts.inspection.startIfDue();
+      }
       damageListener.valueDamaged(value.partition(), entries.key(ref));
     }
   }

@@ -5,6 +5,7 @@ import io.steadytail.core.disk.Disk;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.clean.Cleaner;
 import io.steadytail.engine.clean.CleaningDebt;
+import io.steadytail.engine.clean.Inspection;
 import io.steadytail.engine.clean.Refill;
 import io.steadytail.engine.clean.SavedCache;
 import io.steadytail.engine.clean.Scrub;
@@ -44,6 +45,8 @@ final class Parts {
   final Cleaner cleaner;
   final CleaningDebt debt;
   final Scrub scrub;
+  final Inspection inspection;
+  final FileWatch files;
   final Refill refill;
   final Checkup checkup;
 
@@ -71,6 +74,8 @@ final class Parts {
     cleaner = new Cleaner(device, settings, index, segments, supply, log, space, onDamage);
     debt = new CleaningDebt(device, settings, index.tally, segments, cleaner, log, space);
     scrub = new Scrub(device, settings, catalog, index, segments, runs, onDamage);
+    inspection = new Inspection(device, settings.sliceBytes(), index, segments, onDamage);
+    files = new FileWatch(this);
     var saved = new SavedCache(device, catalog, index, space, settings.sliceBytes());
     refill = new Refill(device, index, segments, saved, settings.sliceBytes());
     checkup = new Checkup(this);
@@ -89,7 +94,7 @@ final class Parts {
         index.heldBytes(),
         index.shareOfBudget(),
         index.cached.heldBytes(),
-        space.isFull(),
+        space.refusesValues(),
         checkup.trouble(),
         counters.ingestedBytes,
         counters.writtenBytes,

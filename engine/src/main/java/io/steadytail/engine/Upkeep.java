@@ -75,6 +75,8 @@ final class Upkeep {
     }
     parts.log.tick();
     parts.checkup.tick();
+    parts.files.tick();
+    parts.inspection.startIfDue();
     parts.ahead.tick();
     parts.readAhead.tick();
     parts.cleaner.tick();

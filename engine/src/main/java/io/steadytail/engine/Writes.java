@@ -67,7 +67,7 @@ final class Writes {
     }
     if (room == Put.ACCEPTED) {
       long ahead = parts.ahead.take(item);
-      if (ahead == Location.NONE && parts.space.isTooFullToLog(valueBytes)) {
+      if (ahead == Location.NONE && !parts.space.admitsToLog(valueBytes)) {
         return Put.DISK_FULL;
       }
       var put =
@@ -81,7 +81,7 @@ final class Writes {
   }
 
   Put room(boolean newKey, boolean tombstone, Work work) {
-    if (!tombstone && parts.space.isFull()) {
+    if (!tombstone && parts.space.refusesValues()) {
       return Put.DISK_FULL;
     }
     if (newKey && index.isFull(work != Work.FOREGROUND)) {

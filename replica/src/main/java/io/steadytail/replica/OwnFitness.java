@@ -71,7 +71,7 @@ final class OwnFitness {
     if (now == Trouble.INDEX_FULL
         && sickness != now
         && (shard.store().replication().hasRoomForCopy(true)
-            || replicas.stream().noneMatch(replica -> replica.partition.starved))) {
+            || replicas.stream().noneMatch(replica -> replica.partition.isStarved()))) {
       now = Trouble.NONE;
     }
     sickness = now;

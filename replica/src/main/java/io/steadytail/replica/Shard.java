@@ -151,6 +151,7 @@ public final class Shard implements ShardReplicas, Receiver {
         sweep.membersDigest,
         sweep.sealed,
         sweep.alone,
+        sweep.contact,
         behind,
         holdings == null ? List.of() : holdings.disputes(),
         sweep.values,
@@ -166,7 +167,7 @@ public final class Shard implements ShardReplicas, Receiver {
     return room.isFull()
         ? new Shortage(
             room,
-            (int) replicas().stream().filter(replica -> replica.partition.starved).count(),
+            (int) replicas().stream().filter(replica -> replica.partition.isStarved()).count(),
             values,
             tombstones)
         : null;
@@ -240,10 +241,10 @@ public final class Shard implements ShardReplicas, Receiver {
           .store()
           .integrity()
           .onDamage(
-              (partition, key) -> {
+              (partition, _) -> {
                 Replica replica = held.of(Records.owner(partition));
                 if (replica != null) {
-                  healer.report(replica, partition, key);
+                  healer.tend(replica);
                 }
               });
       shard.loop().execute(() -> tick(0, 1));
@@ -270,6 +271,7 @@ public final class Shard implements ShardReplicas, Receiver {
         replicas.get(i).catchUp.acceptLoss(givenUp);
       }
       replicas.get(i).tick();
+      healer.tend(replicas.get(i));
       rounds.tick(replicas.get(i).partition);
     }
     if (slice == 0) {

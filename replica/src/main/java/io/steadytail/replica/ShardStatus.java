@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param membersDigest the sum of {@link #digestOf} over those
  * @param sealed how many of those could alone bring back the other running member
  * @param alone how many of the whole ones have no other member to vote with
+ * @param contact which peers it is out of touch with
  * @param behind all the others, and copies that are kept until others are whole
  * @param shortage null while there is room for any write
  * @param sickness why the shard steps aside, if it does (R12)
@@ -22,6 +23,7 @@ public record ShardStatus(
     long membersDigest,
     int sealed,
     int alone,
+    Contact contact,
     List<Behind> behind,
     List<Dispute> disputes,
     long values,
@@ -47,7 +49,7 @@ public record ShardStatus(
   /** Whether it has stepped aside and can't catch up, and so is as good as dead. */
   public boolean isOutOfService() {
     return sickness.stopsLog()
-        || (sickness != Trouble.NONE && behind.stream().anyMatch(p -> p.stage != Stage.MOVING));
+        || (sickness != Trouble.NONE && behind.stream().anyMatch(Behind::needsRoomToServe));
   }
 
   /**
@@ -65,7 +67,11 @@ public record ShardStatus(
       long missingKeys,
       long forMillis,
       boolean knownBad,
-      long heldKeys) {}
+      long heldKeys) {
+    private boolean needsRoomToServe() {
+      return stage != Stage.MOVING && stage != Stage.SHORT_OF_ROOM;
+    }
+  }
 
   /** What a partition is doing or waiting for. */
   public enum Stage {
@@ -75,6 +81,13 @@ public record ShardStatus(
     WAITING_FOR_OPERATOR,
     LISTING_VERSIONS,
     FETCHING_VALUES,
+    /**
+     * It has caught up, but its disk has lost values or files. If it names nodes, they can't read
+     * their copies of some of those values either.
+     */
+    MENDING_DAMAGE,
+    /** It has caught up, but has since had no room for something that a peer holds. */
+    SHORT_OF_ROOM,
     /** It is a move's newcomer or leaver. */
     MOVING
   }

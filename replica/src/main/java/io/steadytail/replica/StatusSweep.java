@@ -3,8 +3,10 @@ package io.steadytail.replica;
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Peer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Adds up how a shard's replicas are doing.
@@ -22,6 +24,7 @@ final class StatusSweep {
 
   final List<Replica> replicas;
   final List<ShardStatus.Behind> behind = new ArrayList<>();
+  final Contact contact = Contact.full();
   long membersDigest;
   int sealed;
   int alone;
@@ -72,9 +75,25 @@ final class StatusSweep {
       sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
       alone += replica.seal.hasPartner() ? 0 : 1;
     }
+    if (partition.isWhole() && partition.isVoter()) {
+      noteContact(partition);
+    }
     Store.PartitionSize size = partition.shard.store().size(partition.id);
     values += size.values();
     tombstones += size.tombstones();
     liveBytes += size.liveBytes();
+  }
+
+  private void noteContact(Partition partition) {
+    long sealAfterNanos = partition.shard.settings().sealAfter().toNanos();
+    for (int node : partition.sources()) {
+      Peer peer = partition.peer(node);
+      if (peer != null && peer.silentNanos() >= sealAfterNanos) {
+        contact.unreached().add(node);
+      }
+      if (peer != null && node == partition.state.fence.out()) {
+        contact.leaveOut(node, Set.of(partition.id));
+      }
+    }
   }
 }

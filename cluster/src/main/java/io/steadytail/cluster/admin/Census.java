@@ -73,17 +73,34 @@ final class Census {
 
   boolean votes(int node, int partition) {
     Behind lag = behind(node, partition);
-    return isServing(node) && !sickness(node).stopsLog() && (lag == null || lag.voting());
+    return takesPart(node, partition) && (lag == null || lag.voting());
   }
 
   boolean isWhole(int node, int partition) {
-    return isServing(node) && !sickness(node).stopsLog() && behind(node, partition) == null;
+    return takesPart(node, partition) && behind(node, partition) == null;
+  }
+
+  /** Whether the other members go on without it. A node that is cut off doesn't know. */
+  boolean isLeftOut(int node, int partition) {
+    return map.placements().get(partition).members().stream()
+        .map(reports::get)
+        .anyMatch(peer -> peer != null && peer.contact().leavesOut(node, partition));
+  }
+
+  /** Whether a node has long not heard from a peer that serves, and so could answer it. */
+  boolean failsToReach(int node, int peer) {
+    Report report = reports.get(node);
+    return report != null && report.contact().unreached().contains(peer) && isServing(peer);
   }
 
   long wholeMembers(int partition) {
     return map.placements().get(partition).members().stream()
         .filter(node -> isWhole(node, partition))
         .count();
+  }
+
+  private boolean takesPart(int node, int partition) {
+    return isServing(node) && !sickness(node).stopsLog() && !isLeftOut(node, partition);
   }
 
   Trouble sickness(int node) {

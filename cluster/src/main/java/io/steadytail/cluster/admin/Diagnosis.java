@@ -19,12 +19,15 @@ import io.steadytail.replica.Shortage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Works out from a census what is wrong, and what would put it right. */
@@ -40,6 +43,8 @@ final class Diagnosis {
 
   private static final String TOMBSTONES_GO =
       "they go within minutes wherever two copies serve; if this recurs, give it a larger `index`";
+
+  private static final Set<Stage> FETCHING = EnumSet.of(Stage.FETCHING_VALUES, Stage.SHORT_OF_ROOM);
 
   private final Census census;
   private final Advice advice;
@@ -191,14 +196,35 @@ final class Diagnosis {
       String what = node.name() + " and the map differ on who holds its partitions";
       problems.add(new Problem(what, 0, null, BY_ITSELF));
     }
+    examineContact(node);
     boolean starved = examineRoom(node, report);
     Map<List<Object>, List<Behind>> alike =
         report.behind().stream()
             .filter(each -> holdsUpPartition(node, each))
-            .filter(each -> !starved || each.stage() != Stage.FETCHING_VALUES)
+            .filter(each -> !starved || !FETCHING.contains(each.stage()))
             .collect(
                 Collectors.groupingBy(Diagnosis::cause, LinkedHashMap::new, Collectors.toList()));
     alike.values().forEach(group -> problems.add(describe(node, group)));
+  }
+
+  /** What a node's peers know of it, and it may not. */
+  private void examineContact(Member node) {
+    List<Integer> cutOff =
+        census.reports.keySet().stream()
+            .filter(peer -> census.failsToReach(peer, node.id()))
+            .toList();
+    int leftOut =
+        (int)
+            IntStream.range(0, census.map.placements().size())
+                .filter(p -> census.behind(node.id(), p) == null && census.isLeftOut(node.id(), p))
+                .count();
+    if (!cutOff.isEmpty()) {
+      String what = census.names(cutOff, " and ") + " can't reach " + node.name();
+      problems.add(new Problem(what, leftOut, null, "it runs, so check the network between them"));
+    } else if (leftOut > 0 && census.sickness(node.id()) == Trouble.NONE) {
+      problems.add(
+          new Problem(node.name() + " is left out by its peers", leftOut, null, BY_ITSELF));
+    }
   }
 
   /** Says whether the node can't take what its peers hold, which then explains its lag. */
@@ -240,7 +266,8 @@ final class Diagnosis {
   }
 
   private static List<Object> cause(Behind behind) {
-    boolean waits = behind.stage() == Stage.WAITING_FOR_PEERS;
+    boolean waits =
+        behind.stage() == Stage.WAITING_FOR_PEERS || behind.stage() == Stage.MENDING_DAMAGE;
     return List.of(behind.stage(), waits ? behind.nodes() : List.of());
   }
 
@@ -257,7 +284,10 @@ final class Diagnosis {
               "can't vote until it hears from " + (names.isEmpty() ? "its peers" : names);
 
           case LISTING_VERSIONS -> "is finding out what it missed";
-          case FETCHING_VALUES -> "is fetching " + (missing > 0 ? missing + " values" : "values");
+          case MENDING_DAMAGE ->
+              missing > 0 ? "has " + missing + " damaged values" : "is mending damaged files";
+          case FETCHING_VALUES, SHORT_OF_ROOM ->
+              "is fetching " + (missing > 0 ? missing + " values" : "values");
           case MOVING -> "is taking over from a move";
         };
     String remedy = BY_ITSELF;
@@ -268,6 +298,10 @@ final class Diagnosis {
         && !names.isEmpty()
         && first.nodes().stream().allMatch(peer -> census.isWhole(peer, first.partition()))) {
       remedy = "they run, so check the network between them and " + node.name();
+    } else if (first.stage() == Stage.MENDING_DAMAGE && !names.isEmpty()) {
+      remedy =
+          "some can't be read on %s either: mend a disk, or write or delete the keys whose reads fail"
+              .formatted(names);
     }
     for (int peer : first.nodes()) {
       remedy = down.isEmpty() && census.sickness(peer).stopsLog() ? cure(peer) : remedy;

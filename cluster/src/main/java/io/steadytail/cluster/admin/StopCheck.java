@@ -51,6 +51,11 @@ final class StopCheck {
     } else if (report.draining()) {
       return "is being drained";
     }
+    for (int partner : census.map.placements().get(partition).members()) {
+      if (partner != stopping && census.failsToReach(peer, partner)) {
+        return "can't reach " + census.name(partner);
+      }
+    }
     if (!census.isWhole(peer, partition) || census.unaccounted(peer) > 0) {
       return "is catching up";
     } else if (!census.followsMap(report)) {

@@ -134,6 +134,20 @@ final class Attendance {
     return note != null && note.behind().contains(partition);
   }
 
+  boolean isStarved(int node, int partition) {
+    Note note = note(node);
+    return note != null && note.starved().contains(partition);
+  }
+
+  /** Whether one of these members is behind, be it by its own word or by another's. */
+  boolean isAnyBehind(List<Integer> members, int partition) {
+    return members.stream()
+        .anyMatch(
+            node ->
+                isBehind(node, partition)
+                    || members.stream().anyMatch(peer -> leavesOut(peer, node, partition)));
+  }
+
   boolean isBehindOnAny(int node) {
     Note note = note(node);
     return note != null && !note.behind().isEmpty();
@@ -179,6 +193,12 @@ final class Attendance {
     if (standing != null && !standing.everHeard && silence(node).toMillis() < millis) {
       standing.owedSinceNanos = loop.nowNanos() - Duration.ofMillis(millis).toNanos();
     }
+  }
+
+  private boolean leavesOut(int reporter, int member, int partition) {
+    Note note = note(reporter);
+    Set<Integer> partitions = note == null ? null : note.leftOut().get(member);
+    return partitions != null && partitions.contains(partition);
   }
 
   private @Nullable Note note(int node) {

@@ -121,7 +121,7 @@ final class Mover {
 
   private boolean isSound(ClusterMap map, int partition, Placement move) {
     return running(map, move.holders()).stream().allMatch(attendance::isFit)
-        && running(map, move.members()).stream().noneMatch(n -> attendance.isBehind(n, partition));
+        && !attendance.isAnyBehind(running(map, move.members()), partition);
   }
 
   /** Prefers a newcomer from the leaver's zone, so that the steps between keep zones apart. */

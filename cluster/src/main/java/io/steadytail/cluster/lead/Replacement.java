@@ -50,9 +50,12 @@ record Replacement(@Nullable Member node, String brake) {
     for (int partition = 0; partition < map.placements().size(); partition++) {
       List<Integer> members = map.placements().get(partition).members();
       if (members.contains(node)) {
-        for (int other : members) {
-          if (other != node
-              && (!attendance.isFit(other) || attendance.isBehind(other, partition))) {
+        List<Integer> others = members.stream().filter(other -> other != node).toList();
+        if (attendance.isAnyBehind(others, partition)) {
+          return false;
+        }
+        for (int other : others) {
+          if (!attendance.isFit(other) || attendance.isStarved(other, partition)) {
             return false;
           }
         }

@@ -8,6 +8,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.replica.Contact;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.Shortage;
 import java.util.List;
@@ -142,6 +143,7 @@ public sealed interface Control extends Message {
       int whole,
       long membersDigest,
       List<ShardStatus.Behind> behind,
+      Contact contact,
       @JsonSetter(nulls = Nulls.SET) @Nullable Outlook outlook,
       long unledMillis,
       @JsonSetter(nulls = Nulls.SET) @Nullable SeatState seat,

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unfit it is starting, or about to stop, so no move should rely on it
  * @param sick it can't store, and so counts as silent (R12)
- * @param behind partitions that are not whole there
+ * @param behind partitions that are not whole there, but for the starved ones
+ * @param starved partitions that lack only what there was no room for. Moves may be their cure
+ * @param leftOut by peer that the leader hears, the partitions that go on without it
  * @param done by partition, the epoch whose part it has done as the newcomer
  * @param disputes placements in its map that its replicas won't follow
  * @param emptied whether it is leaving, and the members of all its partitions are whole without it
@@ -26,6 +28,8 @@ public record Note(
     boolean unfit,
     boolean sick,
     NavigableSet<Integer> behind,
+    NavigableSet<Integer> starved,
+    SortedMap<Integer, NavigableSet<Integer>> leftOut,
     SortedMap<Integer, Integer> done,
     List<Dispute> disputes,
     boolean emptied,
@@ -35,6 +39,8 @@ public record Note(
     return !unfit
         && !sick
         && behind.isEmpty()
+        && starved.isEmpty()
+        && leftOut.isEmpty()
         && done.isEmpty()
         && disputes.isEmpty()
         && !emptied

@@ -13,9 +13,6 @@ import io.steadytail.engine.log.StoredValue;
 import io.steadytail.engine.runs.RunReader;
 import io.steadytail.engine.runs.Runs;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -28,10 +25,9 @@ public final class Scrub {
   private final Device device;
   private final EngineSettings settings;
   private final Catalog catalog;
-  private final Index index;
   private final Segments segments;
   private final Runs runs;
-  private final Consumer<StoredValue> onDamage;
+  private final ValueCheck values;
   private final Pace pace;
 
   public Scrub(
@@ -45,10 +41,8 @@ public final class Scrub {
     this.device = device;
     this.settings = settings;
     this.catalog = catalog;
-    this.index = index;
     this.segments = segments;
     this.runs = runs;
-    this.onDamage = onDamage;
     Pace paced = device.paced(Work.SCRUB);
     pace =
         new Pace(
@@ -57,6 +51,7 @@ public final class Scrub {
                 device.after(
                     cost.readBytes() * NANOS_PER_SECOND / settings.scrubBytesPerSecond(),
                     () -> paced.step(cost, step)));
+    values = new ValueCheck(device, index, settings.sliceBytes(), paced, pace, onDamage);
   }
 
   public void start() {
@@ -64,25 +59,15 @@ public final class Scrub {
   }
 
   private void beginPass() {
-    List<Segment> listed = List.copyOf(segments.all());
-    var unchecked = new ArrayDeque<>(listed);
-    Runnable check = () -> checkRuns(new ArrayDeque<>(catalog.runs), unchecked);
-    device.disk.list(
-        device.then(
-            names -> {
-              // A deleted file can still be read while it is open, so cleaning rescues its values.
-              var present = new HashSet<>(names);
-              listed.forEach(segment -> segment.suspect |= !present.contains(segment.fileName()));
-              catalog.save(check);
-            },
-            _ -> check.run()));
+    var unchecked = new ArrayDeque<>(segments.all());
+    catalog.save(() -> checkRuns(new ArrayDeque<>(catalog.runs), unchecked));
   }
 
   private void checkRuns(ArrayDeque<Run> left, ArrayDeque<Segment> unchecked) {
     left.retainAll(catalog.runs);
     Run run = left.poll();
     if (run == null) {
-      checkSegments(unchecked);
+      values.run(unchecked, () -> device.after(settings.scrubPauseNanos(), this::beginPass));
       return;
     }
     new RunReader(
@@ -105,49 +90,8 @@ public final class Scrub {
   }
 
   private void judge(Run run, boolean sound) {
-    if (!sound && catalog.runs.contains(run)) {
-      runs.foundDamaged();
+    if (!sound) {
+      runs.foundDamaged(run);
     }
-  }
-
-  private void checkSegments(ArrayDeque<Segment> unchecked) {
-    var group = new ArrayList<Segment>();
-    for (int values = 0; values < Survey.MAX_VALUES / 4 && !unchecked.isEmpty(); ) {
-      Segment segment = unchecked.removeFirst();
-      if (segment.liveValues() > 0) {
-        group.add(segment);
-        values += segment.liveValues();
-      }
-    }
-    if (group.isEmpty()) {
-      device.after(settings.scrubPauseNanos(), this::beginPass);
-    } else {
-      new Survey(index, group, device.paced(Work.SCRUB), settings.sliceBytes())
-          .run(windows -> checkWindows(windows, unchecked));
-    }
-  }
-
-  private void checkWindows(ArrayDeque<Window> windows, ArrayDeque<Segment> unchecked) {
-    Window window = windows.poll();
-    if (window == null) {
-      checkSegments(unchecked);
-      return;
-    }
-    // The wait comes first, so that a scrub that is held back pins no segment.
-    pace.step(
-        window.cost(),
-        () ->
-            window.read(
-                index,
-                Pace.atOnce(Work.SCRUB),
-                (value, stored) -> {
-                  if (stored == null) {
-                    onDamage.accept(value);
-                  }
-                },
-                bytes -> {
-                  device.counters.scrubbedBytes += bytes;
-                  checkWindows(windows, unchecked);
-                }));
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A folder in the file system, which is created when it is first used. */
+/** A folder in the file system, which is created when it is first used, and never again. */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final int ALIGNMENT_BYTES = 4096;
@@ -41,6 +41,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Loop loop;
   private final ChannelFile.Context context;
   private IntSupplier readHandles = () -> (int) READ_HANDLES / Math.max(1, OPEN_DISKS.get());
+  private volatile boolean made;
   private volatile boolean direct;
   private volatile long blockBytes;
   private volatile @Nullable Ring ring;
@@ -84,7 +85,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void list(Completion<List<String>> done) {
     threads.background(
         () -> {
-          try (var files = Files.list(existing(folder))) {
+          try (var files = Files.list(folder())) {
             return files.map(file -> file.getFileName().toString()).sorted().toList();
           }
         },
@@ -95,7 +96,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void open(String name, Completion<DiskFile> done) {
     threads.background(
         () -> {
-          Path file = existing(folder).resolve(name);
+          Path file = folder().resolve(name);
           FileChannel channel = channel(file, StandardOpenOption.CREATE);
           try {
             var handle = new Handle<>(channel, () -> channel(file));
@@ -136,12 +137,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void syncFolder(Completion<Boolean> done) {
-    threads.background(() -> sync(existing(folder)), done);
+    threads.background(() -> sync(folder()), done);
   }
 
   @Override
   public void freeBytes(Completion<Long> done) {
-    threads.background(() -> existing(folder).toFile().getUsableSpace(), done);
+    threads.background(() -> folder().toFile().getUsableSpace(), done);
   }
 
   /** Waits briefly for the operations under way. Their callbacks no longer run. */
@@ -203,15 +204,23 @@ public final class FileDisk implements Disk, AutoCloseable {
     return String.valueOf(cause.getMessage()).contains("Invalid argument");
   }
 
+  /** One that is made again after it was deleted or moved would hide the loss. */
+  private Path folder() throws IOException {
+    if (!made) {
+      create(folder);
+      made = true;
+    }
+    return folder;
+  }
+
   /** A new folder's own name must be durable too, or a power cut could take all that is in it. */
-  private static Path existing(Path path) throws IOException {
+  private static void create(Path path) throws IOException {
     Path parent = path.getParent();
     if (parent != null && !Files.isDirectory(path)) {
-      existing(parent);
+      create(parent);
       Files.createDirectories(path);
       sync(parent);
     }
-    return path;
   }
 
   private static boolean sync(Path directory) throws IOException {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * costs nothing, and saving needs no free space.
  */
 public final class ManifestFiles {
-  private static final List<String> NAMES = List.of("manifest-a", "manifest-b");
+  public static final List<String> NAMES = List.of("manifest-a", "manifest-b");
 
   /** A file is lengthened before it has to be, since by then the disk may be full. */
   private static final int SLACK_SECTORS = 8;

@@ -205,7 +205,7 @@ public final class Entries {
     return (longAt(ref, HEAD) & DAMAGED) != 0;
   }
 
-  public void markDamaged(int ref) {
+  void markDamaged(int ref) {
     slabs.putLong(Pages.address(ref) + HEAD, longAt(ref, HEAD) | DAMAGED);
   }
 

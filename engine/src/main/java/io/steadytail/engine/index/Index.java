@@ -261,6 +261,19 @@ public final class Index {
         of.values(), of.tombstones(), of.liveBytes(), in.highestTombstoneCounter);
   }
 
+  /** The mark lasts until the entry is replaced. */
+  public void markDamaged(int partition, int ref) {
+    if (!entries.isDamaged(ref)) {
+      entries.markDamaged(ref);
+      atOrNew(partition).damagedValues++;
+    }
+  }
+
+  public int damagedValues(int partition) {
+    PartitionIndex in = at(partition);
+    return in == null ? 0 : in.damagedValues;
+  }
+
   public long fingerprint(int partition) {
     PartitionIndex in = at(partition);
     return in == null ? 0 : in.fingerprint;
@@ -299,6 +312,7 @@ public final class Index {
     if (Records.isRecords(in.partition)) {
       hidden.count(sign, keyBytes, valueBytes);
     }
+    in.damagedValues += entries.isDamaged(ref) ? sign : 0;
     in.fingerprint += sign * entries.fingerprint(ref, hash);
     countUsage(sign, ref);
   }

@@ -20,6 +20,7 @@ final class PartitionIndex {
   long lastSequence;
   long highestTombstoneCounter;
   long fingerprint;
+  int damagedValues;
 
   /** Once it is dropped, no entry is left below this tag. */
   int sweptToTag;

@@ -11,8 +11,11 @@ import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * changes no metadata, so its sync is quick and it can't run out of space.
  */
 final class BlankFiles {
-  record Blank(int fileId, DiskFile file, int sizeBytes) {}
+  record Blank(int fileId, DiskFile file, int sizeBytes) {
+    String name() {
+      return SegmentInfo.name(fileId);
+    }
+  }
 
   /** Cleaning frees files in rounds, so a surplus that is younger may yet be used. */
   private static final int SURPLUS_TICKS = 40;
@@ -40,6 +47,18 @@ final class BlankFiles {
 
   int count() {
     return blanks.size();
+  }
+
+  Set<String> names() {
+    return blanks.stream().map(Blank::name).collect(Collectors.toCollection(HashSet::new));
+  }
+
+  void drop(Set<String> names) {
+    for (int i = blanks.size() - 1; i >= 0; i--) {
+      if (names.contains(blanks.get(i).name())) {
+        delete(removeAt(i));
+      }
+    }
   }
 
   int largestBytes() {
@@ -113,7 +132,7 @@ final class BlankFiles {
       return;
     }
     device.close(blank.file);
-    rename(SegmentInfo.name(blank.fileId), name, then, then);
+    rename(blank.name(), name, then, then);
   }
 
   /**
@@ -176,7 +195,7 @@ final class BlankFiles {
 
   void delete(Blank blank) {
     device.close(blank.file);
-    device.delete(SegmentInfo.name(blank.fileId));
+    device.delete(blank.name());
   }
 
   private boolean fits(int sizeBytes) {

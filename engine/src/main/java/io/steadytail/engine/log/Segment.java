@@ -47,6 +47,7 @@ public final class Segment {
   /** Of the values that were read and found damaged. */
   final Set<Integer> damagedOffsets = new HashSet<>();
 
+  private int damagedWhenInspected = -1;
   int sealedAt;
   long liveBytes;
   int liveValues;
@@ -93,6 +94,15 @@ public final class Segment {
 
   public int liveValues() {
     return liveValues;
+  }
+
+  /** Whether it has shown a fault since its live values were last all read. */
+  public boolean awaitsInspection() {
+    return suspect && liveValues > 0 && damagedWhenInspected != damagedOffsets.size();
+  }
+
+  public void noteInspected() {
+    damagedWhenInspected = damagedOffsets.size();
   }
 
   /** A value from a span of this segment, or null if it is not intact. */

@@ -9,6 +9,7 @@ import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.BlankFiles.Blank;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,16 @@ public final class SegmentSupply {
     } else {
       device.delete(name);
     }
+  }
+
+  /** A set of the caller's own. */
+  public Set<String> blankNames() {
+    return blanks.names();
+  }
+
+  /** Keeps these blank files from ever being used. */
+  public void dropBlanks(Set<String> names) {
+    blanks.drop(names);
   }
 
   /** Whether the log could come to wait for a flush. */

@@ -21,6 +21,7 @@ public final class Space {
   private long recentBytes;
   private long recentAheadBytes;
   private int largestWriteBytes;
+  private int refusedValueBytes;
   private final Set<Runnable> awaitingMeasure = new LinkedHashSet<>();
   private boolean measuring;
 
@@ -83,11 +84,23 @@ public final class Space {
   }
 
   /**
-   * Whether the log must refuse a value because it might get no file that is large enough. Every
-   * later change would wait behind it.
+   * Whether the log may take a value. It must not if it might get no file that is large enough,
+   * since every later change would wait behind it.
    */
-  public boolean isTooFullToLog(int valueBytes) {
-    return valueBytes > leastBytes() / 2 && freeBytes < 2 * reserveBytes() + 4L * valueBytes;
+  public boolean admitsToLog(int valueBytes) {
+    if (isTooFullToLog(valueBytes)) {
+      refusedValueBytes = Math.max(refusedValueBytes, valueBytes);
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Whether the disk counts as full: it is, or a value that it refused would still not fit. Such
+   * refusals could otherwise keep it just short of full for good, while it drops every large value.
+   */
+  public boolean refusesValues() {
+    return isFull() || refusedValueBytes > 0;
   }
 
   public boolean isNearlyFull() {
@@ -170,9 +183,14 @@ public final class Space {
         device.then(
             bytes -> {
               freeBytes = Math.min(bytes, Long.MAX_VALUE / 2);
+              refusedValueBytes = isTooFullToLog(refusedValueBytes) ? refusedValueBytes : 0;
               finish.run();
             },
             _ -> finish.run()));
+  }
+
+  private boolean isTooFullToLog(int valueBytes) {
+    return valueBytes > leastBytes() / 2 && freeBytes < 2 * reserveBytes() + 4L * valueBytes;
   }
 
   private void raiseRamp(int bytes) {

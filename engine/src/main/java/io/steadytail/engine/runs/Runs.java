@@ -12,8 +12,10 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.Space;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,7 @@ public final class Runs {
   private boolean flushing;
   private boolean replacing;
   private boolean merging;
-  private boolean damaged;
+  private final Set<Run> damaged = new HashSet<>();
 
   public Runs(
       Device device,
@@ -124,8 +126,15 @@ public final class Runs {
   }
 
   /** Memory has all that the runs held, so a merge heals them. */
-  public void foundDamaged() {
-    damaged = true;
+  public void foundDamaged(Run run) {
+    if (catalog.runs.contains(run)) {
+      damaged.add(run);
+    }
+  }
+
+  /** Whether a start would meet a damaged run. */
+  public boolean hasDamaged() {
+    return !damaged.isEmpty();
   }
 
   public void flush(Runnable done) {
@@ -164,7 +173,7 @@ public final class Runs {
               () -> {
                 flushing = false;
                 if (replaced != null) {
-                  supply.release(replaced.name());
+                  release(replaced);
                 }
                 done.run();
               });
@@ -172,12 +181,11 @@ public final class Runs {
   }
 
   public void mergeIfDue() {
-    boolean due = damaged || (catalog.runs.size() > 1 && mergePressure() >= 1);
+    boolean due = hasDamaged() || (catalog.runs.size() > 1 && mergePressure() >= 1);
     if (merging || replacing || !due || catalog.runs.isEmpty()) {
       return;
     }
     merging = true;
-    damaged = false;
     replaceAll(device.paced(Work.COMPACTION), () -> merging = false);
   }
 
@@ -204,10 +212,16 @@ public final class Runs {
           catalog.runs.addFirst(run);
           catalog.save(
               () -> {
-                replaced.forEach(old -> supply.release(old.name()));
+                replaced.forEach(this::release);
                 done.run();
               });
         });
+  }
+
+  /** The saved manifest must no longer list it. */
+  private void release(Run run) {
+    damaged.remove(run);
+    supply.release(run.name());
   }
 
   /**

@@ -65,9 +65,16 @@ public final class CatchUp {
     this.progress = firstStep(partition);
   }
 
-  /** Whole, and not known bad after a crash either, so that another disk may now be lost. */
+  /**
+   * Whether another disk may now be lost, as far as this replica can tell: it has caught up, is not
+   * known bad after a crash either, can read all that it holds, and has had room for all that its
+   * peers hold. Every report of health, every promotion and every leaver's drop goes by this.
+   */
   public boolean isDone() {
-    return partition.isWhole() && unsavedRebuilds == 0;
+    return partition.isWhole()
+        && unsavedRebuilds == 0
+        && partition.isIntact()
+        && !partition.isStarved();
   }
 
   public boolean hasFenced() {
@@ -103,18 +110,20 @@ public final class CatchUp {
     }
     advance();
     int epoch = state.placement.epoch();
-    if (progress instanceof Copied) {
+    if (progress instanceof Copied && partition.isIntact()) {
       shard.moves().copied(partition.id, epoch);
-    } else if (partition.isWhole() && partition.isNewcomer() && !partition.isSaving()) {
-      shard.moves().ready(partition.id, epoch);
+    } else if (isDone()) {
+      behindSinceNanos = shard.now();
+      if (partition.isNewcomer() && !partition.isSaving()) {
+        shard.moves().ready(partition.id, epoch);
+      }
     }
   }
 
   public ShardStatus.Behind describe() {
     Waiting doing =
         switch (progress) {
-          case Copying _, Copied _, Whole _ ->
-              new Waiting(partition.isVoter() ? Stage.FETCHING_VALUES : Stage.MOVING, List.of());
+          case Copying _, Copied _, Whole _ -> new Waiting(stageOnceCopied(), List.of());
           case Unfenced(Waiting waiting) -> waiting;
           case Sifting(Fenced plan) -> new Waiting(Stage.LISTING_VERSIONS, plan.sources());
           case Listing(Fenced plan) ->
@@ -127,10 +136,19 @@ public final class CatchUp {
         doing.stage(),
         doing.nodes(),
         partition.votes(),
-        missing.size(),
+        missing.size() + partition.damagedValues(),
         (shard.now() - behindSinceNanos) / 1_000_000,
         state.bad,
         size.values());
+  }
+
+  private Stage stageOnceCopied() {
+    if (!partition.isVoter()) {
+      return Stage.MOVING;
+    } else if (!partition.isIntact()) {
+      return Stage.MENDING_DAMAGE;
+    }
+    return partition.isStarved() ? Stage.SHORT_OF_ROOM : Stage.FETCHING_VALUES;
   }
 
   private Waiting whileFetching(Fenced plan) {
@@ -374,6 +392,7 @@ public final class CatchUp {
     state.caughtUp(plan.rank(), plan.throughSeal());
     enter(new Whole(plan));
     coverage.forgetAcceptances();
+    partition.starvedOf.clear();
     partition.save();
     if (rebuilt) {
       unsavedRebuilds++;
@@ -385,7 +404,7 @@ public final class CatchUp {
   private void backOff() {
     long retryNanos = shard.settings().retryInterval().toNanos();
     // Room seldom comes soon, and each try costs a peer a page of its listing.
-    boolean full = partition.starved || shard.peers().ownFitness() == Fitness.FULL;
+    boolean full = partition.isStarved() || shard.peers().ownFitness() == Fitness.FULL;
     notBeforeNanos = shard.now() + (full ? 5 * retryNanos : retryNanos / 4);
   }
 }

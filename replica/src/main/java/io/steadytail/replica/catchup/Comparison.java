@@ -67,7 +67,7 @@ final class Comparison {
         || summary.fingerprint() == partition.fingerprint()) {
       partition.state.cursors.put(
           source, new Cursor(summary.head(), answer.standing().fence().rank()));
-      partition.starved = false;
+      partition.starvedOf.remove(source);
       done.accept(answer.standing());
     } else if (tries < TRIES) {
       partition.shard.loop().schedule(RETRY_NANOS, this::start);

@@ -316,7 +316,7 @@ final class Pull {
   }
 
   private void starve() {
-    partition.starved = true;
+    partition.starvedOf.add(source);
     done.accept(null);
   }
 
@@ -332,7 +332,9 @@ final class Pull {
             partition.state.cursors.put(source, new Cursor(next, page.standing().fence().rank()));
           }
           if (page.listing().last()) {
-            partition.starved &= listOnly != null;
+            if (listOnly == null) {
+              partition.starvedOf.remove(source);
+            }
             done.accept(page.standing());
           } else {
             list(next);

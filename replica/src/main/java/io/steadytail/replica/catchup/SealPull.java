@@ -51,7 +51,7 @@ public final class SealPull {
               release.run();
               if (last != null && mine == life) {
                 seal.onPulled(partner, last);
-              } else if (partition.starved) {
+              } else if (partition.isStarved()) {
                 notBeforeNanos = shard.now() + 5 * shard.settings().retryInterval().toNanos();
               }
             })

@@ -33,8 +33,12 @@ public final class Source {
   private final Store store;
   private int waiting;
 
-  /** What a call is answered from: a replica, or a copy that is only kept and has no state. */
-  private record Copy(int id, Exchange call, @Nullable Partition replica) {
+  /**
+   * What a call is answered from: a replica, or a copy that is only kept and has no state.
+   *
+   * @param mayBeListed whether its word counts that it lacks a key. An old disk's must not
+   */
+  private record Copy(int id, Exchange call, @Nullable Partition replica, boolean mayBeListed) {
     Standing standing() {
       return replica == null ? call.standing() : replica.standing(call.from());
     }
@@ -62,22 +66,22 @@ public final class Source {
   }
 
   public void serve(Link link, Partition partition, CatchUp catchUp, Exchange call) {
-    serve(link, new Copy(partition.id, call, partition), catchUp.mayBeListed(), call);
+    serve(link, new Copy(partition.id, call, partition, catchUp.mayBeListed()), call);
   }
 
   /** Serves whatever the store has of the partition, after an accepted loss. */
   public void serveKeptCopy(Link link, Exchange call) {
-    serve(link, new Copy(call.partition(), call, null), true, call);
+    serve(link, new Copy(call.partition(), call, null, true), call);
   }
 
-  private void serve(Link link, Copy copy, boolean mayBeListed, Exchange call) {
+  private void serve(Link link, Copy copy, Exchange call) {
     if (waiting >= MAX_WAITING) {
       return;
     }
     switch (call.body()) {
       case Body.News _, Body.Answer _ -> {}
-      case Body.ListChanges list when mayBeListed -> list(link, copy, call, list);
-      case Body.ListVersions list when mayBeListed ->
+      case Body.ListChanges list when copy.mayBeListed() -> list(link, copy, call, list);
+      case Body.ListVersions list when copy.mayBeListed() ->
           paced(
               copy,
               call,
@@ -144,8 +148,10 @@ public final class Source {
           RecordSource.read(
               replica,
               fetch,
-              copies ->
-                  link.send(new Exchange(shard.self(), copy.id(), call.call(), standing, copies)));
+              read -> {
+                var copies = new Body.Copies(read.copies(), copy.mayBeListed() && read.complete());
+                link.send(new Exchange(shard.self(), copy.id(), call.call(), standing, copies));
+              });
         });
   }
 
@@ -200,7 +206,7 @@ public final class Source {
                       copy.id(),
                       call.call(),
                       standing,
-                      new Body.Items(items, items.size() == present.size())));
+                      new Body.Items(items, copy.mayBeListed() && items.size() == present.size())));
             });
     long deadline = shard.now() + 10 * shard.settings().retryInterval().toNanos();
     long bytes = 0;

@@ -4,6 +4,7 @@ import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Replication;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
@@ -18,6 +19,8 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +49,8 @@ public final class Partition {
 
   public final HeldRecords records;
 
-  /** Whether a pull has found no room in the store, since one last reached a peer's head. */
-  public boolean starved;
+  /** The peers from which a pull has found no room here, since one last reached their heads. */
+  public final Set<Integer> starvedOf = new TreeSet<>();
 
   private final Consumer<PeerMessage> onAnswer;
   private boolean whole;
@@ -84,6 +87,25 @@ public final class Partition {
   /** Whether the replica has caught up since it started, values included. */
   public boolean isWhole() {
     return whole;
+  }
+
+  /** Whether it lacks something that another member holds, for want of room. */
+  public boolean isStarved() {
+    return !starvedOf.isEmpty()
+        && !holdsEveryWrite()
+        && starvedOf.stream()
+            .anyMatch(node -> sources.contains(node) && !shard.peers().isRemoved(node));
+  }
+
+  /** How many of its values and records are known to be unreadable. */
+  public long damagedValues() {
+    Integrity integrity = shard.store().integrity();
+    return (long) integrity.damagedValues(id) + integrity.damagedValues(records.id);
+  }
+
+  /** Whether, for all that is known, the next start could read everything that it holds (R9). */
+  public boolean isIntact() {
+    return damagedValues() == 0 && !shard.store().integrity().isInDoubt();
   }
 
   /** Only catch-up calls it, as it takes a step. */

@@ -12,7 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,10 @@ import org.slf4j.LoggerFactory;
 final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
+  static final String CONTROL = "control";
+  private static final String LOCK = "lock";
+
+  private final List<Path> subfolders = new ArrayList<>();
   private final Path path;
   private final FileChannel lock;
 
@@ -29,7 +36,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   static DataFolder lock(Path path) throws IOException {
-    var lock = FileChannel.open(createDurably(path).resolve("lock"), CREATE, WRITE);
+    var lock = FileChannel.open(createDurably(path).resolve(LOCK), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw new IOException("the data folder " + path + " is already in use by another process");
@@ -62,7 +69,15 @@ final class DataFolder implements AutoCloseable {
   }
 
   Path subfolder(String name) throws IOException {
-    return createDurably(path.resolve(name));
+    subfolders.add(createDurably(path.resolve(name)));
+    return subfolders.getLast();
+  }
+
+  /** Call it once every subfolder is made. */
+  FolderWatch watch() throws IOException {
+    return new FolderWatch(
+        Stream.concat(Stream.of(path.resolve(LOCK)), subfolders.stream()).toList(),
+        Stream.of("node", "raft").map(path.resolve(CONTROL)::resolve).toList());
   }
 
   /** A synced file is lost with its folder unless the folder's own entry is synced too. */

@@ -73,7 +73,7 @@ public final class NodeProcess {
     folder = DataFolder.lock(config.data());
     int shards = Shards.of(config);
 
-    Lane control = lane(Endpoint.CONTROL, "control");
+    Lane control = lane(Endpoint.CONTROL, DataFolder.CONTROL);
     var lanes = new ArrayList<Lane>();
     for (int shard = 0; shard < shards; shard++) {
       lanes.add(lane(shard, "shard-" + shard));
@@ -100,6 +100,7 @@ public final class NodeProcess {
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
     openShardPorts(address, entrances);
     observer = Observer.start(httpAddress, node, control, security, config.experiments());
+    folder.watch().start(failure::complete);
     node.start();
   }
 

@@ -10,6 +10,7 @@ import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.Contact;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Behind;
@@ -216,7 +217,19 @@ class ObserverTest {
     ClusterMap map = new ClusterMap(new UUID(1, 1), 9, new TreeMap<>(Map.of(1, self)), List.of());
     ShardStatus status =
         new ShardStatus(
-            7, 0, 0, alone, behind, List.of(), 0, 0, 0, new ReplicaCounters(), null, sickness);
+            7,
+            0,
+            0,
+            alone,
+            Contact.full(),
+            behind,
+            List.of(),
+            0,
+            0,
+            0,
+            new ReplicaCounters(),
+            null,
+            sickness);
     EngineStats empty =
         JsonMapper.builder()
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)

@@ -1,0 +1,273 @@
+package io.steadytail.replica;
+
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.engine.Integrity;
+import io.steadytail.engine.Store;
+import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.KeyCopy;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.peer.Standing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over a replica's damaged values and hidden records, which fetches them from its peers,
+ * many at a time. Their versions count meanwhile (R9).
+ */
+final class Healing {
+  private static final int FETCH_BYTES = 64 << 10;
+
+  /** Why some value can't be healed, although every peer has answered. */
+  record Obstacle(Stage stage, List<Integer> nodes) {
+    /** Whether it says more than catch-up does. */
+    boolean outranks(Replica replica) {
+      return stage == Stage.WAITING_FOR_OPERATOR
+          || replica.catchUp.describe().stage() == Stage.MENDING_DAMAGE;
+    }
+  }
+
+  private final Replica replica;
+  private final Partition partition;
+  private final ShardContext shard;
+  private final Store store;
+  private final Consumer<@Nullable Obstacle> done;
+
+  /** Where the store keeps those that it is at: the partition, and then its hidden one. */
+  private int place;
+
+  private boolean outOfRoom;
+  private @Nullable Obstacle obstacle;
+
+  /** Some damaged values, and what the peers that were asked so far have said of them. */
+  private static final class Batch {
+    final List<Entry> left;
+    final int asked;
+    final Runnable done;
+
+    /** Those that are removed or known bad. */
+    final SortedSet<Integer> lostDisks = new TreeSet<>();
+
+    /** Those that answered, but may have a copy that they did not send. */
+    final SortedSet<Integer> unsure = new TreeSet<>();
+
+    boolean allAnswered = true;
+
+    Batch(List<Entry> damaged, Runnable done) {
+      left = new ArrayList<>(damaged);
+      asked = damaged.size();
+      this.done = done;
+    }
+  }
+
+  Healing(Replica replica, Consumer<@Nullable Obstacle> done) {
+    this.replica = replica;
+    this.partition = replica.partition;
+    this.shard = partition.shard;
+    this.store = shard.store();
+    this.done = done;
+    place = partition.id;
+  }
+
+  void start() {
+    healAfter(0);
+  }
+
+  private void healAfter(long sequence) {
+    Integrity.Damaged page =
+        store.integrity().damagedAfter(place, sequence, Body.Fetch.MAX_KEYS, FETCH_BYTES);
+    Runnable next =
+        () -> {
+          if (partition.isClosed() || outOfRoom || (page.last() && isAtRecords())) {
+            done.accept(obstacle);
+          } else if (page.last()) {
+            place = partition.records.id;
+            healAfter(0);
+          } else {
+            healAfter(page.reached());
+          }
+        };
+    heal(page.entries(), () -> store.whenDurable(() -> shard.loop().execute(next)));
+  }
+
+  private void heal(List<Entry> damaged, Runnable then) {
+    List<Integer> sources = partition.sources();
+    // Half of the partitions begin with each peer.
+    ask(new Batch(damaged, then), partition.id % 2 == 0 ? sources : sources.reversed());
+  }
+
+  private void ask(Batch batch, List<Integer> sources) {
+    batch.left.removeIf(entry -> !isCurrent(entry));
+    if (batch.left.isEmpty() || outOfRoom) {
+      batch.done.run();
+      return;
+    }
+    if (sources.isEmpty()) {
+      rereadOwn(batch, 0);
+      return;
+    }
+    int source = sources.getFirst();
+    List<byte[]> keys = batch.left.stream().map(Entry::key).toList();
+    Body fetch =
+        isAtRecords()
+            ? new Body.FetchRecords(keys, Work.REPAIR)
+            : new Body.Fetch(keys, Work.REPAIR);
+    Consumer<@Nullable Exchange> answered =
+        answer -> {
+          hear(batch, source, answer);
+          ask(batch, sources.subList(1, sources.size()));
+        };
+    long bytes = batch.left.stream().mapToLong(Entry::valueBytes).sum();
+    shard.debt().note(Work.REPAIR, false, false);
+    shard
+        .pacer()
+        .submit(
+            Work.REPAIR,
+            new Cost(0, 0, bytes, bytes),
+            () -> partition.call(source, fetch, answered));
+  }
+
+  private void hear(Batch batch, int source, @Nullable Exchange answer) {
+    Body.Copies fetched = answer == null ? null : copiesIn(answer.body());
+    if (shard.peers().isRemoved(source)) {
+      batch.lostDisks.add(source);
+    } else if (answer == null || fetched == null) {
+      batch.allAnswered = false;
+    } else {
+      if (!partition.isGood(answer.standing())) {
+        batch.lostDisks.add(source);
+      }
+      if (!fetched.complete()) {
+        batch.unsure.add(source);
+      }
+      fetched.copies().forEach(copy -> take(batch, copy, answer.standing()));
+    }
+  }
+
+  private static Body.@Nullable Copies copiesIn(Body answer) {
+    return switch (answer) {
+      case Body.Items(List<Item> items, boolean complete) ->
+          new Body.Copies(items.stream().map(item -> new KeyCopy(item, null)).toList(), complete);
+      case Body.Copies copies -> copies;
+      default -> null;
+    };
+  }
+
+  private void take(Batch batch, KeyCopy copy, Standing from) {
+    Item item = isAtRecords() ? copy.record() : copy.item();
+    for (int i = 0; item != null && i < batch.left.size(); i++) {
+      Entry damaged = batch.left.get(i);
+      if (Arrays.equals(damaged.key(), item.key()) && item.version().isAtLeast(damaged.version())) {
+        if (partition.mayTakeFrom(from)) {
+          // If the store is too busy for it, the next pass asks again.
+          note(partition.records.put(copy, Work.REPAIR));
+          batch.left.remove(i);
+        } else {
+          batch.allAnswered = false;
+        }
+        return;
+      }
+    }
+  }
+
+  /** The cache may have a value that the disk has lost, and a read error may have passed. */
+  private void rereadOwn(Batch batch, int next) {
+    if (next == batch.left.size() || !partition.isWhole()) {
+      judge(batch);
+      return;
+    }
+    Entry entry = batch.left.get(next);
+    store.readValue(
+        place,
+        entry.key(),
+        Work.REPAIR,
+        Long.MAX_VALUE,
+        value -> {
+          if (value == null) {
+            rereadOwn(batch, next + 1);
+            return;
+          }
+          if (partition.isWhole() && isCurrent(entry)) {
+            var item = new Item(entry.key(), entry.version(), entry.expiresAtMillis(), value);
+            note(store.put(place, item, Work.REPAIR));
+          }
+          batch.left.remove(next);
+          rereadOwn(batch, next);
+        });
+  }
+
+  /** Decides about the values that nobody has sent. */
+  private void judge(Batch batch) {
+    List<Entry> lost =
+        batch.left.stream()
+            .filter(entry -> isCurrent(entry) && store.integrity().isValueLost(place, entry.key()))
+            .toList();
+    if (lost.isEmpty() || !batch.allAnswered) {
+      batch.done.run();
+      return;
+    }
+    if (batch.unsure.isEmpty() && batch.lostDisks.isEmpty()) {
+      forget(lost);
+    } else if (batch.unsure.isEmpty()) {
+      // A peer with a lost disk can't catch up without the value, and the value can't be given up
+      // until that peer has. Those two may have acknowledged it, so only an operator can end that.
+      batch.lostDisks.add(shard.self());
+      obstacle = new Obstacle(Stage.WAITING_FOR_OPERATOR, List.copyOf(batch.lostDisks));
+    } else if (batch.asked > 1) {
+      // An answer doesn't say which of the keys it is unsure of.
+      healSingly(lost, batch.done);
+      return;
+    } else if (obstacle == null) {
+      obstacle = new Obstacle(Stage.MENDING_DAMAGE, List.copyOf(batch.unsure));
+    }
+    batch.done.run();
+  }
+
+  private void healSingly(List<Entry> damaged, Runnable then) {
+    if (damaged.isEmpty()) {
+      then.run();
+    } else {
+      heal(damaged.subList(0, 1), () -> healSingly(damaged.subList(1, damaged.size()), then));
+    }
+  }
+
+  /**
+   * No other disk got these writes, so nobody was told that they are saved. But our own votes for
+   * them may still be on their way, and only a new fence voids those.
+   */
+  private void forget(List<Entry> lost) {
+    // A lost item may have replaced an older one, which must be pulled again.
+    partition.state.markDamaged();
+    partition.save();
+    // A record must not outlive its item (C7).
+    partition.records.dropAll();
+    lost.forEach(entry -> store.integrity().forget(place, entry.key()));
+    replica.startOver();
+  }
+
+  private void note(Store.Put put) {
+    shard.counters().add(Event.VALUES_HEALED, put == Store.Put.ACCEPTED ? 1 : 0);
+    outOfRoom |= put.isFull();
+  }
+
+  private boolean isCurrent(Entry damaged) {
+    Version newest = store.newestAccepted(place, damaged.key());
+    return !partition.isClosed() && newest.equals(damaged.version());
+  }
+
+  private boolean isAtRecords() {
+    return place == partition.records.id;
+  }
+}
