@@ -6,9 +6,11 @@ import io.steadytail.core.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.security.Security;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +22,9 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated key-value store whose reads stay fast.",
     footer = "%nA checkout also has: bench, sim, faults, build.")
 public final class Steadytail {
+  /** What Java puts in the place of bytes that it can't decode. */
+  private static final int UNDECODED = 0xfffd;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -37,7 +42,18 @@ public final class Steadytail {
     // s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Stream.concat(Stream.of(System.getProperty("user.dir")), Stream.of(arguments))
+        .filter(text -> text.indexOf(UNDECODED) >= 0)
+        .findFirst()
+        .ifPresent(Steadytail::refuseUndecoded);
     System.exit(commandLine().execute(arguments));
+  }
+
+  /** Going on would use another file or pattern than the one that was meant. */
+  private static void refuseUndecoded(String text) {
+    System.err.println(
+        "steadytail: can't read '" + text + "': it is not UTF-8, or the locale C.UTF-8 is missing");
+    System.exit(1);
   }
 
   public static CommandLine commandLine() {
@@ -45,6 +61,7 @@ public final class Steadytail {
     root.getCommandSpec().version("steadytail " + Release.VERSION);
     ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false) // A pattern or a name may begin with @.
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command.getErr().println("steadytail: " + explain(failure));
@@ -57,6 +74,7 @@ public final class Steadytail {
     return switch (failure) {
       case UncheckedIOException wrapped -> explain(requireNonNull(wrapped.getCause()));
       case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case FileAlreadyExistsException taken -> taken.getFile() + " already exists";
       case AccessDeniedException denied -> denied.getFile() + ": permission denied";
       case CommandFailure _, IOException _, IllegalArgumentException _ ->
           String.valueOf(failure.getMessage());

@@ -55,6 +55,8 @@ final class DrainCommand implements Callable<Integer> {
         admin.call(client -> client.drain(name, false));
         throw new CommandFailure(name + " is not safe to stop: " + String.join("; ", objections));
       }
+      // A drain lapses, and a restart forgets it.
+      admin.call(client -> client.drain(name, true));
       if (!objections.equals(shown)) {
         shown = objections;
         System.out.println("Waiting: " + String.join("; ", objections));

@@ -11,6 +11,9 @@ final class RemovalWatch {
   /** The leader takes 30 s to plan around a silent node, and nothing may move until then. */
   private static final Duration PATIENCE = Duration.ofSeconds(45);
 
+  /** Whatever holds a removal up for this long, nobody should wait for it unawares. */
+  private static final Duration LAST_PATIENCE = Duration.ofMinutes(10);
+
   private int least = Integer.MAX_VALUE;
   private long movedBytes = -1;
   private long progressNanos;
@@ -33,10 +36,21 @@ final class RemovalWatch {
 
   /** What waits for an operator, once not a byte has moved for long. */
   List<Problem> obstacles(ClusterStatus status, long nowNanos) {
-    return nowNanos - progressNanos < PATIENCE.toNanos()
-        ? List.of()
-        : Stream.concat(status.problems().stream(), status.warnings().stream())
+    long stillNanos = nowNanos - progressNanos;
+    if (stillNanos < PATIENCE.toNanos()) {
+      return List.of();
+    }
+    List<Problem> known =
+        Stream.concat(status.problems().stream(), status.warnings().stream())
             .filter(Problem::needsOperator)
             .toList();
+    return known.isEmpty() && stillNanos >= LAST_PATIENCE.toNanos()
+        ? List.of(
+            new Problem(
+                "no data has moved for ten minutes",
+                least,
+                null,
+                "check that the nodes reach one another, or stop the leaving node and repeat this"))
+        : known;
   }
 }

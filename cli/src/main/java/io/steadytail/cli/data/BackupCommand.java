@@ -6,14 +6,16 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.cli.data.BackupFile.Entry;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.ScanPage;
-import io.steadytail.client.SteadytailClient;
 import io.steadytail.client.quorum.ScanCursor;
+import io.steadytail.core.Limits;
 import io.steadytail.protocol.map.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,7 +30,11 @@ import picocli.CommandLine.Parameters;
 public final class BackupCommand implements Subcommand {
   private static final int PAGE_KEYS = 1000;
 
-  private final Patience patience = new Patience();
+  /** Reads under way, or done and not yet written. With the largest values they take 512 MiB. */
+  private static final int AT_ONCE = 128;
+
+  /** A running mean, which begins with the worst. */
+  private final AtomicLong valueBytes = new AtomicLong(Limits.MAX_VALUE_BYTES);
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
@@ -37,7 +43,7 @@ public final class BackupCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.exists(file)) {
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new CommandFailure(file + " already exists");
     } else if (!Files.isDirectory(file.resolveSibling("."))) {
       throw new CommandFailure("the folder of " + file + " does not exist");
@@ -45,13 +51,23 @@ public final class BackupCommand implements Subcommand {
     try (var client = Clients.background(cluster)) {
       ClusterMap map = Clients.mapOf(client);
       var progress = new Progress();
+      var patience = new Patience(client);
       try (var writer = new BackupFile.Writer(file, map.clusterId())) {
         long cursor = 0;
         do {
           long from = cursor;
-          ScanPage page = patience.insist(() -> client.scan(from, PAGE_KEYS));
-          copy(client, page, writer, progress);
-          progress.show(ScanCursor.progress(from, map.placements().size()));
+          ScanPage page = patience.insist(() -> 0, timed -> timed.scan(from, PAGE_KEYS));
+          double done = ScanCursor.progress(from, map.placements().size());
+          page.keys().stream()
+              .gather(Gatherers.mapConcurrent(AT_ONCE, key -> read(patience, key)))
+              .flatMap(Optional::stream)
+              .forEach(
+                  entry -> {
+                    writer.add(entry);
+                    progress.add(entry.key(), entry.value());
+                    progress.show(done);
+                  });
+          progress.show(done);
           cursor = page.nextCursor();
         } while (cursor != 0);
         writer.finish();
@@ -61,23 +77,14 @@ public final class BackupCommand implements Subcommand {
     return 0;
   }
 
-  private void copy(
-      SteadytailClient client, ScanPage page, BackupFile.Writer writer, Progress progress) {
-    page.keys().stream()
-        .gather(Gatherers.mapConcurrent(Patience.AT_ONCE, key -> read(client, key)))
-        .flatMap(Optional::stream)
-        .forEach(
-            entry -> {
-              writer.add(entry);
-              progress.add(entry.key(), entry.value());
-            });
-  }
-
   /** Empty if the key has gone since it was listed. */
-  private Optional<Entry> read(SteadytailClient client, byte[] key) {
-    return Optional.ofNullable(patience.<@Nullable Found>insist(() -> client.lookUp(key)))
-        .map(
-            found ->
-                new Entry(key, Objects.requireNonNull(found.value()), found.expiresAtMillis()));
+  private Optional<Entry> read(Patience patience, byte[] key) {
+    Found found = patience.<@Nullable Found>insist(valueBytes::get, client -> client.lookUp(key));
+    if (found == null) {
+      return Optional.empty();
+    }
+    byte[] value = Objects.requireNonNull(found.value());
+    valueBytes.updateAndGet(mean -> mean + (value.length - mean) / 8);
+    return Optional.of(new Entry(key, value, found.expiresAtMillis()));
   }
 }

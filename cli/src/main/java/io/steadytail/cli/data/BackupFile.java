@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -87,7 +88,7 @@ final class BackupFile {
       writeCheck();
       out.flush();
       channel.force(true);
-      Files.move(partial, target);
+      takeName();
       try (var folder = FileChannel.open(Objects.requireNonNull(target.getParent()))) {
         folder.force(true);
       }
@@ -97,6 +98,17 @@ final class BackupFile {
     public void close() throws IOException {
       channel.close();
       Files.deleteIfExists(partial);
+    }
+
+    /** A link fails if the name is taken, where a move could replace a file that has just come. */
+    private void takeName() throws IOException {
+      try {
+        Files.createLink(target, partial);
+        Files.delete(partial);
+      } catch (FileSystemException _) {
+        // Some file systems have no links. If the name is taken, this fails too.
+        Files.move(partial, target);
+      }
     }
 
     private void writeCheck() throws IOException {
@@ -113,8 +125,13 @@ final class BackupFile {
     private long entries;
 
     Reader(Path file) throws IOException {
+      this(file, file);
+    }
+
+    /** Errors name {@code file}, whose bytes are in {@code copy}. */
+    Reader(Path file, Path copy) throws IOException {
       this.file = file;
-      var buffered = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
+      var buffered = new BufferedInputStream(Files.newInputStream(copy), BUFFER_BYTES);
       in = new DataInputStream(new CheckedInputStream(buffered, crc));
     }
 

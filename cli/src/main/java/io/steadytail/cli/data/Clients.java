@@ -9,16 +9,12 @@ import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.transport.Access;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Java clients for the cluster that a command names. */
 final class Clients {
-  /** Background requests may queue behind everything else. */
-  private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(10);
-
   private Clients() {}
 
   static SteadytailClient connect(
@@ -33,8 +29,7 @@ final class Clients {
 
   static SteadytailClient background(ClusterOptions cluster) {
     return connect(cluster.seeds(), cluster.access(), 1, CoordinatorSettings.defaults())
-        .background()
-        .withTimeout(BACKGROUND_TIMEOUT);
+        .background();
   }
 
   static ClusterMap mapOf(SteadytailClient client) {

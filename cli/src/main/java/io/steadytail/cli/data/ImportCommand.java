@@ -6,14 +6,13 @@ import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
 import java.io.IOException;
-import java.util.List;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisClientConfig;
-import redis.clients.jedis.Protocol;
 import redis.clients.jedis.exceptions.JedisException;
 
 /** Copies a running Redis's strings, as ordinary background writes. */
@@ -35,7 +34,7 @@ public final class ImportCommand implements Subcommand {
     JedisClientConfig config = source.config();
     reading = source.address();
     try {
-      List<HostAndPort> servers = servers(config);
+      RedisServers servers = servers(config);
       try (var client = Clients.background(cluster)) {
         var loader = new Loader(client);
         if (!overwrite) {
@@ -53,39 +52,29 @@ public final class ImportCommand implements Subcommand {
   }
 
   /** A server of a Redis Cluster lists only its own keys, so each primary is read. */
-  private List<HostAndPort> servers(JedisClientConfig config) {
+  private RedisServers servers(JedisClientConfig config) {
     try (var redis = new Jedis(reading, config)) {
       redis
           .info("keyspace")
           .lines()
           .filter(line -> line.startsWith("db") && !line.startsWith("db" + source.database() + ":"))
           .forEach(line -> System.err.println("Not copying another database: " + line));
-      if (!redis.info("cluster").contains("cluster_enabled:1")) {
-        return List.of(reading);
-      }
-      return ((List<?>) redis.sendCommand(Protocol.Command.CLUSTER, "SLOTS"))
-          .stream().map(range -> addressOf((List<?>) ((List<?>) range).get(2))).distinct().toList();
+      return new RedisServers(redis, reading);
     }
   }
 
-  /** A server that doesn't know its own address leaves it out. */
-  private HostAndPort addressOf(List<?> primary) {
-    String host =
-        primary.getFirst() instanceof byte[] name && name.length > 0
-            ? new String(name, UTF_8)
-            : reading.getHost();
-    return new HostAndPort(host, Math.toIntExact((Long) primary.get(1)));
-  }
-
-  private void copy(List<HostAndPort> servers, JedisClientConfig config, Loader loader) {
+  private void copy(RedisServers servers, JedisClientConfig config, Loader loader) {
     var copier = new Copier(loader);
-    for (HostAndPort server : servers) {
-      reading = server;
-      try (var redis = new Jedis(server, config)) {
-        copier.expect(redis.dbSize(), servers.size());
-        new RedisSource(redis, copier).readAll(pattern);
-      }
-    }
+    visit(servers, config, _ -> {});
+    visit(
+        servers,
+        config,
+        redis -> {
+          copier.expect(redis.dbSize(), servers.addresses().size());
+          new RedisSource(redis, copier).readAll(pattern);
+        });
+    // A primary that has been replaced may be the last to hear of it.
+    visit(servers, config, _ -> {});
     loader.finish();
     System.out.println("Imported " + copier.progress.summary());
     if (copier.others.count > 0) {
@@ -94,6 +83,16 @@ public final class ImportCommand implements Subcommand {
     if (copier.large.count > 0) {
       throw new CommandFailure(
           "left out " + copier.large.describe("of over 1 KiB, or with values of over 4 MiB"));
+    }
+  }
+
+  private void visit(RedisServers servers, JedisClientConfig config, Consumer<Jedis> work) {
+    for (HostAndPort server : servers.addresses()) {
+      reading = server;
+      try (var redis = new Jedis(server, config)) {
+        work.accept(redis);
+        servers.check(redis, server);
+      }
     }
   }
 

@@ -13,23 +13,22 @@ final class Loader {
   /** They may all wait at one shard that paces them, and with 512 it would take itself for full. */
   private static final int MOST_KEYS = 448;
 
-  /** A value takes another key's place for each of these, so about 28 MiB are in flight at most. */
+  /** A value takes another key's place for each of these, so about 28 MiB are held at most. */
   private static final int PLACE_BYTES = 64 << 10;
 
-  private final SteadytailClient client;
-  private final Patience patience = new Patience();
+  private final Patience patience;
   private final Semaphore places = new Semaphore(MOST_KEYS);
   private volatile @Nullable RuntimeException failure;
 
   Loader(SteadytailClient client) {
-    this.client = client;
+    patience = new Patience(client);
   }
 
   void requireEmpty(String remedy) {
     long cursor = 0;
     do {
       long from = cursor;
-      ScanPage page = patience.insist(() -> client.scan(from, 1));
+      ScanPage page = patience.insist(() -> 0, client -> client.scan(from, 1));
       if (!page.keys().isEmpty()) {
         throw new CommandFailure("the cluster already holds keys; " + remedy);
       }
@@ -42,8 +41,8 @@ final class Loader {
     int taken = 1 + value.length / PLACE_BYTES;
     take(taken);
     var _ =
-        client
-            .putAsync(key, value, expiry.get())
+        patience
+            .start(key.length + value.length, client -> client.putAsync(key, value, expiry.get()))
             .whenComplete(
                 (_, refusal) -> {
                   if (refusal == null) {
@@ -70,7 +69,8 @@ final class Loader {
   private void repeat(byte[] key, byte[] value, Supplier<Expiry> expiry, int taken) {
     try {
       patience.insist(
-          () -> {
+          () -> key.length + value.length,
+          client -> {
             client.put(key, value, expiry.get());
             return true;
           });

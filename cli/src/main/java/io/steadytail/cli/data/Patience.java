@@ -3,18 +3,21 @@ package io.steadytail.cli.data;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.ForbiddenException;
 import io.steadytail.client.RefusedException;
+import io.steadytail.client.SteadytailClient;
 import io.steadytail.client.UncertainException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats an operation while the cluster holds background work back, or a node restarts. */
+/**
+ * Sends operations as fast as the link carries them, and repeats them while the cluster holds
+ * background work back, or a node restarts.
+ */
 final class Patience {
-  /** A backup's reads in flight. With the largest values they take 512 MiB. */
-  static final int AT_ONCE = 128;
-
   private static final long GIVE_UP_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long NOTICE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
@@ -22,11 +25,29 @@ final class Patience {
 
   private final AtomicLong noticedNanos = new AtomicLong(System.nanoTime());
 
-  <T extends @Nullable Object> T insist(Supplier<T> operation) {
+  private final Window window = new Window(System::nanoTime);
+  private final SteadytailClient client;
+
+  Patience(SteadytailClient client) {
+    this.client = client;
+  }
+
+  /** Waits for room for about this many bytes, and starts one attempt. */
+  <T extends @Nullable Object> CompletableFuture<T> start(
+      long bytes, Function<SteadytailClient, CompletableFuture<T>> operation) {
+    Window.Turn turn = window.enter(() -> bytes);
+    return operation
+        .apply(client.withTimeout(turn.timeout()))
+        .whenComplete((_, _) -> window.leave(turn));
+  }
+
+  /** {@code bytes} says about how many the next attempt will move. */
+  <T extends @Nullable Object> T insist(
+      LongSupplier bytes, Function<SteadytailClient, T> operation) {
     long start = System.nanoTime();
     for (long pause = FIRST_PAUSE_NANOS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_NANOS)) {
       try {
-        return operation.get();
+        return attempt(bytes, operation);
       } catch (ForbiddenException forbidden) {
         throw new CommandFailure(String.valueOf(forbidden.getMessage()));
       } catch (RefusedException | UncertainException failure) {
@@ -41,6 +62,16 @@ final class Patience {
         }
         LockSupport.parkNanos(pause);
       }
+    }
+  }
+
+  private <T extends @Nullable Object> T attempt(
+      LongSupplier bytes, Function<SteadytailClient, T> operation) {
+    Window.Turn turn = window.enter(bytes);
+    try {
+      return operation.apply(client.withTimeout(turn.timeout()));
+    } finally {
+      window.leave(turn);
     }
   }
 }

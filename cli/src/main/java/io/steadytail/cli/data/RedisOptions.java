@@ -60,6 +60,7 @@ final class RedisOptions {
     }
     var config =
         DefaultJedisClientConfig.builder()
+            .serverDefaultProtocol()
             .timeoutMillis(TIMEOUT_MILLIS)
             .database(database())
             .user(source.getUserInfo())

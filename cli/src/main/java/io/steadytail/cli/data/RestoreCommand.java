@@ -6,6 +6,7 @@ import io.steadytail.cli.data.BackupFile.Entry;
 import io.steadytail.client.Expiry;
 import io.steadytail.core.Item;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,8 +29,9 @@ public final class RestoreCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    Path copy = checkOnly || Files.isRegularFile(file) ? file : spool();
     long total;
-    try (var reader = new BackupFile.Reader(file)) {
+    try (var reader = new BackupFile.Reader(file, copy)) {
       System.out.println(file + " is whole: " + reader.verify());
       total = reader.entriesRead();
     }
@@ -40,15 +42,26 @@ public final class RestoreCommand implements Subcommand {
           loader.requireEmpty(
               "--overwrite replaces those that the backup has too, and repeats an interrupted restore");
         }
-        restore(loader, total);
+        restore(loader, copy, total);
       }
     }
     return 0;
   }
 
-  private void restore(Loader loader, long total) throws IOException {
+  /** A pipe can be read only once. The copy is readable by its owner alone. */
+  private Path spool() throws IOException {
+    Path copy = Files.createTempFile("steadytail-restore", "");
+    copy.toFile().deleteOnExit();
+    try (var in = Files.newInputStream(file);
+        var out = Files.newOutputStream(copy)) {
+      in.transferTo(out);
+    }
+    return copy;
+  }
+
+  private void restore(Loader loader, Path copy, long total) throws IOException {
     var progress = new Progress();
-    try (var reader = new BackupFile.Reader(file)) {
+    try (var reader = new BackupFile.Reader(file, copy)) {
       reader
           .entries()
           .forEach(

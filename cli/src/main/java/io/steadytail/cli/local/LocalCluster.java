@@ -1,10 +1,12 @@
 package io.steadytail.cli.local;
 
 import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.Exclusive;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.Tls;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -18,8 +20,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * What {@code up} remembers about a folder, in its file {@code cluster.properties}. That the file
- * exists means that the cluster has been founded, or is being founded.
+ * What {@code up} remembers about a folder, in its file {@code cluster.properties}.
  *
  * @param settings lines for every node's config file
  */
@@ -34,6 +35,11 @@ public record LocalCluster(
 
   static boolean existsAt(Path dir) {
     return Files.exists(dir.resolve(FILE));
+  }
+
+  /** Held while nodes are started or stopped. */
+  static Closeable lock(Path dir) throws IOException {
+    return Exclusive.lock(dir.resolve("up.lock"));
   }
 
   public static LocalCluster at(Path dir) {
@@ -80,6 +86,15 @@ public record LocalCluster(
   /** The nodes that have not been removed. */
   List<LocalNode> present() {
     return members().stream().filter(node -> !node.isRemoved()).toList();
+  }
+
+  boolean allRun() throws IOException {
+    for (LocalNode node : present()) {
+      if (node.process().isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public List<Endpoint> seeds() {

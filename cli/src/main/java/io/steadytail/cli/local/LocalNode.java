@@ -10,13 +10,16 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** One node of a local cluster: its files and its process. */
 record LocalNode(LocalCluster cluster, int index) {
@@ -101,24 +104,56 @@ record LocalNode(LocalCluster cluster, int index) {
     Files.writeString(file(".pid"), process.pid() + "\n");
   }
 
-  /** A pid may have been reused, so the process must also name this node's config file. */
+  /** Whether it has saved anything, which it first does on joining a cluster. */
+  boolean hasState() throws IOException {
+    File[] parts = file("").toFile().listFiles(File::isDirectory);
+    for (File part : parts == null ? new File[0] : parts) {
+      try (var files = Files.list(part.toPath())) {
+        if (files.findAny().isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A pid may have been reused, or copied with its folder, so the process must also name this
+   * node's config file. If the folder was renamed it names another, but this one is in use.
+   */
   Optional<ProcessHandle> process() throws IOException {
     String pid = Files.exists(file(".pid")) ? Files.readString(file(".pid")).strip() : "";
-    return pid.matches("[0-9]{1,18}")
-        ? ProcessHandle.of(Long.parseLong(pid)).filter(this::isRunBy)
+    Optional<ProcessHandle> named =
+        pid.matches("[0-9]{1,18}") ? ProcessHandle.of(Long.parseLong(pid)) : Optional.empty();
+    if (named.filter(process -> mentions(process, "--config " + file(".conf"))).isPresent()) {
+      return named;
+    }
+    return named.filter(this::hasNamesake).isPresent() && isFolderInUse()
+        ? named
         : Optional.empty();
   }
 
+  /** Whether the process is a node of this name, in whatever folder. */
+  boolean hasNamesake(ProcessHandle process) {
+    return mentions(process, "/" + name() + ".conf");
+  }
+
+  /** Asking takes the folder's lock for a moment, in which a node could not start. */
+  boolean isFolderInUse() throws IOException {
+    try (var lock = FileChannel.open(file("/lock"))) {
+      return lock.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
   /** A process has no command line for a moment, as the launcher hands over to the JVM. */
-  boolean isRunBy(ProcessHandle process) {
-    if (namesConfig(process)) {
+  private static boolean mentions(ProcessHandle process, String text) {
+    BooleanSupplier found = () -> process.info().commandLine().orElse("").contains(text);
+    if (found.getAsBoolean()) {
       return true;
     }
     LockSupport.parkNanos(process.isAlive() ? 50_000_000 : 0);
-    return namesConfig(process);
-  }
-
-  private boolean namesConfig(ProcessHandle process) {
-    return process.info().commandLine().orElse("").contains(file(".conf").toString());
+    return found.getAsBoolean();
   }
 }

@@ -1,14 +1,9 @@
 package io.steadytail.cli.local;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.server.config.NodeConfig;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -54,10 +49,8 @@ public final class UpCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
-    Files.createDirectories(dir);
     LocalCluster cluster;
-    try (var lock = FileChannel.open(dir.resolve("up.lock"), CREATE, WRITE);
-        var _ = lock.lock()) {
+    try (var _ = LocalCluster.lock(dir)) {
       boolean first = !LocalCluster.existsAt(dir);
       cluster = amend(first ? blank() : LocalCluster.at(dir));
       startStopped(cluster, first);
@@ -66,6 +59,7 @@ public final class UpCommand implements Subcommand {
       try (var watch = new ClusterWatch(cluster)) {
         watch.awaitServing();
       }
+      Founding.noteIfDone(cluster);
     }
     printHowToConnect(cluster);
     return 0;
@@ -111,9 +105,13 @@ public final class UpCommand implements Subcommand {
         known.dir(), Math.max(count, known.nodes()), known.port(), known.secure(), merged);
   }
 
-  /** All that can go wrong is checked first, since a folder has only one first run. */
+  /** What can be checked is checked first, so that a mistake is not remembered. */
   private static void startStopped(LocalCluster cluster, boolean first)
-      throws IOException, GeneralSecurityException {
+      throws IOException, GeneralSecurityException, InterruptedException {
+    if (!first && Founding.isDue(cluster) && !cluster.allRun()) {
+      // Those that run have the settings of the attempt that failed.
+      Stopping.stopAll(cluster);
+    }
     cluster.noteRemovals();
     var stopped = new ArrayList<LocalNode>();
     for (LocalNode node : cluster.present()) {
@@ -125,11 +123,13 @@ public final class UpCommand implements Subcommand {
     if (cluster.secure()) {
       LocalSecurity.provide(cluster, stopped);
     }
-    // Data without the record of its cluster is still no reason to found another one.
-    boolean found = first && stopped.stream().noneMatch(node -> Files.exists(node.file("")));
+    if (first) {
+      Founding.begin(cluster);
+    }
+    boolean found = Founding.isDue(cluster);
     cluster.save();
     for (LocalNode node : stopped) {
-      node.start(found && node.index() == 0);
+      node.start(found && node.equals(Founding.founder(cluster)));
     }
     List<String> names = stopped.stream().map(LocalNode::name).toList();
     System.out.println(

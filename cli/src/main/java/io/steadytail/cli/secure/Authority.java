@@ -8,17 +8,21 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.SignatureException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import javax.net.ssl.SNIHostName;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -30,6 +34,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -54,13 +59,19 @@ public final class Authority {
   public static Authority in(Path folder) throws IOException, GeneralSecurityException {
     var authority = new Authority(folder);
     if (!Files.exists(folder.resolve("ca.pem"))) {
+      if (Files.exists(folder.resolve("ca.key"), LinkOption.NOFOLLOW_LINKS)) {
+        throw new IOException(
+            folder
+                + " has ca.key but not ca.pem. Copy that back, or use an empty folder for a new authority");
+      }
       KeyPair keys = newKeys();
       var name = new X500Name("CN=Steadytail authority " + SecretFiles.newPassword());
       var draft =
           draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      authority.save("ca", draft, keys.getPrivate(), keys.getPrivate());
+      authority.save("ca", sign(draft, keys.getPrivate()), keys.getPrivate());
+      System.out.println("Made a new authority in " + folder);
     }
     return authority;
   }
@@ -74,6 +85,9 @@ public final class Authority {
       throws IOException, GeneralSecurityException {
     if (Values.name(name).equalsIgnoreCase("ca")) {
       throw new IllegalArgumentException("the name 'ca' is the authority's own");
+    }
+    if (node) {
+      hosts.forEach(Authority::requireDiallable);
     }
     var own = read("ca.pem", X509CertificateHolder.class);
     PrivateKey signer =
@@ -94,7 +108,34 @@ public final class Authority {
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
             .addExtension(Extension.authorityKeyIdentifier, false, issuerId)
             .addExtension(Extension.subjectAlternativeName, false, names);
-    save(name, draft, signer, keys.getPrivate());
+    X509CertificateHolder signed = sign(draft, signer);
+    requireSignedBy(own, signed);
+    save(name, signed, keys.getPrivate());
+  }
+
+  /** Java's TLS matches no certificate to any other name. */
+  private static void requireDiallable(String host) {
+    if (nameOf(host).getTagNo() == GeneralName.dNSName) {
+      try {
+        var _ = new SNIHostName(host.replaceFirst("^\\*\\.", ""));
+      } catch (IllegalArgumentException illegal) {
+        throw new IllegalArgumentException(
+            "with TLS, a node's host has only letters, digits and hyphens between its dots",
+            illegal);
+      }
+    }
+  }
+
+  private void requireSignedBy(X509CertificateHolder own, X509CertificateHolder signed)
+      throws IOException, GeneralSecurityException {
+    var converter = new JcaX509CertificateConverter();
+    try {
+      converter.getCertificate(signed).verify(converter.getCertificate(own).getPublicKey());
+    } catch (SignatureException | InvalidKeyException mismatch) {
+      throw new IOException(
+          folder.resolve("ca.key") + " is not the key of the first certificate in ca.pem",
+          mismatch);
+    }
   }
 
   private static GeneralName nameOf(String host) {
@@ -123,15 +164,19 @@ public final class Authority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  private void save(String name, X509v3CertificateBuilder draft, PrivateKey signer, PrivateKey key)
-      throws IOException, GeneralSecurityException {
+  private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey signer)
+      throws GeneralSecurityException {
     try {
-      var signed = draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer));
-      SecretFiles.write(folder.resolve(name + ".key"), pem(new JcaPKCS8Generator(key, null)));
-      Files.writeString(folder.resolve(name + ".pem"), pem(signed));
+      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer));
     } catch (OperatorCreationException cause) {
       throw new GeneralSecurityException(cause);
     }
+  }
+
+  private void save(String name, X509CertificateHolder certificate, PrivateKey key)
+      throws IOException {
+    SecretFiles.update(folder.resolve(name + ".key"), pem(new JcaPKCS8Generator(key, null)));
+    Files.writeString(folder.resolve(name + ".pem"), pem(certificate));
   }
 
   private static String pem(Object content) throws IOException {

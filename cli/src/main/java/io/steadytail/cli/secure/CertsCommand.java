@@ -1,12 +1,15 @@
 package io.steadytail.cli.secure;
 
 import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.Exclusive;
 import io.steadytail.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -33,12 +36,20 @@ public final class CertsCommand implements Subcommand {
     if (nodes.isEmpty() && gateways.isEmpty()) {
       throw new CommandFailure("name the nodes, as in: certs a=10.0.0.1 b=10.0.0.2 c=10.0.0.3");
     }
-    var authority = Authority.in(out);
-    for (String node : nodes) {
-      issue(authority, node, true);
+    var names = new HashSet<String>();
+    for (String holder : Stream.concat(nodes.stream(), gateways.stream()).toList()) {
+      if (!names.add(holder.split("=", 2)[0])) {
+        throw new CommandFailure(holder + ": that name is given twice; write NAME=HOST,HOST");
+      }
     }
-    for (String gateway : gateways) {
-      issue(authority, gateway, false);
+    try (var _ = Exclusive.lock(out.resolve(".ca.lock"))) {
+      var authority = Authority.in(out);
+      for (String node : nodes) {
+        issue(authority, node, true);
+      }
+      for (String gateway : gateways) {
+        issue(authority, gateway, false);
+      }
     }
     System.out.println("Everyone needs " + out.resolve("ca.pem") + ". Keep ca.key off the nodes.");
     return 0;

@@ -1,6 +1,7 @@
 package io.steadytail.cli.secure;
 
 import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.Exclusive;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.server.security.SecretFiles;
@@ -44,6 +45,13 @@ public final class UserCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    try (var _ = Exclusive.lock(file.resolveSibling("." + file.getFileName() + ".lock"))) {
+      edit();
+    }
+    return 0;
+  }
+
+  private void edit() throws IOException {
     if (rights.equals("none")) {
       Users users = Users.read(file);
       if (!users.remove(name)) {
@@ -51,7 +59,7 @@ public final class UserCommand implements Subcommand {
       }
       users.write(file);
       System.out.println("Removed " + name + " from " + file);
-      return 0;
+      return;
     }
     Users users = Files.exists(file) ? Users.read(file) : new Users();
     Rights before = users.rightsOf(name);
@@ -65,7 +73,6 @@ public final class UserCommand implements Subcommand {
     } else {
       change(users, before != Users.rightsNamed(rights), passwordFile);
     }
-    return 0;
   }
 
   private void change(Users users, boolean newRights, Path passwordFile) throws IOException {

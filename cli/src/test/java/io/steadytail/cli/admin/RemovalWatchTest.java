@@ -33,6 +33,13 @@ class RemovalWatchTest {
     assertThat(poll(51, 5, List.of(DOWN))).containsExactly(DOWN);
   }
 
+  @Test
+  void aRemovalThatStandsStillForNoKnownReasonIsNotAwaitedForEver() {
+    assertThat(poll(0, 5, List.of())).isEmpty();
+    assertThat(poll(599, 5, List.of())).isEmpty();
+    assertThat(poll(601, 5, List.of())).singleElement().matches(Problem::needsOperator);
+  }
+
   private List<Problem> poll(int second, long movedBytes, List<Problem> problems) {
     var figures = Map.of("replica", Json.tree(Map.of(Event.MOVE_BYTES_FETCHED, movedBytes)));
     var taker =

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.BackupFile.Entry;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +73,29 @@ class BackupFileTest {
       writer.add(ENTRIES.getFirst());
     }
     assertThat(folder.toFile().list()).containsExactly("backup");
+  }
+
+  @Test
+  void ofBackupsThatRaceForOneNameOneWins() throws Exception {
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (int round = 0; round < 100; round++) {
+        Path name = folder.resolve("raced-" + round);
+        var together = new CyclicBarrier(8);
+        Callable<Boolean> backup =
+            () -> {
+              try (var writer = new BackupFile.Writer(name, new UUID(1, 2))) {
+                together.await();
+                writer.finish();
+                return true;
+              } catch (FileAlreadyExistsException _) {
+                return false;
+              }
+            };
+        assertThat(threads.invokeAll(Collections.nCopies(8, backup)))
+            .filteredOn(Future::resultNow)
+            .hasSize(1);
+      }
+    }
   }
 
   private void assertRefused(byte[] bytes) throws IOException {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.args.ClusterResetType;
 import redis.clients.jedis.params.SetParams;
 
 /** Imports from real Redis servers into one cluster. */
@@ -106,7 +108,7 @@ class ImportIT {
   }
 
   @Test
-  void aRedisClusterIsReadFromEveryPrimary() throws Exception {
+  void aRedisClusterIsReadFromEveryPrimaryOrTheImportFails() throws Exception {
     try (Jedis low = redis(port, "--cluster-enabled yes --cluster-port " + (port + 2));
         Jedis high = redis(port + 1, "--cluster-enabled yes --cluster-port " + (port + 3))) {
       low.clusterAddSlots(IntStream.range(0, 8192).toArray());
@@ -115,11 +117,59 @@ class ImportIT {
           .succeeded();
       Shell.eventually(() -> low.set("bar", "in slot 5061"));
       Shell.eventually(() -> high.set("foo", "in slot 12182"));
+      assertThat(cluster.run("import", source(port), "--overwrite").succeeded())
+          .contains("Imported 2 keys")
+          .doesNotContain("WARN");
+      assertThat(client.getAll(List.of(bytes("bar"), bytes("foo"))))
+          .containsExactly(bytes("in slot 5061"), bytes("in slot 12182"));
+
+      // The first now takes itself for the second too.
+      high.configSet("cluster-announce-port", "" + port);
+      Shell.eventually(() -> assertThat(low.clusterNodes()).doesNotContain(":" + (port + 1) + "@"));
+      assertThat(cluster.run("import", source(port), "--overwrite").failed())
+          .contains("one address for several primaries");
+      high.configSet("cluster-announce-port", "0");
+      Shell.eventually(() -> assertThat(low.clusterNodes()).contains(":" + (port + 1) + "@"));
+
+      // The second is empty and has no slots, as after a failover, but the first has not heard.
+      high.flushAll();
+      high.clusterReset(ClusterResetType.SOFT);
+      assertThat(cluster.run("import", source(port), "--overwrite").failed())
+          .contains("slots have changed hands");
     }
-    assertThat(cluster.run("import", source(port), "--overwrite").succeeded())
-        .contains("Imported 2 keys");
-    assertThat(client.getAll(List.of(bytes("bar"), bytes("foo"))))
-        .containsExactly(bytes("in slot 5061"), bytes("in slot 12182"));
+  }
+
+  @Test
+  void aReplicaThatHasNotSyncedIsNoSource() throws Exception {
+    redis(port, "--replicaof %s %d".formatted(TestCluster.HOST, port + 1)).close();
+    assertThat(cluster.run("import", source(port), "--overwrite").failed()).contains("not in sync");
+  }
+
+  @Test
+  void aPatternMeansTheSameInEveryLocale() throws Exception {
+    try (Jedis redis = redis(port, "")) {
+      redis.set("são-paulo:1", "here");
+    }
+    String script =
+        "LC_ALL=C \"$0\" import --dir \"$1\" --overwrite --match \"$(printf 's\\303\\243o*')\" $2";
+    Shell.run("sh", "-c", script, Shell.STEADYTAIL, cluster.dir, source(port)).succeeded();
+    assertThat(client.get(bytes("são-paulo:1"))).isEqualTo(bytes("here"));
+    client.delete(bytes("são-paulo:1"));
+  }
+
+  @Test
+  void aBackupIsRestoredFromAPipe() throws Exception {
+    Path file = dir.resolve("backup");
+    try (var writer = new BackupFile.Writer(file, new UUID(1, 2))) {
+      writer.add(new BackupFile.Entry(bytes("piped"), value(2), 0));
+      writer.finish();
+    }
+    String script = "cat \"$2\" | \"$0\" restore --dir \"$1\" $3 /dev/stdin";
+    for (String option : List.of("--check", "--overwrite")) {
+      Shell.run("sh", "-c", script, Shell.STEADYTAIL, cluster.dir, file, option).succeeded();
+    }
+    assertThat(client.get(bytes("piped"))).isEqualTo(value(2));
+    client.delete(bytes("piped"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.steadytail.server.config.NodeConfig.Addresses;
 import io.steadytail.server.config.NodeConfig.Insecure;
 import io.steadytail.server.config.NodeConfig.Io;
 import io.steadytail.server.config.NodeConfig.SecurityFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -108,7 +109,17 @@ final class ConfigReader {
     if (text.startsWith("~")) {
       throw new IllegalArgumentException("only a shell knows what ~ means; write the path in full");
     }
-    return location.resolveSibling(text).normalize();
+    Path written = location.resolveSibling(text);
+    Path path = written.getRoot();
+    for (Path name : written) {
+      // A shell and the kernel would go to different folders, and the wrong one looks wiped.
+      if (name.toString().equals("..") && Files.isSymbolicLink(path)) {
+        throw new IllegalArgumentException(
+            "'..' after the link " + path + " can mean two folders; write the path in full");
+      }
+      path = path.resolve(name).normalize();
+    }
+    return path;
   }
 
   private static long memory(String text) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.protocol.net.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +29,18 @@ class NodeConfigTest {
         .containsExactly(new Endpoint("a", 1, -1), new Endpoint("::1", 2, -1));
     assertThat(config.addresses().listen()).isEqualTo("127.0.0.1");
     assertThat(config.addresses().httpListen()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void aPathThatLeavesALinkedFolderIsRefused(@TempDir Path dir) throws IOException {
+    Path real = Files.createDirectories(dir.resolve("releases/7"));
+    Path link = Files.createSymbolicLink(dir.resolve("current"), real);
+    String text = LEAST.replace("store", "../store");
+
+    assertThat(NodeConfig.parse(text, real.resolve("node.conf")).data())
+        .isEqualTo(dir.resolve("releases/store"));
+    assertThatThrownBy(() -> NodeConfig.parse(text, link.resolve("node.conf")))
+        .hasMessageContaining("two folders");
   }
 
   @Test

@@ -119,7 +119,9 @@ public final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    run("down").succeeded();
+    if (Files.exists(dir.resolve("cluster.properties"))) {
+      run("down").succeeded();
+    }
   }
 
   private Object[] commandLine(Object... words) {

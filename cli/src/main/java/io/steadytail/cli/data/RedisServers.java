@@ -1,0 +1,110 @@
+package io.steadytail.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.cli.CommandFailure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
+
+/**
+ * The servers that hold a source's keys between them. {@code SCAN} is never redirected, so a server
+ * that has lost its place looks like one with few keys. Only {@link #check} tells them apart.
+ */
+final class RedisServers {
+  private static final String REMEDY = "; repeat the import with --overwrite";
+
+  private record Range(long last, String primary) {}
+
+  private final HostAndPort source;
+
+  /** By first slot. Empty unless the source is a Redis Cluster. */
+  private final SortedMap<Long, Range> slots = new TreeMap<>();
+
+  private final Map<String, HostAndPort> primaries = new TreeMap<>();
+  private final Map<HostAndPort, String> processes = new HashMap<>();
+
+  RedisServers(Jedis redis, HostAndPort source) {
+    this.source = source;
+    if (field(redis.info("cluster"), "cluster_enabled").equals("1")) {
+      List<List<?>> ranges = rangesOf(redis);
+      slots.putAll(slotsOf(ranges));
+      ranges.forEach(range -> primaries.put(primaryOf(range), addressOf((List<?>) range.get(2))));
+      if (slots.isEmpty()) {
+        throw new CommandFailure(source + " is in cluster mode, but knows of no slots");
+      } else if (primaries.values().stream().distinct().count() < primaries.size()) {
+        throw sameServer();
+      }
+    }
+  }
+
+  /** In the order of their slots. */
+  List<HostAndPort> addresses() {
+    return slots.isEmpty()
+        ? List.of(source)
+        : slots.values().stream().map(Range::primary).distinct().map(primaries::get).toList();
+  }
+
+  /** Fails unless the server still has all the keys that were its share at the start. */
+  void check(Jedis redis, HostAndPort address) {
+    String process = field(redis.info("server"), "run_id");
+    String replication = redis.info("replication");
+    boolean isReplica = field(replication, "role").equals("slave");
+    if (!processes.containsKey(address) && processes.containsValue(process)) {
+      throw sameServer();
+    } else if (!processes.computeIfAbsent(address, _ -> process).equals(process)) {
+      throw new CommandFailure(address + " has restarted, so keys may be missing" + REMEDY);
+    } else if (!slots.isEmpty() && (isReplica || !slotsOf(rangesOf(redis)).equals(slots))) {
+      throw new CommandFailure(
+          "%s says that slots have changed hands, so keys may be missing%s"
+              .formatted(address, REMEDY));
+    } else if (isReplica && !field(replication, "master_link_status").equals("up")) {
+      throw new CommandFailure(
+          address + " is a replica that is not in sync, so it may lack keys; read its primary");
+    }
+  }
+
+  private static CommandFailure sameServer() {
+    return new CommandFailure(
+        "the source announces one address for several primaries, so they can't all be read;"
+            + " see its 'cluster-preferred-endpoint-type'");
+  }
+
+  /** A server that doesn't know its own address leaves it out. */
+  private HostAndPort addressOf(List<?> primary) {
+    String host =
+        primary.getFirst() instanceof byte[] name && name.length > 0
+            ? new String(name, UTF_8)
+            : source.getHost();
+    return new HostAndPort(host, Math.toIntExact((Long) primary.get(1)));
+  }
+
+  private static List<List<?>> rangesOf(Jedis redis) {
+    return ((List<?>) redis.sendCommand(Protocol.Command.CLUSTER, "SLOTS"))
+        .stream().<List<?>>map(range -> (List<?>) range).toList();
+  }
+
+  private static SortedMap<Long, Range> slotsOf(List<List<?>> ranges) {
+    var slots = new TreeMap<Long, Range>();
+    ranges.forEach(
+        range -> slots.put((Long) range.get(0), new Range((Long) range.get(1), primaryOf(range))));
+    return slots;
+  }
+
+  private static String primaryOf(List<?> range) {
+    return new String((byte[]) ((List<?>) range.get(2)).get(2), UTF_8);
+  }
+
+  private static String field(String info, String name) {
+    return info.lines()
+        .filter(line -> line.startsWith(name + ":"))
+        .map(line -> line.substring(name.length() + 1))
+        .findFirst()
+        .orElse("");
+  }
+}

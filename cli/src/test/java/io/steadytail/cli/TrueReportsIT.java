@@ -1,0 +1,74 @@
+package io.steadytail.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.testkit.process.Shell;
+import io.steadytail.testkit.process.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a command reports is so, whatever has happened to its folder. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TrueReportsIT {
+  @TempDir Path scratch;
+
+  @Test
+  void aCorrectedUpFoundsTheClusterAndDownStopsItUnderAnyName() throws Exception {
+    try (var cluster = new TestCluster(scratch.resolve("data"));
+        var renamed = new TestCluster(scratch.resolve("renamed"))) {
+      assertThat(cluster.run("down").failed()).contains("nothing was stopped");
+      assertThat(cluster.run("up", "--port", cluster.port, "--set", "http-listen=0.0.0.0").failed())
+          .contains("refusing to listen");
+      cluster.up("--set", "http-listen=", "--set", "partitions=16");
+      assertThat(cluster.redis(0, "set", "fare", "12.50")).isEqualTo("OK");
+
+      var copy = new TestCluster(Files.createDirectory(scratch.resolve("copy")));
+      for (String name : new String[] {"cluster.properties", "node-0.pid"}) {
+        Files.copy(cluster.dir.resolve(name), copy.dir.resolve(name));
+      }
+      assertThat(copy.run("down").succeeded()).contains("Stopped 0 of 3");
+      assertThat(cluster.redis(0, "get", "fare")).isEqualTo("12.50");
+
+      long[] pids = {cluster.pid(0), cluster.pid(1), cluster.pid(2)};
+      Files.move(cluster.dir, renamed.dir);
+      renamed.run("down").succeeded();
+      for (long pid : pids) {
+        assertThat(ProcessHandle.of(pid).flatMap(node -> node.info().commandLine())).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void downFailsWhileANodeThatItCannotFindRuns() throws Exception {
+    Files.writeString(scratch.resolve("cluster.properties"), "nodes=3\nport=1\n");
+    try (var _ = Exclusive.lock(scratch.resolve("node-1/lock"))) {
+      assertThat(Shell.run(Shell.STEADYTAIL, "down", "--dir", scratch).failed())
+          .contains("still running", "node-1");
+    }
+  }
+
+  @Test
+  void usersThatAreAddedAtOnceAreAllSaved() throws Exception {
+    String script =
+        "cd \"$1\"; for n in a b c; do \"$0\" user $n read --password-file $n & done; wait";
+    Shell.run("sh", "-c", script, Shell.STEADYTAIL, scratch).succeeded();
+    assertThat(Files.readAllLines(scratch.resolve("users"))).hasSize(3);
+  }
+
+  /** The shell spells the names, since this process may have no UTF-8 locale either. */
+  @Test
+  void namesWithAccentsMeanTheSameInEveryLocaleAndOtherBytesAreRefused() {
+    String script =
+        """
+        cd "$1"; name=$(printf "$2"); mkdir "$name"; cd "$name"
+        trap 'cd "$1"; rm -r ./*' EXIT
+        LC_ALL=C "$0" certs --out "$name" a=localhost && test -f "$name/a.pem"
+        """;
+    Shell.run("sh", "-c", script, Shell.STEADYTAIL, scratch, "caf\\303\\251").succeeded();
+    assertThat(Shell.run("sh", "-c", script, Shell.STEADYTAIL, scratch, "caf\\351").failed())
+        .contains("not UTF-8");
+  }
+}
