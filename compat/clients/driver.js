@@ -1,6 +1,7 @@
 // Drives node-redis or ioredis for the shared checks: node driver.js LIBRARY MODE PORT
 // Each input line is a JSON list of a command and its arguments. Each output line is the answer.
 import { createInterface } from "node:readline";
+import { promisify } from "node:util";
 import Redis from "ioredis";
 
 const [library, mode, port] = process.argv.slice(2);
@@ -36,6 +37,7 @@ function ioredis() {
   return {
     call: (name, args) => client[name](...args),
     nodes: () => client.nodes("master").length,
+    reload: () => promisify(client.refreshSlotsCache).call(client),
     async scan(match) {
       const node = cluster ? client.nodes("master")[0] : client;
       return (await collect(node.scanStream({ match, count: 100 }))).flat();
@@ -55,6 +57,12 @@ async function collect(pages) {
 }
 
 const driver = library === "ioredis" ? ioredis() : await nodeRedis();
+driver.churn = async (...keys) => {
+  const sets = keys.map((key) => driver.call("set", [key, "open"]));
+  const deletes = keys.map((key) => driver.call("del", [key]));
+  const outcomes = await Promise.allSettled([...sets, ...deletes]);
+  return keys.filter((_, i) => outcomes[keys.length + i].status === "fulfilled");
+};
 for await (const line of createInterface({ input: process.stdin })) {
   const [name, ...args] = JSON.parse(line);
   try {

@@ -29,12 +29,23 @@ def pipeline(key, *values):
     return batch.execute()
 
 
+def churn(*keys):
+    batch = client.pipeline(transaction=False)
+    for key in keys:
+        batch.set(key, "open")
+    for key in keys:
+        batch.delete(key)
+    deletes = batch.execute(raise_on_error=False)[len(keys) :]
+    return [key for key, reply in zip(keys, deletes) if not isinstance(reply, Exception)]
+
+
 def mset(*pairs):
     send = client.mset_nonatomic if cluster else client.mset
     return bool(send(dict(zip(pairs[::2], pairs[1::2]))))
 
 
 SPECIAL = {
+    "churn": churn,
     "del": lambda *keys: client.delete(*keys),
     "mget": lambda *keys: (client.mget_nonatomic if cluster else client.mget)(keys),
     "mset": mset,

@@ -101,7 +101,7 @@ class RestartIT {
     Files.delete(cluster.file(0, ".log"));
     cluster.start(0);
     awaitInLogOfNodeZero("is node");
-    assertThat(cluster.redis(0, "get", 0)).startsWith("TRYAGAIN");
+    assertThat(cluster.redis(0, "get", 0)).startsWith("REFUSED");
     cluster.start(1);
     cluster.start(2);
     awaitInLogOfNodeZero("belongs to another cluster");
@@ -129,7 +129,7 @@ class RestartIT {
     cluster.start(0);
     cluster.start(2);
     for (int key = 0; key < 4; key++) {
-      assertThat(cluster.redis(key % 2 * 2, "get", key)).startsWith("TRYAGAIN");
+      assertThat(cluster.redis(key % 2 * 2, "get", key)).startsWith("REFUSED");
     }
     cluster.up();
     cluster.awaitHealthy();

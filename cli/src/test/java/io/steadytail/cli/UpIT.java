@@ -48,7 +48,7 @@ class UpIT {
       cluster.run("down").succeeded();
       Shell.run("rm", "-r", cluster.folder(0), cluster.folder(1), cluster.folder(2)).succeeded();
       assertThat(cluster.run("up").failed()).contains("init");
-      assertThat(cluster.redis(0, "get", "fare")).startsWith("TRYAGAIN");
+      assertThat(cluster.redis(0, "get", "fare")).startsWith("REFUSED");
     }
   }
 

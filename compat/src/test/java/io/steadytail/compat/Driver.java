@@ -9,6 +9,9 @@ import java.util.List;
  * <ul>
  *   <li>{@code scan PATTERN}, a whole scan;
  *   <li>{@code pipeline KEY VALUE...}, which sets and gets each value without waiting;
+ *   <li>{@code churn KEY...}, which sets all keys and then deletes them without waiting, and
+ *       returns those whose delete succeeded;
+ *   <li>{@code reload}, which has ioredis load the topology again;
  *   <li>{@code nodes}, the number of nodes that a cluster client knows.
  * </ul>
  */

@@ -154,7 +154,7 @@ class FloodTest {
       try (each) {
         for (int i = 0; i < 500; i++) {
           String reply = each.reply();
-          if (!reply.startsWith("-TRYAGAIN")) {
+          if (!reply.startsWith("-REFUSED")) {
             assertThat(reply).isEqualTo(bulk(SMALL));
           }
         }
@@ -172,7 +172,7 @@ class FloodTest {
             () -> {
               try (var redis = new RawConnection(portOf(viaGateway))) {
                 redis.send(set("upload:" + i, largest));
-                return assertThat(redis.reply()).matches("(?s)(\\+OK|-TRYAGAIN|-UNCERTAIN).*");
+                return assertThat(redis.reply()).matches("(?s)(\\+OK|-REFUSED|-UNCERTAIN).*");
               }
             });
   }
@@ -269,7 +269,7 @@ class FloodTest {
       if (!reply.startsWith("-")) {
         return reply;
       }
-      assertThat(reply).matches("(?s)-(TRYAGAIN|UNCERTAIN).*");
+      assertThat(reply).matches("(?s)-(REFUSED|UNCERTAIN).*");
       Thread.sleep(50);
     }
   }

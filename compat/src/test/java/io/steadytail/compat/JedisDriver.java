@@ -1,13 +1,18 @@
 package io.steadytail.compat;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.steadytail.testkit.process.TestCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.RedisClusterClient;
 import redis.clients.jedis.Response;
 import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisConnectionException;
 
 record JedisDriver(UnifiedJedis jedis) implements Driver {
   static Driver open(boolean cluster, int port) {
@@ -32,6 +37,7 @@ record JedisDriver(UnifiedJedis jedis) implements Driver {
       case "exists" -> jedis.exists(all);
       case "scan" -> List.copyOf(jedis.scanIteration(100, all[0]).collect(new ArrayList<>()));
       case "pipeline" -> pipeline(all[0], args.subList(1, all.length));
+      case "churn" -> churn(args);
       case "nodes" -> (long) ((RedisClusterClient) jedis).getClusterNodes().size();
       default -> throw new IllegalArgumentException(name);
     };
@@ -46,6 +52,19 @@ record JedisDriver(UnifiedJedis jedis) implements Driver {
       }
     }
     return replies.stream().map(Response::get).toList();
+  }
+
+  private List<String> churn(List<String> keys) {
+    Map<String, Response<Long>> deletes = new HashMap<>();
+    try (var batch = jedis.pipelined()) {
+      keys.forEach(key -> batch.set(key, "open"));
+      keys.forEach(key -> deletes.put(key, batch.del(key)));
+    } catch (JedisConnectionException _) {
+      // After its timeout of 2 s, the replies that it has read still count.
+    }
+    return keys.stream()
+        .filter(key -> deletes.containsKey(key) && catchThrowable(deletes.get(key)::get) == null)
+        .toList();
   }
 
   @Override

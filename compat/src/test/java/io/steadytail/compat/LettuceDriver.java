@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 record LettuceDriver(
     AbstractRedisClient client,
@@ -52,6 +53,7 @@ record LettuceDriver(
       case "scan" ->
           ScanIterator.scan(sync, KeyScanArgs.Builder.matches(all[0]).limit(100)).stream().toList();
       case "pipeline" -> pipeline(all[0], args.subList(1, all.length));
+      case "churn" -> churn(args);
       case "nodes" -> (long) ((RedisClusterClient) client).getPartitions().size();
       default -> throw new IllegalArgumentException(name);
     };
@@ -64,6 +66,15 @@ record LettuceDriver(
       replies.add(async.get(key));
     }
     return replies.stream().map(reply -> reply.toCompletableFuture().join()).toList();
+  }
+
+  private List<String> churn(List<String> keys) {
+    var _ = keys.stream().map(key -> async.set(key, "open")).toList();
+    var deletes = keys.stream().map(key -> async.del(key).toCompletableFuture()).toList();
+    return IntStream.range(0, keys.size())
+        .filter(i -> deletes.get(i).handle((_, error) -> error == null).join())
+        .mapToObj(keys::get)
+        .toList();
   }
 
   private static Map<String, String> pairs(String[] words) {

@@ -7,14 +7,20 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import io.steadytail.testkit.KnownBug;
+import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -22,13 +28,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One story, lived by every client: the checks, a crash, a restart, and then a new node. */
+/** One story, lived by every client: the checks, a crash, a restart, a new node, and an outage. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(OrderAnnotation.class)
 class StockClientsTest {
@@ -46,6 +53,9 @@ class StockClientsTest {
   private TestCluster cluster;
   private Process gateway;
 
+  /** It sends nothing while a node is down. */
+  private Client idle;
+
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
     cluster = new TestCluster(dir);
@@ -53,26 +63,36 @@ class StockClientsTest {
     gateway = cluster.spawn("gateway", "--port", cluster.sparePort);
     TestCluster.awaitPort(cluster.sparePort);
     for (String mode : List.of("plain", "cluster", "shards")) {
-      boolean aware = !mode.equals("plain");
-      String script = aware ? "cluster" : "plain";
-      int port = cluster.port + (mode.equals("shards") ? SHARD_PORT_STEP : 0);
-      add("jedis", mode, JedisDriver.open(aware, port));
-      add("lettuce", mode, LettuceDriver.open(aware, port));
-      for (String library : List.of("node-redis", "ioredis")) {
-        add(library, mode, ScriptDriver.open("node", "clients/driver.js", library, script, port));
-      }
-      add(
-          "redis-py",
-          mode,
-          ScriptDriver.open("/usr/bin/python3", "clients/driver.py", script, port));
-      add("redis-cli", mode, new CliDriver(aware, port));
+      addEveryLibrary(mode, mode);
     }
     add(
         "node-redis-4",
         "plain",
         ScriptDriver.open("node", "clients/driver.js", "node-redis-4", "plain", cluster.port));
+    idle =
+        new Client(
+            "idle",
+            true,
+            ScriptDriver.open("node", "clients/driver.js", "ioredis", "cluster", cluster.port));
+    idle.driver.call("churn", idle.keys());
     add("jedis", "gateway", JedisDriver.open(false, cluster.sparePort));
     add("lettuce", "gateway", LettuceDriver.open(true, cluster.sparePort));
+  }
+
+  private void addEveryLibrary(String mode, String label) throws IOException {
+    boolean aware = !mode.equals("plain");
+    String script = aware ? "cluster" : "plain";
+    int port = cluster.port + (mode.equals("shards") ? SHARD_PORT_STEP : 0);
+    add("jedis", label, JedisDriver.open(aware, port));
+    add("lettuce", label, LettuceDriver.open(aware, port));
+    for (String library : List.of("node-redis", "ioredis")) {
+      add(library, label, ScriptDriver.open("node", "clients/driver.js", library, script, port));
+    }
+    add(
+        "redis-py",
+        label,
+        ScriptDriver.open("/usr/bin/python3", "clients/driver.py", script, port));
+    add("redis-cli", label, new CliDriver(aware, port));
   }
 
   @AfterAll
@@ -80,6 +100,7 @@ class StockClientsTest {
     try (var _ = cluster) {
       gateway.destroy();
       gateway.onExit().join();
+      idle.driver.close();
       for (Client client : clients) {
         client.driver.close();
       }
@@ -120,23 +141,85 @@ class StockClientsTest {
         });
   }
 
+  /** It has dropped the restarted node, and sends each command for its slots to a random one. */
   @Order(4)
+  @Test
+  void ioredisKeepsTheOrderOfAKeysCommandsAfterARestart() throws Exception {
+    KnownBug.expectFailure("deleted keys that exist", () -> assertAreGone(churn(idle), idle));
+  }
+
+  /** Its pipelines also pass the limit of a loop's work, so some commands meet an overload. */
+  @Order(5)
   @TestFactory
-  Stream<DynamicTest> clusterClientsLearnOfANewNodeAndNoReadFails() throws IOException {
+  Stream<DynamicTest> noClientUndoesADeleteBySendingARefusedWriteAgain() throws Exception {
     for (Client client : clients) {
-      readsEveryKey(client);
+      if (client.cluster && client.name.startsWith("ioredis")) {
+        client.driver.call("reload"); // Or it would show the open bug above.
+      }
+    }
+    Map<Client, Future<List<String>>> deleted = new LinkedHashMap<>();
+    try (var threads = Executors.newCachedThreadPool()) {
+      Shell.call("kill", "-STOP", "" + cluster.pid(1), "" + cluster.pid(2));
+      try {
+        for (Client client : clients) {
+          if (!(client.driver instanceof CliDriver)) {
+            deleted.put(client, threads.submit(() -> churn(client)));
+          }
+        }
+        Thread.sleep(1800);
+      } finally {
+        Shell.call("kill", "-CONT", "" + cluster.pid(1), "" + cluster.pid(2));
+      }
+    }
+    return each(
+        deleted.keySet().stream(), client -> assertAreGone(deleted.get(client).get(), client));
+  }
+
+  @Order(6)
+  @TestFactory
+  Stream<DynamicTest> noReadFailsAsANodeJoins() throws Exception {
+    for (Client client : clients) {
+      readsEveryKeyAgain(client);
     }
     cluster.up("--nodes", 4);
+    return each(clients.stream(), StockClientsTest::readsEveryKey);
+  }
+
+  @Order(7)
+  @TestFactory
+  Stream<DynamicTest> clientsThatLoadTheTopologyAfterwardsUseTheNewNode() throws Exception {
+    for (int port : List.of(cluster.port, cluster.port + SHARD_PORT_STEP)) {
+      eventually(
+          () ->
+              assertThat(Shell.call("redis-cli", "-p", "" + port, "cluster", "nodes").lines())
+                  .hasSize(port == cluster.port ? 4 : 4 * SHARDS));
+    }
+    int earlier = clients.size();
+    addEveryLibrary("cluster", "later-cluster");
+    addEveryLibrary("shards", "later-shards");
     return each(
-        clients.stream(),
+        clients.stream().skip(earlier),
         client -> {
+          for (String key : client.keys().subList(0, 50)) {
+            assertThat(client.driver.call("set", key, "v")).isEqualTo("OK");
+          }
           long servers = client.name.endsWith("shards") ? 4 * SHARDS : 4;
-          long deadline = System.nanoTime() + 60_000_000_000L;
-          do {
-            readsEveryKey(client);
-            assertThat(System.nanoTime()).as("time to learn of the node").isLessThan(deadline);
-          } while (client.cluster && !client.driver.call("nodes").equals(servers));
+          assertThat(client.driver.call("nodes")).isEqualTo(servers);
         });
+  }
+
+  private static List<String> churn(Client client) throws IOException {
+    var keys = IntStream.range(0, 1500).mapToObj(i -> client.name + ":churn:" + i).toList();
+    return ((List<?>) client.driver.call("churn", keys)).stream().map(String::valueOf).toList();
+  }
+
+  private void assertAreGone(List<String> deleted, Client by) throws Exception {
+    // An overload may have refused every delete.
+    List<String> keys = deleted.isEmpty() ? churn(by) : deleted;
+    Driver witness = clients.getFirst().driver;
+    assertThat(eventually(() -> witness.call("exists", keys)))
+        .as("deleted keys that exist")
+        .isEqualTo(0L);
   }
 
   private static void sharedChecks(Driver redis, String prefix) throws IOException {
@@ -190,7 +273,8 @@ class StockClientsTest {
 
   private void add(String library, String mode, Driver driver) {
     clients.add(
-        new Client(library + "-" + mode, mode.equals("cluster") || mode.equals("shards"), driver));
+        new Client(
+            library + "-" + mode, mode.endsWith("cluster") || mode.endsWith("shards"), driver));
   }
 
   private static Stream<DynamicTest> each(Stream<Client> some, ThrowingConsumer<Client> check) {

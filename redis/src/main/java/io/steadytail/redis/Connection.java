@@ -9,6 +9,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
 import java.io.IOException;
@@ -35,8 +36,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private static final int BATCH_END_CHECKS = 20;
   private static final long MAX_STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** How long a client has to come to a pause, once the process is stopping. */
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final String STOPPING = Failures.refused(Failures.STOPPING);
   private static final String OVERLOADED =
-      "TRYAGAIN not applied: this server has more commands waiting than it can serve in time";
+      Failures.refused("this server has more commands waiting than it can serve in time");
   private static final String UNREAD =
       "ERR not applied: commands sent ahead of unread replies are over the limit of 64 MiB";
 
@@ -45,6 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final Session session;
   private final Admission.Ticket ticket;
   private final StallWatch stalls;
+  private final Linger linger;
   private final Pipeline pipeline;
   private final Intake intake;
   private final Runnable turn = this::turn;
@@ -53,6 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private long reads;
   private boolean turnDue;
   private boolean inputEnded;
+  private boolean leaving;
   private boolean closed;
 
   /** It has stopped reading, perhaps until it has sent more. A slow reader is held back instead. */
@@ -71,6 +78,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     this.session = session;
     this.ticket = admission.open(this);
     this.stalls = new StallWatch(loop, this::onStall);
+    this.linger = new Linger(channel, loop);
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
         new Pipeline(
@@ -83,9 +91,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     this.intake = new Intake(session, pipeline, ticket);
   }
 
-  /** Answers the commands that have begun, and closes. */
+  /**
+   * Closes once every command that has arrived is answered. Were it to close within a batch,
+   * redis-py's cluster client would send all of that again, the applied commands too.
+   */
   void leave() {
-    session.end();
+    leaving = true;
+    loop.schedule(GRACE_NANOS, this::refuseTheRest);
+    wake();
+  }
+
+  private void refuseTheRest() {
+    pipeline.stop();
+    if (pipeline.awaitsSession()) {
+      session.end();
+    } else {
+      refusal = STOPPING;
+    }
     wake();
   }
 
@@ -129,6 +151,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    linger.onTraffic();
     if (closed || session.hasEnded()) {
       bytes.release();
     } else {
@@ -152,6 +175,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      if (closed) {
+        channel.close();
+      }
       wake();
     }
     context.fireUserEventTriggered(event);
@@ -233,6 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private void onSent(int bytes, boolean success) {
     unsentBytes -= bytes;
+    linger.onTraffic();
     stalls.moved(bytes);
     ticket.progressed();
     stopStuckTimer();
@@ -245,13 +272,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void prepareNextTurn() {
+    if (leaving && refusal == null && intake.isBetweenRequests() && pipeline.isEmpty()) {
+      session.end();
+    }
     if (session.hasEnded()) {
-      // Reading goes on, since closing over unread input could reset away the last replies.
       intake.clear();
     }
     boolean ending = session.hasEnded() || inputEnded;
     if (ending && !intake.hasRequests() && pipeline.isEmpty() && unsentBytes == 0) {
-      close();
+      closeAfterReplies();
       return;
     }
     if (refusesBatch()) {
@@ -282,7 +311,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private boolean refusesBatch() {
-    return UNREAD.equals(refusal);
+    return UNREAD.equals(refusal) || STOPPING.equals(refusal);
   }
 
   /**
@@ -298,6 +327,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
           } else {
             batchEnd = null;
             refusal = null;
+            if (pipeline.isStopping()) {
+              session.end();
+            }
             wake();
           }
         };
@@ -343,7 +375,21 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
   }
 
+  private void closeAfterReplies() {
+    if (inputEnded) {
+      close();
+    } else {
+      release();
+      linger.start();
+    }
+  }
+
   private void close() {
+    release();
+    channel.close();
+  }
+
+  private void release() {
     if (closed) {
       return;
     }
@@ -353,6 +399,5 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     pipeline.abandon();
     stalls.watch(false);
     ticket.close();
-    channel.close();
   }
 }

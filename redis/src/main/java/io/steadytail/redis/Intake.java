@@ -48,6 +48,10 @@ final class Intake {
     return next != null || !backlog.isEmpty();
   }
 
+  boolean isBetweenRequests() {
+    return !hasRequests() && parser.isBetweenRequests();
+  }
+
   long grantedBytes() {
     return grantedBytes;
   }
@@ -92,7 +96,7 @@ final class Intake {
       }
       Call call = next == null ? parse() : next;
       if (call != null) {
-        enter(call.isAnswered() ? call : Call.answered(refusal));
+        enter(call.isAnswered() ? call : Call.answered(call.worded(refusal)));
       } else {
         skipIfLong(error);
       }

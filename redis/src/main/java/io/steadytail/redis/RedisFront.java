@@ -33,6 +33,7 @@ public final class RedisFront {
   private final Function<Deal, Host> hosts;
   private final Host nodePort;
   private long lastId;
+  private boolean leaving;
 
   /**
    * Makes a front, on any thread.
@@ -80,6 +81,10 @@ public final class RedisFront {
   }
 
   private void install(Channel channel, Host host) {
+    if (leaving) {
+      var _ = channel.close();
+      return;
+    }
     var session =
         new Session(
             host, ++lastId, (InetSocketAddress) channel.localAddress(), Visitor.of(channel));
@@ -89,20 +94,24 @@ public final class RedisFront {
     channel.pipeline().addLast(connection);
   }
 
-  /** Closes each connection once the commands that it has begun are answered. */
-  public void leave() {
+  /** Takes no more connections, and closes each once its commands are answered. */
+  void leave() {
+    leaving = true;
     connections.forEach(Connection::leave);
   }
 
-  /** Leaves, from any thread. It completes once no connection is left, or in three seconds. */
+  /**
+   * Leaves, from any thread. It completes once no connection is left, or in seven seconds. Every
+   * command has its reply within four, so the rest is for clients that are slow to read.
+   */
   public CompletableFuture<Boolean> drain() {
     var drained = new CompletableFuture<Boolean>();
+    loop.execute(this::leave);
     loop.execute(() -> drainInto(drained));
-    return drained.completeOnTimeout(false, 3, TimeUnit.SECONDS);
+    return drained.completeOnTimeout(false, 7, TimeUnit.SECONDS);
   }
 
   private void drainInto(CompletableFuture<Boolean> drained) {
-    leave();
     if (connections.isEmpty()) {
       drained.complete(true);
     } else if (!drained.isDone()) {

@@ -1,5 +1,6 @@
 package io.steadytail.redis;
 
+import static io.steadytail.testkit.process.Shell.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HotKeyPipelineTest {
   @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
@@ -71,7 +74,7 @@ class HotKeyPipelineTest {
     server.store.writeFailures.put("k", Failure.REFUSED);
     assertThat(client.pipeline("SET k 1", "GET k", "SET k 2", "GET k"))
         .map(reply -> reply.split(" ", 2)[0])
-        .containsExactly("-TRYAGAIN", "old", "-TRYAGAIN", "old");
+        .containsExactly("-REFUSED", "old", "-REFUSED", "old");
   }
 
   @Test
@@ -79,7 +82,22 @@ class HotKeyPipelineTest {
     server.store.writeFailures.put("k", Failure.UNCERTAIN);
     assertThat(client.pipeline("SET k 1", "GET k", "SET k 2", "GET other"))
         .map(reply -> reply.split(" ", 2)[0])
-        .containsExactly("-UNCERTAIN", "-TRYAGAIN", "-UNCERTAIN", "$-1");
+        .containsExactly("-UNCERTAIN", "-REFUSED", "-UNCERTAIN", "$-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET slow 1", "INCR slow", "DEL slow"})
+  void commandsThatWaitedLongForOneThatFailsAreRefusedUntried(String command) throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    client.send((command + "\r\nGET slow\r\n").repeat(20) + "GET other\r\n");
+    eventually(() -> assertThat(server.store.started).hasValue(2));
+    Thread.sleep(500);
+    server.store.failures.put("slow", Failure.REFUSED);
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.replies(40)).allMatch(reply -> reply.contains("not applied"));
+    assertThat(client.reply()).isEqualTo("$-1");
+    assertThat(server.store.started).hasValue(2);
   }
 
   @Test

@@ -52,7 +52,7 @@ class KeyspaceTest {
     fill(100);
     server.store.failures.put(MemoryOperations.SCANS, Failure.REFUSED);
     assertThat(client.pipeline("KEYS *", "DBSIZE", "FLUSHDB"))
-        .allMatch(reply -> reply.startsWith("-TRYAGAIN not applied"));
+        .allMatch(reply -> reply.startsWith("-REFUSED not applied"));
     assertThat(server.store.values).hasSize(100);
   }
 

@@ -31,6 +31,7 @@ final class MemoryOperations implements Operations {
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
   final Map<String, Failure> writeFailures = new ConcurrentHashMap<>();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
+  final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
 
@@ -42,6 +43,11 @@ final class MemoryOperations implements Operations {
 
   MemoryOperations(Loop loop) {
     this.loop = loop;
+  }
+
+  @Override
+  public boolean seemsDown(int nodeId) {
+    return silentNodes.contains(nodeId);
   }
 
   @Override
@@ -126,7 +132,12 @@ final class MemoryOperations implements Operations {
     Runnable end =
         () -> {
           running--;
-          effect.run();
+          Failure late = failures.get(key);
+          if (late == null) {
+            effect.run();
+          } else {
+            outcome.failed(late, "injected");
+          }
         };
     if (held != null && key.startsWith("slow")) {
       held.add(

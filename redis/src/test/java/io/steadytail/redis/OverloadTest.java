@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.redis.TestServer.Client;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
@@ -36,7 +37,7 @@ class OverloadTest {
     for (Client each : crowd) {
       replies.addAll(each.replies(500));
     }
-    assertThat(replies).allMatch(r -> r.equals(VALUE) || r.startsWith("-TRYAGAIN not applied"));
+    assertThat(replies).allMatch(r -> r.equals(VALUE) || r.startsWith("-REFUSED not applied"));
     assertThat(replies.stream().filter(VALUE::equals).count())
         .as("reads that were answered")
         .isEqualTo(started + server.store.started.get() - before);
@@ -66,10 +67,31 @@ class OverloadTest {
     awaitRefusal("GET quick");
     assertThat(client.pipeline("GET a", "SET b 1", "PING", "MULTI"))
         .map(reply -> reply.split(" ", 2)[0])
-        .containsExactly("$-1", "-TRYAGAIN", "+PONG", "+OK");
+        .containsExactly("$-1", "-REFUSED", "+PONG", "+OK");
     server.onLoop(() -> server.store.hold(false));
     assertThat(client.call("SET", "c", "1")).isEqualTo("+QUEUED");
     assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void djangosIncrementNeverFailsWithAnErrorThatItWouldAnswerByReadingAndWriting()
+      throws Exception {
+    String increment = "EVAL \"return redis.call('INCRBY', KEYS[1], ARGV[1])\" 1 %s 1";
+    client.call("SET", "text", "v");
+    server.store.writeFailures.put("a", Failure.REFUSED);
+    server.store.writeFailures.put("b", Failure.UNCERTAIN);
+    assertThat(
+            client.pipeline(
+                increment.formatted("a"), increment.formatted("b"), increment.formatted("text")))
+        .satisfiesExactly(
+            refused -> assertThat(refused).startsWith("-LOADING REFUSED"),
+            uncertain -> assertThat(uncertain).startsWith("-LOADING UNCERTAIN"),
+            text -> assertThat(text).startsWith("-ERR value is not an integer"));
+
+    flood(20, "GET slow\r\n".repeat(500));
+    awaitRefusal("GET quick");
+    assertThat(client.pipeline("GET quick", increment.formatted("c")).getLast())
+        .startsWith("-LOADING REFUSED not applied: this server");
   }
 
   @Test
@@ -128,7 +150,7 @@ class OverloadTest {
   /** The first command passes the line, and the second shows whether the line has stopped. */
   private void awaitRefusal(String probe) throws Exception {
     Client other = server.connect();
-    while (!other.pipeline(probe, probe).getLast().startsWith("-TRYAGAIN")) {
+    while (!other.pipeline(probe, probe).getLast().startsWith("-REFUSED")) {
       Thread.sleep(5);
     }
   }

@@ -110,10 +110,10 @@ class PipeliningTest {
     server.store.failures.put("refused", Failure.REFUSED);
     server.store.failures.put("lost", Failure.UNCERTAIN);
 
-    assertThat(client.call("SET", "refused", "v")).startsWith("-TRYAGAIN");
+    assertThat(client.call("SET", "refused", "v")).startsWith("-REFUSED");
     assertThat(client.call("SET", "lost", "v")).startsWith("-UNCERTAIN");
-    assertThat(client.call("MGET", "a", "refused")).startsWith("-TRYAGAIN");
-    assertThat(client.call("MSET", "refused", "v", "z", "v")).startsWith("-TRYAGAIN");
+    assertThat(client.call("MGET", "a", "refused")).startsWith("-REFUSED");
+    assertThat(client.call("MSET", "refused", "v", "z", "v")).startsWith("-REFUSED");
     assertThat(server.store.values).isEmpty();
 
     assertThat(client.call("MSET", "a", "v", "refused", "v")).startsWith("-UNCERTAIN only 1 of 2");
@@ -172,15 +172,6 @@ class PipeliningTest {
       assertThat(other.atEnd()).isTrue();
     }
     assertThat(server.store.started).hasValue(0);
-  }
-
-  @Test
-  void leavingAnswersEveryWriteThatBegan() throws IOException {
-    client.send(setsOfOneTag(2000));
-    client.reply();
-    server.loop.execute(server.front::leave);
-    String rest = client.rest();
-    assertThat(rest).isEqualTo("+OK\r\n".repeat(server.store.started.get() - 1));
   }
 
   /** Each is a write of its own, and waits for the one before. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.transport.Authenticator;
@@ -50,9 +51,18 @@ final class TestServer implements AutoCloseable {
   }
 
   TestServer withMap() {
+    return withNodes(0);
+  }
+
+  /** Node {@code n} is at {@code host<n>}. A later map must have more nodes. */
+  TestServer withNodes(int nodes) {
+    var members = new TreeMap<Integer, Member>();
+    for (int id = 1; id <= nodes; id++) {
+      members.put(id, new Member(id, "n", "z", "host" + id, 7000, 1, Member.Status.ACTIVE));
+    }
     var placements =
         Collections.nCopies(MemoryOperations.PARTITIONS, Placement.stable(1, List.of(1, 2, 3)));
-    var map = new ClusterMap(new UUID(1, 1), 1, new TreeMap<>(), placements);
+    var map = new ClusterMap(new UUID(1, 1), 1 + nodes, members, placements);
     return onLoop(
         () -> {
           maps.offer(map);

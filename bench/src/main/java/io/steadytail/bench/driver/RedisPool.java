@@ -43,7 +43,7 @@ final class RedisPool {
       long nanos) {
     void complete(RedisMessage reply) {
       if (reply instanceof ErrorRedisMessage error) {
-        answer.failed(error.content(), !error.content().startsWith("TRYAGAIN"));
+        answer.failed(error.content(), !error.content().contains("not applied"));
       } else {
         answer.succeeded(parse.apply(reply));
       }

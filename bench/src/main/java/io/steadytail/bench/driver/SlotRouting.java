@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster client's: a key goes to the server that {@code CLUSTER SLOTS} names. It follows {@code
- * MOVED}, and reloads the topology after that or a failure.
+ * MOVED}, and reloads the topology after that or a failure. Steadytail never redirects, so it also
+ * reloads every few seconds, as the manual advises.
  */
 final class SlotRouting implements RedisRouting {
   private static final List<byte[]> CLUSTER_SLOTS =
       List.of("CLUSTER".getBytes(US_ASCII), "SLOTS".getBytes(US_ASCII));
   private static final long RELOAD_GAP_NANOS = 500_000_000;
+  private static final long REFRESH_NANOS = 5_000_000_000L;
   private static final int MOST_REDIRECTS = 5;
 
   private final RedisThreads threads;
@@ -58,6 +60,7 @@ final class SlotRouting implements RedisRouting {
 
   @Override
   public void send(RedisPool.Call<?> call, boolean writes) {
+    reloadIfOlder(REFRESH_NANOS);
     sendTo(bySlot[Slots.of(call.words().get(1))], call, writes, MOST_REDIRECTS);
   }
 
@@ -72,7 +75,7 @@ final class SlotRouting implements RedisRouting {
 
           @Override
           public void failed(String reason, boolean mayApply) {
-            reloadSoon();
+            reloadIfOlder(RELOAD_GAP_NANOS);
             if (!reason.startsWith("MOVED ")) {
               call.answer().failed(reason, mayApply);
             } else if (redirectsLeft == 0) {
@@ -95,10 +98,10 @@ final class SlotRouting implements RedisRouting {
         Integer.parseInt(moved.substring(colon + 1)));
   }
 
-  private void reloadSoon() {
+  private void reloadIfOlder(long nanos) {
     long last = reloadedNanos.get();
     long now = System.nanoTime();
-    if (now - last > RELOAD_GAP_NANOS && reloadedNanos.compareAndSet(last, now)) {
+    if (now - last > nanos && reloadedNanos.compareAndSet(last, now)) {
       var _ = reload();
     }
   }

@@ -157,7 +157,8 @@ final class RedisRoute implements Route {
     }
     if (reply instanceof JedisDataException error) {
       return switch (String.valueOf(error.getMessage()).split(" ", 2)[0]) {
-        case "TRYAGAIN" -> Answer.failed(Outcome.REFUSED, error);
+        // The older build of an upgrade says TRYAGAIN, and only it redirects.
+        case "REFUSED", "TRYAGAIN" -> Answer.failed(Outcome.REFUSED, error);
         case "UNCERTAIN" -> Answer.failed(Outcome.UNCERTAIN, error);
         default -> throw new IllegalStateException("an undocumented reply to " + request, error);
       };

@@ -2,6 +2,7 @@ package io.steadytail.redis.command;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.WalkCall;
 import io.steadytail.redis.pipeline.WalkCall.Purpose;
 import java.util.List;
@@ -31,7 +32,7 @@ final class KeyspaceCommands {
   private static Call walk(Session session, Purpose purpose, Predicate<byte[]> wanted) {
     ClusterMap map = session.host.maps().current();
     if (map == null) {
-      throw new Rejected("TRYAGAIN not applied: there is no cluster map yet");
+      throw new Rejected(Failures.refused("there is no cluster map yet"));
     }
     return new WalkCall(purpose, wanted, session.host.walks(), map);
   }

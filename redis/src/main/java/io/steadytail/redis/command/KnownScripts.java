@@ -9,6 +9,7 @@ import io.steadytail.redis.resp.Resp;
 /**
  * {@code EVAL} runs no Lua. It only knows the two scripts by which django-redis increments, because
  * that library answers an error by reading and then writing, and so loses counts without a word.
+ * For the same reason, a failure must not reach it as an ordinary error.
  */
 final class KnownScripts {
   private static final int LONGEST_BYTES = 1024;
@@ -29,7 +30,8 @@ final class KnownScripts {
     }
     var add = new Add(words.integer(4), script.equals(INCREMENT));
     return ChangeCall.of(
-        words.key(3),
-        new Atom(add, answer -> answer.isDone() ? ChangeCommands.sum(answer) : Resp.NIL));
+            words.key(3),
+            new Atom(add, answer -> answer.isDone() ? ChangeCommands.sum(answer) : Resp.NIL))
+        .failingAsOutage();
   }
 }

@@ -2,9 +2,9 @@ package io.steadytail.redis.command;
 
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.resp.Resp;
-import io.steadytail.redis.topology.Redirects;
 import io.steadytail.redis.topology.Topology;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
@@ -23,7 +23,7 @@ public final class Session {
   /** How a web page's request begins. Its body could be read as inline commands. */
   private static final Set<String> HTTP_WORDS = Set.of("post", "host:");
 
-  private static final Resp BUSY = Resp.error("TRYAGAIN too many logins are waiting");
+  private static final Resp BUSY = Resp.error(Failures.refused("too many logins are waiting"));
 
   final Host host;
   final long id;
@@ -32,7 +32,6 @@ public final class Session {
   byte @Nullable [] name;
 
   private final Visitor visitor;
-  private final Redirects redirects;
   private @Nullable Rights rights;
   private BooleanSupplier standing = () -> true;
   private @Nullable Transaction transaction;
@@ -43,18 +42,12 @@ public final class Session {
     this.id = id;
     this.local = local;
     this.visitor = visitor;
-    this.redirects = new Redirects(host.topologies());
     this.rights = host.authenticator().anonymous();
   }
 
   public Call plan(byte[][] words) {
     try {
-      // Any node serves any key, and not every client follows a redirect within a transaction.
-      boolean redirectable = transaction == null;
-      Call call = dispatch(new Arguments(words));
-      byte[] key = redirectable ? call.firstKey() : null;
-      Resp moved = key == null ? null : redirects.forKey(key);
-      return moved == null ? call : Call.answered(moved);
+      return dispatch(new Arguments(words));
     } catch (Rejected rejected) {
       return reject(rejected.reply());
     }

@@ -1,6 +1,5 @@
 package io.steadytail.redis.pipeline;
 
-import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
@@ -46,6 +45,11 @@ public abstract sealed class Call
   /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
 
+  /** A command that it waited for was refused, or is uncertain. */
+  boolean followsFailure;
+
+  private boolean failsAsOutage;
+
   /** The command's name, and the moments of its life, for the {@link SlowLog}. */
   String name = "";
 
@@ -82,6 +86,24 @@ public abstract sealed class Call
   public final Call named(String command) {
     name = command;
     return this;
+  }
+
+  /**
+   * Puts {@code LOADING} before a refusal or an uncertain outcome. redis-py raises that as a broken
+   * connection, and not as the command's answer.
+   */
+  public final Call failingAsOutage() {
+    failsAsOutage = true;
+    return this;
+  }
+
+  /** What its client is sent for a reply. */
+  public final Resp worded(Resp answer) {
+    return failsAsOutage
+            && answer instanceof Resp.Problem(String message)
+            && Failures.isRefusedOrUncertain(answer)
+        ? Resp.error("LOADING " + message)
+        : answer;
   }
 
   public final byte @Nullable [] firstKey() {
@@ -128,15 +150,6 @@ public abstract sealed class Call
 
   /** Ends, maybe within this call, in {@link Pipeline#finish} or {@link Pipeline#postpone}. */
   abstract void start(Pipeline pipeline);
-
-  static Resp errorFor(Failure failure, String reason) {
-    return Resp.error(
-        switch (failure) {
-          case REFUSED -> "TRYAGAIN not applied: " + reason;
-          case UNCERTAIN -> "UNCERTAIN the write may or may not take effect: " + reason;
-          case FORBIDDEN -> "NOPERM " + reason;
-        });
-  }
 
   /** Hears how one of this call's operations ended. */
   abstract class Step<T extends @Nullable Object> implements Outcome<T> {

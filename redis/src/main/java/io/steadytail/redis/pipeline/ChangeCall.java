@@ -124,7 +124,7 @@ public final class ChangeCall extends Call {
           // After a refusal nothing has changed, so each rider runs by itself.
           @Override
           public void failed(Failure failure, String reason) {
-            Resp error = errorFor(failure, reason);
+            Resp error = Failures.of(failure, reason);
             if (failure == Failure.UNCERTAIN) {
               riders.forEach(rider -> rider.foregone = error);
             }

@@ -1,5 +1,7 @@
 package io.steadytail.redis.pipeline;
 
+import io.steadytail.client.Operations.Failure;
+
 /** A command that runs one operation for each key, several at once, until one fails. */
 abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
   private int issued;
@@ -13,6 +15,9 @@ abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
 
   /** Starts one key's operation, which ends in {@link #keyEnded}. */
   abstract void issue(Pipeline pipeline, int index, long deadlineNanos);
+
+  /** Notes why a key was not done. */
+  abstract void fail(Failure failure, String reason);
 
   /** No operation is running, and no more will start. */
   abstract void conclude(Pipeline pipeline);
@@ -33,6 +38,10 @@ abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
   }
 
   private void advance(Pipeline pipeline) {
+    if (pipeline.isStopping() && !stopped && issued < keys.length) {
+      stopped = true;
+      fail(Failure.REFUSED, Failures.STOPPING);
+    }
     issuing = true;
     while (!stopped && issued < keys.length && running < pipeline.keysAtOnce()) {
       running++;

@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.steadytail.client.Operations;
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayDeque;
@@ -33,6 +34,15 @@ public final class Pipeline {
    */
   private static final long OPERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  /**
+   * A command that has waited longer for one that then fails is refused with it. Otherwise each
+   * command on an unavailable key would hold up the connection for a whole timeout of its own.
+   */
+  private static final long FOLLOWING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final Resp BEHIND_FAILURE =
+      Resp.error(Failures.refused("it waited for an earlier command of its slot, which failed"));
+
   /** For so long after a read has queued behind a write, more are expected to. */
   private static final long MIXED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -50,6 +60,7 @@ public final class Pipeline {
   private long heldBytes;
   private int recentValueBytes;
   private int aloneCalls;
+  private boolean stopping;
   private boolean abandoned;
 
   /** Every command that has yet to be added had arrived by then. */
@@ -187,10 +198,14 @@ public final class Pipeline {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
       call.startedNanos = loop.nowNanos();
       call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
-      if (call.foregone == null) {
-        call.start(this);
-      } else {
+      if (call.foregone != null) {
         finish(call, call.foregone);
+      } else if (stopping && call.needsReplicas()) {
+        finish(call, Failures.of(Failure.REFUSED, Failures.STOPPING));
+      } else if (call.followsFailure && call.startedNanos - call.addedNanos > FOLLOWING_NANOS) {
+        finish(call, BEHIND_FAILURE);
+      } else {
+        call.start(this);
       }
     }
   }
@@ -282,6 +297,15 @@ public final class Pipeline {
     return !ready.isEmpty();
   }
 
+  /** No more operations start, so every command has its reply within one timeout. */
+  public void stop() {
+    stopping = true;
+  }
+
+  public boolean isStopping() {
+    return stopping;
+  }
+
   /** Forgets the commands of a closed connection. Those already started run to their end. */
   public void abandon() {
     abandoned = true;
@@ -339,7 +363,10 @@ public final class Pipeline {
   }
 
   void finish(Call call, Resp reply) {
-    call.reply = reply;
+    call.reply = call.worded(reply);
+    if (call.followers != null && Failures.isRefusedOrUncertain(reply)) {
+      call.followers.forEach(follower -> follower.followsFailure = true);
+    }
     call.finishedNanos = loop.nowNanos();
     endWork(call);
     if (call.writes) {

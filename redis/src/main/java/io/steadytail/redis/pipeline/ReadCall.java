@@ -52,11 +52,16 @@ public final class ReadCall extends KeyByKey {
 
           @Override
           public void failed(Failure failure, String reason) {
-            error = errorFor(failure, reason);
+            fail(failure, reason);
             keyEnded(pipeline, false);
           }
         };
     pipeline.operations().read(keys[index], withValues, deadlineNanos, outcome);
+  }
+
+  @Override
+  void fail(Failure failure, String reason) {
+    error = Failures.of(failure, reason);
   }
 
   /** The reply if its only key held this. */

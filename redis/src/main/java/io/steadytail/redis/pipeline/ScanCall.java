@@ -46,7 +46,7 @@ public final class ScanCall extends Call {
 
           @Override
           public void failed(Failure failure, String reason) {
-            pipeline.finish(ScanCall.this, errorFor(failure, reason));
+            pipeline.finish(ScanCall.this, Failures.of(failure, reason));
           }
         };
     pipeline.operations().scan(cursor, count, pipeline.deadlineNanos(), outcome);

@@ -21,7 +21,7 @@ final class SetCall extends Call {
   private static final int MAX_SHOWN_BYTES = 16 << 10;
 
   private static final Resp UNREADABLE =
-      errorFor(Failure.REFUSED, "a write of this key in the same pipeline has no known outcome");
+      Failures.of(Failure.REFUSED, "a write of this key in the same pipeline has no known outcome");
 
   private final List<Rider> riders = new ArrayList<>();
   private byte[] value;
@@ -76,7 +76,7 @@ final class SetCall extends Call {
           // After a refusal nothing has changed, so each rider runs by itself.
           @Override
           public void failed(Failure failure, String reason) {
-            Resp error = errorFor(failure, reason);
+            Resp error = Failures.of(failure, reason);
             if (failure == Failure.UNCERTAIN) {
               // A read might find the value of a SET that was sent after it.
               riders.forEach(rider -> rider.call.foregone = rider.call.writes ? error : UNREADABLE);

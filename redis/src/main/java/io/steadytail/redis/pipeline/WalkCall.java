@@ -74,7 +74,7 @@ public final class WalkCall extends Call {
       error = Resp.error("ERR reply is over the limit of 32 MiB; use SCAN");
     } else if (!pipeline.hold(this, bytes)) {
       error =
-          errorFor(Failure.REFUSED, "this server is short of memory for so many keys; use SCAN");
+          Failures.of(Failure.REFUSED, "this server is short of memory for so many keys; use SCAN");
     } else {
       listedBytes += bytes;
       found.forEach(key -> listed.add(Resp.of(key)));
@@ -85,8 +85,8 @@ public final class WalkCall extends Call {
     if (error != null) {
       pipeline.release(this, listedBytes);
       listed.clear();
-      String partly = "UNCERTAIN only some keys are known deleted: " + lastReason;
-      pipeline.finish(this, mayHaveDeleted ? Resp.error(partly) : error);
+      Resp partly = Failures.uncertain("only some keys are known deleted", lastReason);
+      pipeline.finish(this, mayHaveDeleted ? partly : error);
       return;
     }
     pipeline.finish(
@@ -118,6 +118,9 @@ public final class WalkCall extends Call {
 
     private void step(Runnable ended) {
       stepEnded = ended;
+      if (error == null && pipeline.isStopping()) {
+        giveUp(Failure.REFUSED, Failures.STOPPING);
+      }
       if (error != null || pipeline.isAbandoned()) {
         endStep(true);
       } else {
@@ -149,7 +152,7 @@ public final class WalkCall extends Call {
     }
 
     private void giveUp(Failure failure, String reason) {
-      error = errorFor(failure, reason);
+      error = Failures.of(failure, reason);
       lastReason = reason;
     }
 

@@ -60,10 +60,7 @@ public final class WriteCall extends KeyByKey {
 
           @Override
           public void failed(Failure how, String why) {
-            if (failure != Failure.UNCERTAIN) {
-              failure = how;
-              reason = why;
-            }
+            fail(how, why);
             keyEnded(pipeline, false);
           }
         };
@@ -75,14 +72,22 @@ public final class WriteCall extends KeyByKey {
   }
 
   @Override
+  void fail(Failure how, String why) {
+    if (failure != Failure.UNCERTAIN) {
+      failure = how;
+      reason = why;
+    }
+  }
+
+  @Override
   void conclude(Pipeline pipeline) {
     if (failure == null) {
       pipeline.finish(this, values == null ? Resp.of(existed) : Resp.OK);
     } else if (saved == 0) {
-      pipeline.finish(this, errorFor(failure, reason));
+      pipeline.finish(this, Failures.of(failure, reason));
     } else {
-      String partly = "UNCERTAIN only " + saved + " of " + keys.length + " keys are known saved: ";
-      pipeline.finish(this, Resp.error(partly + reason));
+      String partly = "only " + saved + " of " + keys.length + " keys are known saved";
+      pipeline.finish(this, Failures.uncertain(partly, reason));
     }
   }
 }

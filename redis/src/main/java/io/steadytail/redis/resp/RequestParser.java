@@ -63,6 +63,10 @@ public final class RequestParser {
     this.anonymous = anonymous;
   }
 
+  public boolean isBetweenRequests() {
+    return expecting == Expecting.REQUEST;
+  }
+
   /** The memory that the unfinished request takes. */
   public int heldBytes() {
     return requestBytes + word.length;

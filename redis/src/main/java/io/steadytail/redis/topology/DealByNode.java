@@ -14,11 +14,6 @@ import java.util.Set;
  */
 public record DealByNode() implements Deal {
   @Override
-  public boolean hasPlainClients() {
-    return true;
-  }
-
-  @Override
   public Topology of(ClusterMap map, Member self, Set<Integer> down) {
     List<Member> active =
         map.members().values().stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();

@@ -22,11 +22,6 @@ public record DealByShard(int shard, int portStep) implements Deal {
   }
 
   @Override
-  public boolean hasPlainClients() {
-    return false;
-  }
-
-  @Override
   public Topology of(ClusterMap map, Member self, Set<Integer> down) {
     Server own = serverOf(self, shard);
     int partitions = map.placements().size();

@@ -4,7 +4,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +18,6 @@ public final class Topology {
   private final Server self;
   private final List<Range> ranges;
   private final Map<Server, List<Range>> byServer = new LinkedHashMap<>();
-  private final BitSet own = new BitSet();
   private @Nullable Resp slots;
   private @Nullable Resp shards;
   private @Nullable Resp nodes;
@@ -32,9 +30,6 @@ public final class Topology {
     this.ranges = ranges;
     for (Range range : ranges) {
       byServer.computeIfAbsent(range.server(), _ -> new ArrayList<>()).add(range);
-      if (range.server().equals(self)) {
-        own.set(range.from(), range.to());
-      }
     }
   }
 
@@ -48,23 +43,8 @@ public final class Topology {
     return ranges.equals(other.ranges) && self.equals(other.self);
   }
 
-  /** This port's slots, which the caller must not change. */
-  BitSet own() {
-    return own;
-  }
-
-  Resp moved(int slot) {
-    int low = 0;
-    for (int high = ranges.size() - 1; low < high; ) {
-      int middle = (low + high) / 2;
-      if (slot < ranges.get(middle).to()) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    Server owner = ranges.get(low).server();
-    return Resp.error("MOVED " + slot + " " + owner.host() + ":" + owner.port());
+  List<Range> ranges() {
+    return ranges;
   }
 
   public Resp myId() {
@@ -91,7 +71,7 @@ public final class Topology {
     if (nodes == null) {
       var text = new StringBuilder();
       byServer.forEach((server, its) -> appendLine(text, server, its));
-      if (own.isEmpty()) {
+      if (!byServer.containsKey(self)) {
         appendLine(text, self, List.of());
       }
       nodes = new Resp.Verbatim(text.toString());

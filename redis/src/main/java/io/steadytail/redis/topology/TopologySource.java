@@ -1,11 +1,14 @@
 package io.steadytail.redis.topology;
 
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
+
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import java.net.InetSocketAddress;
-import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -16,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class TopologySource {
   private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** By then the other nodes have heard of a change too. */
-  private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final Loop loop;
   private final MapSource maps;
   private final IntSupplier selfId;
@@ -28,7 +28,6 @@ public final class TopologySource {
   private long dealtVersion;
   private Set<Integer> dealtWithout = Set.of();
   private long checkedNanos;
-  private long changedNanos;
 
   public TopologySource(
       Loop loop, MapSource maps, IntSupplier selfId, IntPredicate seemsDown, Deal deal) {
@@ -45,15 +44,6 @@ public final class TopologySource {
     return current != null || maps.current() == null
         ? current
         : Topology.alone(local.getHostString(), local.getPort());
-  }
-
-  boolean hasPlainClients() {
-    return deal.hasPlainClients();
-  }
-
-  /** Whether this port's own slots have stood for a while. */
-  boolean isSettled() {
-    return checkedNanos - changedNanos >= SETTLED_NANOS;
   }
 
   /** Null in a gateway, and in a node that has yet to find itself in the map. */
@@ -76,22 +66,28 @@ public final class TopologySource {
     if (self == null) {
       return;
     }
-    Set<Integer> down = new HashSet<>();
-    for (Member other : map.present()) {
-      if (other.id() != id && seemsDown.test(other.id())) {
-        down.add(other.id());
-      }
-    }
+    Set<Integer> down = unusable(map, id);
     if (topology == null || map.version() != dealtVersion || !down.equals(dealtWithout)) {
       dealtVersion = map.version();
       dealtWithout = down;
       Topology dealt = deal.of(map, self, down);
-      if (topology == null || !dealt.own().equals(topology.own())) {
-        changedNanos = checkedNanos;
-      }
       if (topology == null || !dealt.sameAs(topology)) {
         topology = dealt;
       }
     }
+  }
+
+  /**
+   * The nodes that are silent. If those are the majority, it is this side that can serve next to
+   * nothing, so clients are sent to the other.
+   */
+  private Set<Integer> unusable(ClusterMap map, int id) {
+    Map<Boolean, Set<Integer>> bySilence =
+        map.present().stream()
+            .map(Member::id)
+            .collect(partitioningBy(node -> node != id && seemsDown.test(node), toSet()));
+    Set<Integer> silent = bySilence.getOrDefault(true, Set.of());
+    Set<Integer> reached = bySilence.getOrDefault(false, Set.of());
+    return silent.size() > reached.size() ? reached : silent;
   }
 }

@@ -6,13 +6,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.map.ClusterMap;
-import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.redis.resp.Resp;
-import io.steadytail.testkit.SimWorld;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +36,6 @@ class DealByShardTest {
               map.placements().get(partition).members().stream()
                   .map(id -> "host" + id + ":" + (7010 + 10 * (partition % 4)))
                   .toList());
-      assertThat(topology.own().get(slot))
-          .isEqualTo(addressOf(topology, slot).equals("host1:7020"));
     }
   }
 
@@ -98,29 +93,6 @@ class DealByShardTest {
         .contains(" host1:7020@");
   }
 
-  @Test
-  void aConnectionHearsOfSlotsThatLeftEvenAfterSendingStrayKeys() {
-    var world = new SimWorld(1);
-    var maps = new LocalMap();
-    var source = new TopologySource(world.newLoop(), maps, () -> 1, _ -> false, SECOND_SHARD);
-    var routed = new Redirects(source);
-    maps.offer(cluster(3, 2));
-    List<byte[]> all = IntStream.range(0, 2000).mapToObj(i -> ("k" + i).getBytes(UTF_8)).toList();
-    List<byte[]> own = all.stream().filter(k -> source.current().own().get(Slots.of(k))).toList();
-    assertThat(all.stream().map(routed::forKey)).containsOnlyNulls();
-
-    maps.offer(cluster(7, 2));
-    world.runFor(Duration.ofSeconds(1));
-    Topology grown = source.current();
-    assertThat(own.stream().map(routed::forKey)).as("while others may lag").containsOnlyNulls();
-    world.runFor(Duration.ofSeconds(2));
-    assertThat(own).anyMatch(key -> !grown.own().get(Slots.of(key)));
-    for (byte[] key : own) {
-      int slot = Slots.of(key);
-      assertThat(routed.forKey(key)).isEqualTo(grown.own().get(slot) ? null : grown.moved(slot));
-    }
-  }
-
   private static Topology dealWithout(ClusterMap map, Integer... down) {
     return SECOND_SHARD.of(map, map.member(1), Set.of(down));
   }
@@ -132,7 +104,11 @@ class DealByShardTest {
   }
 
   private static String addressOf(Topology topology, int slot) {
-    return ((Resp.Problem) topology.moved(slot)).message().split(" ", 3)[2];
+    return topology.ranges().stream()
+        .filter(range -> slot < range.to())
+        .map(range -> range.server().host() + ":" + range.server().port())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static ClusterMap cluster(int nodes, int shards) {

@@ -1,0 +1,17 @@
+# A node that was cut off advertised every slot as its own
+
+**Found by** an independent tester (a model) of the Redis clients.
+
+**How it showed.** With one node of three cut off from its peers, a new cluster client that asked it first failed 30 of 30 reads.
+
+**Cause.** The node took both peers for dead, and lent their ranges to itself.
+
+**Fix.** A node that finds most of the cluster silent deals the slots to the silent nodes, as their own side does (`TopologySource.unusable`).
+
+**Dropped on paper.** `CLUSTERDOWN` as the answer to `CLUSTER SLOTS`: redis-py's cluster parser strips that word before its caller looks for it, so the client would raise and not ask the next seed.
+`CLUSTERDOWN` or `MOVED` for keys: [clients then reorder commands](bug-clients-resend-out-of-order.md).
+
+**Test.** `ClusterModeTest.aNodeThatIsCutOffSendsClientsToTheMajority`.
+
+**Cost.** If most nodes really are dead, new cluster clients are sent to them, even for the few keys that a larger cluster's survivors could serve.
+A client that was already running gets `REFUSED` for that node's share of the keys until it reloads the topology.

@@ -1,0 +1,41 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.redis.resp.Resp;
+
+/**
+ * The errors of commands that were sound, but could not be served.
+ *
+ * <p>Invariant: none begins with a word that cluster clients act on, such as {@code TRYAGAIN},
+ * {@code MOVED} or {@code CLUSTERDOWN}. They would silently send the command again, behind later
+ * ones of its key, and the server can't know which of those are already on their way.
+ */
+public final class Failures {
+  public static final String STOPPING = "this server is stopping";
+
+  private static final String REFUSED = "REFUSED not applied: ";
+  private static final String UNCERTAIN = "UNCERTAIN ";
+
+  private Failures() {}
+
+  public static String refused(String reason) {
+    return REFUSED + reason;
+  }
+
+  static Resp uncertain(String what, String reason) {
+    return Resp.error(UNCERTAIN + what + ": " + reason);
+  }
+
+  static Resp of(Failure failure, String reason) {
+    return switch (failure) {
+      case REFUSED -> Resp.error(refused(reason));
+      case UNCERTAIN -> uncertain("the write may or may not take effect", reason);
+      case FORBIDDEN -> Resp.error("NOPERM " + reason);
+    };
+  }
+
+  static boolean isRefusedOrUncertain(Resp reply) {
+    return reply instanceof Resp.Problem(String message)
+        && (message.startsWith(REFUSED) || message.startsWith(UNCERTAIN));
+  }
+}

@@ -1,0 +1,68 @@
+package io.steadytail.redis;
+
+import static io.steadytail.testkit.process.Shell.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.transport.Authenticator;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ClusterModeTest {
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN).withNodes(3);
+  private final TestServer.Client client = server.connect();
+
+  ClusterModeTest() throws IOException {}
+
+  @Test
+  void aSlotThatHasLeftIsStillServedSoNoClientSendsACommandAgain() throws Exception {
+    String[] ownKeys =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> "rider:" + i)
+            .filter(key -> Slots.of(key.getBytes(UTF_8)) < 5461)
+            .map(key -> "SET " + key + " v")
+            .toArray(String[]::new);
+    assertThat(client.pipeline(ownKeys)).containsOnly("+OK");
+    server.withNodes(4);
+    awaitSlots(
+        "0, :4095, [host1", "4096, :8191, [host2", "8192, :12287, [host3", "12288, :16383, [host4");
+    assertThat(client.pipeline(ownKeys)).containsOnly("+OK");
+  }
+
+  @Test
+  void aDeadNodesSlotsAreLentToANeighbourAndHandedBack() throws Exception {
+    server.store.silentNodes.add(2);
+    awaitSlots("0, :5460, [host1", "5461, :16383, [host3");
+    server.store.silentNodes.clear();
+    awaitSlots("0, :5460, [host1", "5461, :10921, [host2", "10922, :16383, [host3");
+  }
+
+  @Test
+  void aNodeThatIsCutOffSendsClientsToTheMajority() throws Exception {
+    server.store.silentNodes.addAll(List.of(2, 3));
+    assertThat(ranges()).containsExactly("0, :10921, [host2", "10922, :16383, [host3");
+    assertThat(client.call("CLUSTER", "NODES")).contains("myself,master - 0 0 4 connected\n");
+
+    server.store.silentNodes.add(4);
+    server.withNodes(5);
+    awaitSlots("0, :6552, [host2", "6553, :9829, [host3", "9830, :16383, [host4");
+  }
+
+  private void awaitSlots(String... expected) throws Exception {
+    eventually(() -> assertThat(ranges()).containsExactly(expected));
+  }
+
+  private List<String> ranges() throws IOException {
+    return Pattern.compile("\\d+, :\\d+, \\[host\\d")
+        .matcher(client.call("CLUSTER", "SLOTS"))
+        .results()
+        .map(MatchResult::group)
+        .toList();
+  }
+}

@@ -1,0 +1,75 @@
+package io.steadytail.redis;
+
+import static io.steadytail.testkit.process.Shell.eventually;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.transport.Authenticator;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients send again whatever a closed connection leaves unanswered. */
+class LeavingTest {
+  @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN).withMap();
+  private final TestServer.Client client = server.connect();
+
+  LeavingTest() throws IOException {}
+
+  @Test
+  void aClientThatGoesOnSendingGetsTheReplyOfEveryAppliedWrite() throws Exception {
+    client.call("SET", "blob", "v".repeat(100_000));
+    client.send("INCR n\r\nGET blob\r\n".repeat(100));
+    assertThat(client.reply()).isEqualTo(":1");
+    server.loop.execute(server.front::leave);
+    int answered = 1;
+    try {
+      while (true) {
+        answered += client.reply().startsWith(":") ? 1 : 0;
+        client.send("PING\r\n");
+        Thread.sleep(1);
+      }
+    } catch (EOFException | SocketException _) {
+      assertThat(server.store.values.get("n")).asString().isEqualTo("" + answered);
+    }
+  }
+
+  @Test
+  void aBatchIsAnsweredToItsEnd() throws Exception {
+    int count = 50_000;
+    client.send(
+        IntStream.range(0, count).mapToObj(i -> "SET {a}" + i + " 1\r\n").collect(joining()));
+    client.reply();
+    server.loop.execute(server.front::leave);
+
+    List<String> rest = client.rest().lines().toList();
+    long saved = rest.stream().takeWhile("+OK"::equals).count();
+    assertThat(rest.size()).isEqualTo(count - 1);
+    assertThat(rest.stream().skip(saved).distinct())
+        .containsExactly("-REFUSED not applied: this server is stopping");
+    assertThat(server.store.values.size()).isEqualTo(saved + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FLUSHDB", "DEL"})
+  void aLongCommandEndsEarlyAndSaysHowFarItGot(String name) throws Exception {
+    List<String> keys = IntStream.range(0, 5000).mapToObj(i -> "slow" + i).toList();
+    keys.forEach(key -> server.store.values.put(key, new byte[1]));
+    server.onLoop(() -> server.store.hold(true));
+    client.send(name + (name.equals("DEL") ? " " + String.join(" ", keys) : "") + "\r\n");
+    eventually(() -> assertThat(server.store.started).hasValueGreaterThan(100));
+    server.loop.execute(
+        () -> {
+          server.front.leave();
+          server.loop.schedule(1_100_000_000, () -> server.store.hold(false));
+        });
+
+    assertThat(client.rest()).startsWith("-UNCERTAIN only ").endsWith("is stopping\r\n");
+  }
+}
