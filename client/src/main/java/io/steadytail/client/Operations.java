@@ -50,6 +50,14 @@ public interface Operations {
     default boolean holdsUpReads() {
       return false;
     }
+
+    /**
+     * Whether the caller of a write still waits, as of this very moment. One that has gone may have
+     * written the key again, so the write asks this once its rank is fixed, and else is refused.
+     */
+    default boolean isAwaited() {
+      return true;
+    }
   }
 
   /** Why an operation failed. */

@@ -105,6 +105,11 @@ final class SharedPuts {
             public boolean holdsUpReads() {
               return outcome.holdsUpReads();
             }
+
+            @Override
+            public boolean isAwaited() {
+              return outcome.isAwaited();
+            }
           });
     }
 

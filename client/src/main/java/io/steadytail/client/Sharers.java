@@ -70,6 +70,12 @@ final class Sharers<T extends @Nullable Object> implements Outcome<T> {
     return callers.stream().anyMatch(caller -> caller.outcome().holdsUpReads());
   }
 
+  /** Only the owner's value is sent, so the others are refused along with one that has gone. */
+  @Override
+  public boolean isAwaited() {
+    return callers.getLast().outcome().isAwaited();
+  }
+
   private List<Caller<T>> allButOwner() {
     if (timer != null) {
       timer.cancel();

@@ -288,7 +288,17 @@ final class ChoiceModel {
             var version = new Version(1, 1, 0);
             link.send(
                 new Reply.Held(
-                    read.id(), new Stamp(1, 1, 1), version, 0, 0, bytes, false, 0, 0, load));
+                    read.id(),
+                    new Stamp(1, 1, 1),
+                    version,
+                    0,
+                    0,
+                    bytes,
+                    false,
+                    0,
+                    Version.ABSENT,
+                    0,
+                    load));
           });
     }
   }

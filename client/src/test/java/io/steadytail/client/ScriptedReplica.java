@@ -37,6 +37,7 @@ final class ScriptedReplica implements Receiver {
   final List<Request> heard = new ArrayList<>();
   Stamp stamp = new Stamp(1, 1, 1);
   long floor;
+  Version reserved = Version.ABSENT;
   boolean sealed;
   boolean dropsHedges;
   boolean losesAnswers;
@@ -111,6 +112,13 @@ final class ScriptedReplica implements Receiver {
           link.send(new Reply.Declined(read.id(), reason));
       case Request.Write write when reason != null ->
           link.send(new Reply.Declined(write.id(), reason));
+      case Request.Reserve reserve when reason != null ->
+          link.send(new Reply.Declined(reserve.id(), reason));
+      case Request.Reserve reserve -> link.send(new Reply.Reserved(reserve.id(), stamp));
+      case Request.Write write
+          when write.fence() != stamp.fence()
+              && !item(write.item().key()).version().isAtLeast(write.item().version()) ->
+          link.send(new Reply.Declined(write.id(), Reason.UNRESERVED));
       case Request.Settle settle when reason != null ->
           link.send(new Reply.Declined(settle.id(), reason));
       case Request.Scan scan when reason != null ->
@@ -149,6 +157,7 @@ final class ScriptedReplica implements Receiver {
                       held.value(),
                       sealed,
                       floor,
+                      held.reserved(),
                       nowMillis,
                       load()));
             });
@@ -226,6 +235,7 @@ final class ScriptedReplica implements Receiver {
         withValue ? item.value() : null,
         sealed,
         floor,
+        item.version().isAtLeast(reserved) ? Version.ABSENT : reserved,
         nowMillis,
         load());
   }

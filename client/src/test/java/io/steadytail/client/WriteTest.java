@@ -24,7 +24,6 @@ class WriteTest {
 
   @Test
   void aWriteOutranksBothRepliesAndGoesToAllThree() {
-    rig.voters().forEach(node -> node.nowMillis = 0);
     rig.hold(4, 7, 1);
     assertThat(rig.put("new").success()).isTrue();
     rig.world.runFor(Duration.ofMillis(1));
@@ -219,7 +218,9 @@ class WriteTest {
       rig.world.schedule(
           (step.epoch() - 1) * 100L * MILLI,
           () -> {
-            rig.voters().forEach(node -> node.stamp = new Stamp(step.epoch(), 1, 1));
+            for (int node = 1; node <= 4; node++) {
+              rig.node(node).stamp = new Stamp(step.epoch(), 1, 1);
+            }
             rig.place(step);
           });
     }
@@ -247,19 +248,40 @@ class WriteTest {
   }
 
   @Test
-  void deletingAnAbsentKeyStoresATombstoneAtTheEarlierReplicasTime() {
-    rig.node(2).nowMillis = 9_000;
+  void deletingAnAbsentKeyStoresATombstoneAboveWhatIsReserved() {
+    rig.node(2).floor = 9_000;
     assertThat(rig.delete().success()).isFalse();
-    assertThat(rig.node(1).item(KEY).version().counter()).isEqualTo(Version.counterAt(5_000));
+    assertThat(rig.node(1).item(KEY).version().counter()).isEqualTo(9_001);
   }
 
   @Test
-  void aWriteIsCalledUncertainOnlyAMarginAfterItTookItsVersion() {
+  void noValueIsSentBeforeTwoReplicasHaveReservedItsVersion() {
     rig.node(1).declines =
-        rig.node(2).declines = request -> request instanceof Request.Write ? Reason.OLD_ERA : null;
-    var put = rig.put("new");
-    assertThat(put.reason).contains("too old").doesNotContain("deadline");
-    assertThat(put.tookNanos).isBetween(100 * MILLI, 102 * MILLI);
+        rig.node(2).declines = request -> request instanceof Request.Reserve ? Reason.BUSY : null;
+
+    assertThat(rig.put("new").failure).isEqualTo(Failure.REFUSED);
+    assertThat(rig.heard(Request.Write.class)).isEmpty();
+  }
+
+  @Test
+  void aVersionIsReservedAgainWhenTheFenceMovesBeforeItsValueArrives() {
+    rig.kill(3);
+    rig.node(1).declines =
+        rig.node(2).declines =
+            request -> {
+              if (request instanceof Request.Write) {
+                rig.voters().forEach(node -> node.stamp = new Stamp(1, 2, 1));
+              }
+              return null;
+            };
+
+    rig.put("new").success();
+
+    assertThat(rig.node(1).heard(Request.Write.class).getLast().fence()).isEqualTo(2);
+    assertThat(rig.node(1).heard(Request.Reserve.class))
+        .hasSizeGreaterThan(1)
+        .extracting(Request.Reserve::version)
+        .containsOnly(rig.node(1).item(KEY).version());
   }
 
   @Test

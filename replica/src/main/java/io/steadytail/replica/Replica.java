@@ -12,6 +12,7 @@ import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.purge.ExpirySweep;
+import io.steadytail.replica.purge.Lapse;
 import io.steadytail.replica.purge.Purge;
 import io.steadytail.replica.seal.Seal;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class Replica {
   private final Repair repair;
   private final SealPull sealPull;
   private final Purge purge;
+  private final Lapse lapse;
   private final ExpirySweep expiry;
 
   /** What each holder last showed in this epoch. Any entry may be old, or from a past life. */
@@ -40,6 +42,7 @@ final class Replica {
     this.sealPull = new SealPull(partition, seal);
     this.repair = new Repair(partition, lastShown);
     this.purge = new Purge(partition, lastShown, repair.lastPulled());
+    this.lapse = new Lapse(partition, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
   }
 
@@ -48,6 +51,9 @@ final class Replica {
     if (partition.isWhole()) {
       seal.tick();
       sealPull.tick();
+      if (lapse.tick()) {
+        repair.hurry();
+      }
       repair.tick();
       purge.tick();
       expiry.tick();
@@ -98,6 +104,7 @@ final class Replica {
       startOver();
     }
     learnEras(peer.eras());
+    partition.inherit(peer.watermarks());
     checkForRollback(peer.cursor());
     if (peer.reserved() > state.reserved) {
       state.reserve(peer.reserved());

@@ -20,6 +20,7 @@ import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
@@ -212,7 +213,10 @@ final class Rig {
     }
 
     Reply write(Item item, int era) {
-      return ask(new Request.Write(1, item, era));
+      Reply reserved = ask(new Request.Reserve(1, item.key(), item.version(), 1_000_000));
+      return reserved instanceof Reply.Reserved(_, Stamp stamp)
+          ? ask(new Request.Write(1, item, era, stamp.fence(), false))
+          : reserved;
     }
 
     Reply.Stored write(Item item) {

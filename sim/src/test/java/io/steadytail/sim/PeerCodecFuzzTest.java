@@ -25,7 +25,9 @@ import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
+import io.steadytail.replica.peer.Watermarks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -50,6 +52,7 @@ class PeerCodecFuzzTest {
             new Fence(2, 1, 3),
             2,
             Eras.FIRST,
+            new Watermarks(8, 7),
             false,
             true,
             true,
@@ -69,6 +72,7 @@ class PeerCodecFuzzTest {
                 new Body.Listing(
                     List.of(new Entry(key, version, 9, 2)),
                     List.of(new Entry(key, version, 1, 7)),
+                    new Stranded(List.of(new Stranded.Write(key, version)), version),
                     Position.START,
                     true),
                 new Body.FetchRecords(List.of(key), Work.REPAIR),

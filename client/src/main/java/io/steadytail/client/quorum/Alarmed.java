@@ -11,5 +11,5 @@ abstract class Alarmed {
 
   abstract void wake(long now);
 
-  abstract void failNow(Failure failure, String reason);
+  abstract void fail(Failure failure, String reason);
 }

@@ -81,7 +81,7 @@ public final class Context {
     RuntimeException thrown = null;
     for (Alarmed operation = alarms.any(); operation != null; operation = alarms.any()) {
       try {
-        operation.failNow(Failure.REFUSED, CLOSED);
+        operation.fail(Failure.REFUSED, CLOSED);
       } catch (RuntimeException ofCallback) {
         alarms.unlink(operation);
         thrown = ofCallback;

@@ -101,6 +101,7 @@ final class Diagnosis {
       case INDEX_FULL -> "has no memory for more keys";
       case OLD_ERA -> "found the write too old";
       case BAD_VERSION -> "found the version implausible";
+      case UNRESERVED -> "has changed its fence";
       case FORBIDDEN -> "forbids it";
     };
   }

@@ -202,8 +202,8 @@ final class FirstRound extends Alarmed implements Call.Caller {
   }
 
   @Override
-  void failNow(Failure failure, String reason) {
-    handOver(context.loop.nowNanos()).operation.failNow(failure, reason);
+  void fail(Failure failure, String reason) {
+    handOver(context.loop.nowNanos()).operation.fail(failure, reason);
   }
 
   /** The read has an alarm, or has ended, only once it has heard of some event. */

@@ -26,13 +26,15 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   static final long SLOW_NANOS = 5 * MILLI;
 
+  static final String GONE = "its client had closed the connection";
+
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
   final Context context;
   final int slot;
   final boolean background;
-  private long deadlineNanos;
+  private final long deadlineNanos;
   private final Outcome<T> outcome;
 
   /** What the next replacement is counted as. */
@@ -46,7 +48,6 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   private long oversleptNanos;
 
   private boolean done;
-  private @Nullable String heldError;
   private boolean admitted;
   private boolean paused;
   private long pausedUntilNanos;
@@ -110,11 +111,6 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return false;
   }
 
-  /** For how long an error must be held back. That never goes past the deadline. */
-  long nanosUntilItMayFail(long now) {
-    return 0;
-  }
-
   final long leftNanos(long now) {
     return deadlineNanos - now;
   }
@@ -128,12 +124,17 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return now - startNanos > deadlineNanos - now;
   }
 
+  /** How long it sleeps when it awaits no call. */
+  final long idleNanos(long now) {
+    return Math.clamp((now - startNanos) / 2, MILLI / 4, 50 * MILLI);
+  }
+
   final void start(long now) {
     startNanos = now;
     dueNanos = now;
     String refusal = context.enter(bytes());
     if (refusal != null) {
-      failNow(Failure.REFUSED, refusal);
+      fail(Failure.REFUSED, refusal);
     } else {
       context.retries.earn(now);
       advance(now);
@@ -246,6 +247,10 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return Math.clamp((deadlineNanos - now) / 1000, 1, Integer.MAX_VALUE);
   }
 
+  final boolean isAwaited() {
+    return outcome.isAwaited();
+  }
+
   final void succeed(T result) {
     accountIfSlow();
     finish();
@@ -264,24 +269,13 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     paused = context.mayWaitOutBusy(now) && deadlineNanos - now > 2 * BusySpell.PAUSE_NANOS;
     pausedUntilNanos = now + BusySpell.PAUSE_NANOS;
     if (!paused) {
-      fail(Failure.REFUSED, "the replicas are overloaded: " + Diagnosis.of(current, now), now);
+      fail(Failure.REFUSED, "the replicas are overloaded: " + Diagnosis.of(current, now));
     }
     return false;
   }
 
-  final void fail(Failure failure, String reason, long now) {
-    long holdNanos = nanosUntilItMayFail(now);
-    if (holdNanos > 0) {
-      Invariant.check(holdNanos <= leftNanos(now), "an error is not held past the deadline");
-      heldError = reason;
-      deadlineNanos = now + holdNanos;
-    } else {
-      failNow(failure, reason);
-    }
-  }
-
   @Override
-  final void failNow(Failure failure, String reason) {
+  final void fail(Failure failure, String reason) {
     if (!done) {
       accountIfSlow();
       finish();
@@ -296,7 +290,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     }
     oversleptNanos += Math.max(0, now - dueNanos);
     if (now - deadlineNanos >= 0) {
-      failNow(Failure.REFUSED, heldError != null ? heldError : whyTooLate(now));
+      fail(Failure.REFUSED, whyTooLate(now));
       return;
     }
     if (current == null || current.route.isStale()) {
@@ -311,8 +305,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
       if (!background && wouldQueueTooLong(seats, deadlineNanos - now, now)) {
         fail(
             Failure.REFUSED,
-            "the replicas are overloaded: their queues are too long for the deadline",
-            now);
+            "the replicas are overloaded: their queues are too long for the deadline");
         return;
       }
     }
@@ -321,7 +314,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
       wait = context.overdue.nanosUntilDue(seats, now);
     }
     if (wait == Long.MAX_VALUE) {
-      wait = Math.clamp((now - startNanos) / 2, MILLI / 4, 50 * MILLI);
+      wait = idleNanos(now);
     }
     if (!done) {
       dueNanos = now + Math.min(wait, deadlineNanos - now);
@@ -364,9 +357,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     if (reason == Reason.NOT_VOTER) {
       context.routes.suspectStale();
     } else if (reason == Reason.FORBIDDEN) {
-      fail(Failure.FORBIDDEN, "this user may not do that", now);
+      fail(Failure.FORBIDDEN, "this user may not do that");
     } else if (seat.isHopeless() && Integer.bitCount(seats.where(each -> !each.isHopeless())) < 2) {
-      fail(Failure.REFUSED, Diagnosis.of(seats, now), now);
+      fail(Failure.REFUSED, Diagnosis.of(seats, now));
     }
   }
 

@@ -5,6 +5,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.client.tally.Bar;
 import io.steadytail.client.tally.ReadTally;
 import io.steadytail.client.tally.ReadTally.Need;
 import io.steadytail.client.tally.Votes;
@@ -26,6 +27,12 @@ public final class Read extends Operation<@Nullable Found> {
 
   private Want voteWant = Want.VERSION;
   private @Nullable BiConsumer<Held, ReadTally> onReply;
+
+  /** Only for a conditional write's read. */
+  private @Nullable Bar bar;
+
+  private boolean barred;
+  private boolean resting;
   private ReadTally tally;
   private int valueBytes;
   private int heldBytes;
@@ -88,6 +95,7 @@ public final class Read extends Operation<@Nullable Found> {
         new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, outcome);
     read.voteWant = want;
     read.onReply = onReply;
+    read.bar = new Bar();
     read.values.waitForVersions();
     read.start(now);
   }
@@ -123,6 +131,10 @@ public final class Read extends Operation<@Nullable Found> {
     }
     valueBytes = Math.max(valueBytes, held.valueBytes());
     tally.add(seat.index, held);
+    if (bar != null && !barred && tally.need() != Need.VOTE) {
+      barred = true;
+      bar.lowerTo(tally);
+    }
     if (onReply != null) {
       onReply.accept(held, tally);
     }
@@ -133,17 +145,21 @@ public final class Read extends Operation<@Nullable Found> {
         context.counters.add(Count.DISAGREEMENTS);
       }
     }
-    if (tally.need() == Need.NOTHING) {
+    if (tally.need() == Need.NOTHING && bar != null && !bar.isReachedBy(tally.answer().version())) {
+      awaitEarlierWrite(now);
+    } else if (tally.need() == Need.NOTHING) {
       seats.avoidOutvoted(now);
       succeed(found(tally.answer()));
     } else if (held.value() != null) {
-      hold(seat, held.value().length, now);
+      hold(seat, held.value().length);
     }
   }
 
   @Override
   void plan(Seats seats, long now) {
-    if (tally.need() == Need.VOTE) {
+    if (resting) {
+      resting = false;
+    } else if (tally.need() == Need.VOTE) {
       boolean lacksValue = withValue && seats.awaitedValues() == 0 && tally.answered() == 0;
       if (!lacksValue || !values.askEarly(seats, now)) {
         gather(seats, now);
@@ -174,15 +190,26 @@ public final class Read extends Operation<@Nullable Found> {
     values.ask(seats, seat, Request.Read.ANY_WAIT, Count.RESENDS, now);
   }
 
+  /** Reads again at its next alarm. The write is nearly always just about to be stored. */
+  private void awaitEarlierWrite(long now) {
+    if (leftNanos(now) < 2 * idleNanos(now)) {
+      fail(Failure.REFUSED, "an earlier write of the key may yet take effect");
+    } else {
+      startOver();
+      barred = false;
+      resting = true;
+    }
+  }
+
   /** Past the limit, a read that lacks a vote asks for its value again once it has one. */
-  private void hold(Seat seat, int bytes, long now) {
+  private void hold(Seat seat, int bytes) {
     if (context.tryHoldValue(bytes)) {
       heldBytes += bytes;
     } else if (tally.need() == Need.VOTE) {
       tally.dropValue(seat.index);
       values.waitForVersions();
     } else {
-      fail(Failure.REFUSED, "too many values wait in this client for replicas to agree", now);
+      fail(Failure.REFUSED, "too many values wait in this client for replicas to agree");
     }
   }
 

@@ -7,6 +7,7 @@ import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tally.Basis;
+import io.steadytail.client.tally.Permit;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
@@ -21,20 +22,18 @@ import io.steadytail.protocol.quorum.Stamped;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A put or a delete (R1): learn the version from two voters, then store a higher one on two.
+ * A put or a delete (R1): learn the version from two voters, reserve a higher one on two, and then
+ * store it on two.
  *
  * <p>The item and its era are fixed once. Choosing again could make one value take effect twice.
  *
- * <p>A write that failed may sit on the third replica, or still be in the network. So a delete
- * always stores a tombstone, versions follow the replicas' time, and a write is called uncertain
- * only a margin after it took its version. Where clocks differ by less, later writes outrank it.
+ * <p>A write that failed may sit on the third replica, or still be in the network. Every later one
+ * learns of its reservation, and outranks it. For that, a delete always stores a tombstone.
  */
 public final class Write extends Operation<Boolean> {
   private static final int BULKY_BYTES = 64 << 10;
 
-  /** One tick of the replicas' clocks. */
-  private static final long LEAST_MARGIN_NANOS = 1_000_000;
-
+  /** With less than a quarter of its time left, or than this, it would likely end uncertain. */
   private static final long MOST_MARGIN_NANOS = 100_000_000;
 
   private final long marginNanos;
@@ -43,16 +42,17 @@ public final class Write extends Operation<Boolean> {
   private final Expiry expiry;
   private final boolean prompt;
   private final Votes<Held> versions = new Votes<>();
+  private final Permit permit = new Permit();
   private final Votes<Stamped> acknowledgements = new Votes<>();
 
-  /** Only for a large value, once it has its version. */
+  /** Only for a large value, once its version is reserved. */
   private @Nullable Copies copies;
 
   private @Nullable Item item;
   private int era;
   private boolean existed;
+  private boolean reserving;
   private boolean sent;
-  private long versionNanos;
 
   private Write(
       Context context,
@@ -67,8 +67,7 @@ public final class Write extends Operation<Boolean> {
     this.value = value;
     this.expiry = expiry;
     prompt = outcome.holdsUpReads();
-    marginNanos =
-        Math.clamp(leftNanos(context.loop.nowNanos()) / 4, LEAST_MARGIN_NANOS, MOST_MARGIN_NANOS);
+    marginNanos = Math.min(leftNanos(context.loop.nowNanos()) / 4, MOST_MARGIN_NANOS);
   }
 
   /** A null value deletes. */
@@ -108,19 +107,15 @@ public final class Write extends Operation<Boolean> {
   }
 
   @Override
-  long nanosUntilItMayFail(long now) {
-    return sent ? versionNanos + marginNanos - now : 0;
-  }
-
-  @Override
   Votes<?> votes() {
-    return item == null ? versions : acknowledgements;
+    return item == null ? versions : permit.isGranted() ? acknowledgements : permit.votes();
   }
 
   @Override
   void forgetVotes() {
     context.heldWrites.forget(this);
     versions.clear();
+    permit.clear();
     acknowledgements.clear();
   }
 
@@ -132,12 +127,14 @@ public final class Write extends Operation<Boolean> {
         seats.avoidOutvoted(now);
         chooseVersion(Basis.of(versions), now);
       }
+    } else if (item != null && reply instanceof Reply.Reserved reserved) {
+      countReservation(seat, reserved, now);
     } else if (item != null && reply instanceof Reply.Stored stored) {
-      acknowledge(seat, stored);
+      acknowledge(seat, stored, now);
     } else if (item != null && copies != null && reply instanceof Held held) {
       // A vote shows only what is durable (R2), so it says all that an acknowledgement does.
       if (held.version().isAtLeast(item.version())) {
-        acknowledge(seat, held);
+        acknowledge(seat, held, now);
       } else {
         copies.lacks(seat);
       }
@@ -148,15 +145,15 @@ public final class Write extends Operation<Boolean> {
   void plan(Seats seats, long now) {
     if (item == null) {
       gather(seats, now);
-    } else if (!sent && context.heldWrites.holds(seats, now)) {
+    } else if (!reserving && context.heldWrites.holds(seats, now)) {
       if (isHalfwayToDeadline(now)) {
-        fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them", now);
+        fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them");
       }
-    } else if (Integer.bitCount(acknowledgements.voted()) >= 2) {
+    } else if (Integer.bitCount(votes().voted()) >= 2 || permit.isDisputed()) {
       retryStamps(seats, now);
     } else {
       for (Seat seat : seats.all) {
-        if (acknowledgements.of(seat.index) == null && seat.isFree(now)) {
+        if (votes().of(seat.index) == null && seat.isFree(now)) {
           askToVote(seats, seat, seat.asks == 0 ? Count.FIRST_REQUESTS : cause, now);
         }
       }
@@ -169,7 +166,7 @@ public final class Write extends Operation<Boolean> {
     Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
     return item == null
         ? new Request.Read(id, key, want, false, background, budgetMicros(now))
-        : new Request.Write(id, item, era, prompt);
+        : new Request.Reserve(id, key, item.version(), budgetMicros(now));
   }
 
   @Override
@@ -187,17 +184,17 @@ public final class Write extends Operation<Boolean> {
     if (copies != null && copies.tryResume(seat)) {
       return true;
     }
-    if (copies != null && copies.mayHold(seat) && seat.declined != Reason.ABSTAINS) {
+    boolean unreserved = seat.declined == Reason.UNRESERVED;
+    if (copies != null && copies.mayHold(seat) && seat.declined != Reason.ABSTAINS && !unreserved) {
       long id = seat.peer.nextId();
       var version = new Request.Read(id, key, Want.VERSION, false, background, budgetMicros(now));
       return seats.send(seat, version, Kind.VERSION, why, now);
     }
-    boolean taken = super.askToVote(seats, seat, why, now);
-    sent |= taken && item != null;
-    if (taken && copies != null) {
-      copies.sent(seat);
+    if (item != null && permit.allows(seat.index) && !unreserved) {
+      return store(seats, seat, item, why, now);
     }
-    return taken;
+    reserving = item != null;
+    return super.askToVote(seats, seat, why, now);
   }
 
   @Override
@@ -205,26 +202,60 @@ public final class Write extends Operation<Boolean> {
     return askToVote(seats, seat, Count.WRITE_HEDGES, now);
   }
 
-  private void acknowledge(Seat seat, Stamped vote) {
+  private boolean store(Seats seats, Seat seat, Item stored, Count why, long now) {
+    var write = new Request.Write(seat.peer.nextId(), stored, era, permit.fence(), prompt);
+    boolean taken = seats.send(seat, write, Kind.UNTIMED, why, now);
+    sent |= taken;
+    if (taken && copies != null) {
+      copies.sent(seat);
+    }
+    return taken;
+  }
+
+  private void acknowledge(Seat seat, Stamped vote, long now) {
     acknowledgements.put(seat.index, vote);
     if (acknowledgements.quorum() != 0) {
       succeed(existed);
+    } else {
+      countReservation(seat, vote, now);
     }
+  }
+
+  /** A write that begins after this finds the version, so the caller is asked for only now. */
+  private void countReservation(Seat seat, Stamped vote, long now) {
+    if (permit.add(seat.index, vote) && mayGoOn(now)) {
+      long fence = permit.votes().one().stamp().fence();
+      if (!sent) {
+        // The third needs the value, and no reservation. A large one takes other links.
+        copies = bytes() >= BULKY_BYTES ? new Copies() : null;
+        startOver();
+      }
+      permit.grant(fence);
+    }
+  }
+
+  /** Fails it if not. */
+  private boolean mayGoOn(long now) {
+    if (!isAwaited()) {
+      fail(Failure.REFUSED, GONE);
+    } else if (!sent && leftNanos(now) < marginNanos) {
+      fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline");
+    }
+    return !isDone();
   }
 
   private void chooseVersion(Basis basis, long now) {
     Invariant.check(item == null && !sent, "a write has one version");
-    if (leftNanos(now) < marginNanos) {
-      fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline", now);
-    } else if (basis.counter() < 0) {
-      fail(Failure.REFUSED, "the key's version can't be raised", now);
+    if (!mayGoOn(now)) {
+      return;
+    }
+    if (basis.counter() < 0) {
+      fail(Failure.REFUSED, "the key's version can't be raised");
     } else {
       Version version = new Version(basis.counter(), context.newWriter(), 0);
       item = new Item(key, version, expiresAtMillis(basis.nowMillis()), value);
       era = basis.era();
       existed = basis.existed();
-      versionNanos = now;
-      copies = bytes() >= BULKY_BYTES ? new Copies() : null;
       startOver();
     }
   }

@@ -1,6 +1,5 @@
 package io.steadytail.client.tally;
 
-import io.steadytail.core.Version;
 import io.steadytail.protocol.quorum.Reply.Held;
 
 /**
@@ -16,10 +15,8 @@ public record Basis(long counter, int era, boolean existed, long nowMillis) {
     Held other = votes.other();
     Held newer = one.version().isAtLeast(other.version()) ? one : other;
     long found = Math.max(newer.version().counter(), Math.max(one.floor(), other.floor()));
-    // By the earlier clock, since one that is years ahead would stay in the key and in the floor.
-    long timed = Version.counterAt(Math.min(one.nowMillis(), other.nowMillis()));
     return new Basis(
-        found == Long.MAX_VALUE ? -1 : Math.max(found + 1, timed),
+        found == Long.MAX_VALUE ? -1 : found + 1,
         Math.min(one.stamp().era(), other.stamp().era()),
         newer.valueBytes() >= 0,
         Math.max(one.nowMillis(), other.nowMillis()));

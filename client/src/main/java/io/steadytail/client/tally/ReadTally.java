@@ -118,6 +118,13 @@ public final class ReadTally {
     return set;
   }
 
+  /** The highest version that two voters of the quorum first showed as held or reserved. */
+  Version highestKnown() {
+    Shown one = votes.one();
+    Shown other = votes.other();
+    return newer(newer(one.lowest(), one.reserved()), newer(other.lowest(), other.reserved()));
+  }
+
   private int passed(Version version) {
     int set = 0;
     for (int voter = 0; voter < 3; voter++) {
@@ -213,7 +220,7 @@ public final class ReadTally {
   }
 
   private static Version newer(Version a, Version b) {
-    return a.isAtLeast(b) ? a : b;
+    return a.orNewer(b);
   }
 
   private static Version older(Version a, Version b) {

@@ -10,16 +10,27 @@ import org.jspecify.annotations.Nullable;
  * All that one voter has shown to one read under one stamp.
  *
  * @param sealed the first version that it showed while sealed
+ * @param reserved what its first reply showed as reserved
  * @param answer its newest reply that lacks nothing that the read must return
  */
 record Shown(
-    Stamp stamp, Version lowest, Version highest, @Nullable Version sealed, @Nullable Held answer)
+    Stamp stamp,
+    Version lowest,
+    Version highest,
+    Version reserved,
+    @Nullable Version sealed,
+    @Nullable Held answer)
     implements Stamped {
 
   static Shown of(Held held, boolean whole) {
     Version version = held.version();
     return new Shown(
-        held.stamp(), version, version, held.sealed() ? version : null, whole ? held : null);
+        held.stamp(),
+        version,
+        version,
+        held.reserved(),
+        held.sealed() ? version : null,
+        whole ? held : null);
   }
 
   Shown then(Held held, boolean whole) {
@@ -34,11 +45,12 @@ record Shown(
         stamp,
         version.isAtLeast(lowest) ? lowest : version,
         version.isAtLeast(highest) ? version : highest,
+        reserved,
         sealed == null && held.sealed() ? version : sealed,
         whole && (answer == null || version.isAtLeast(answer.version())) ? held : answer);
   }
 
   Shown withAnswer(@Nullable Held other) {
-    return new Shown(stamp, lowest, highest, sealed, other);
+    return new Shown(stamp, lowest, highest, reserved, sealed, other);
   }
 }

@@ -105,13 +105,7 @@ class IndexTest {
 
   private Indexed entry(byte[] key) {
     return new Indexed(
-        0,
-        ++sequence,
-        key,
-        new Version(Version.LAST_TIMED_COUNTER, 1, 0),
-        Item.NEVER,
-        1,
-        Location.of(1, 0));
+        0, ++sequence, key, new Version((1L << 48) - 1, 1, 0), Item.NEVER, 1, Location.of(1, 0));
   }
 
   private void put(Indexed entry) {

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
@@ -11,10 +12,12 @@ import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Reply.Keys;
 import io.steadytail.protocol.quorum.Reply.Listed;
 import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Reply.Reserved;
 import io.steadytail.protocol.quorum.Reply.Stored;
 import io.steadytail.protocol.quorum.Request.Change;
 import io.steadytail.protocol.quorum.Request.Latency;
 import io.steadytail.protocol.quorum.Request.Read;
+import io.steadytail.protocol.quorum.Request.Reserve;
 import io.steadytail.protocol.quorum.Request.Scan;
 import io.steadytail.protocol.quorum.Request.Settle;
 import io.steadytail.protocol.quorum.Request.Want;
@@ -30,11 +33,13 @@ public final class QuorumCodec implements Codec {
   private static final int SCAN = 4;
   private static final int LATENCY = 5;
   private static final int CHANGE = 6;
+  private static final int RESERVE = 7;
   private static final int HELD = 16;
   private static final int STORED = 17;
   private static final int KEYS = 18;
   private static final int DECLINED = 19;
   private static final int CHANGED = 20;
+  private static final int RESERVED = 21;
 
   // A read's want, hedge and background share one byte.
   private static final int WANT_MASK = 0x3f;
@@ -45,6 +50,7 @@ public final class QuorumCodec implements Codec {
   private static final int SEALED = 1;
   private static final int DROPS_HEDGES = 2;
   private static final int SHORT_OF_DISK = 4;
+  private static final int HAS_RESERVED = 8;
 
   private static final Want[] WANTS = Want.values();
   private static final Reason[] REASONS = Reason.values();
@@ -56,7 +62,7 @@ public final class QuorumCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return (type >= READ && type <= CHANGE) || (type >= HELD && type <= CHANGED);
+    return (type >= READ && type <= RESERVE) || (type >= HELD && type <= RESERVED);
   }
 
   @Override
@@ -67,8 +73,15 @@ public final class QuorumCodec implements Codec {
       case LentValue lent -> writeHeld(out.writeByte(HELD), lent.vote(), lent.value());
       case Write write -> {
         Wire.writeItem(out.writeByte(WRITE).writeLong(write.id()), write.item());
-        out.writeInt(write.era()).writeBoolean(write.prompt());
+        out.writeInt(write.era()).writeLong(write.fence()).writeBoolean(write.prompt());
       }
+      case Reserve reserve -> {
+        Wire.writeKey(out.writeByte(RESERVE).writeLong(reserve.id()), reserve.key());
+        Wire.writeVersion(out, reserve.version());
+        out.writeInt(reserve.budgetMicros());
+      }
+      case Reserved reserved ->
+          writeStamp(out.writeByte(RESERVED).writeLong(reserved.id()), reserved.stamp());
       case Stored stored ->
           writeStamp(out.writeByte(STORED).writeLong(stored.id()), stored.stamp());
       case Settle settle -> {
@@ -101,7 +114,16 @@ public final class QuorumCodec implements Codec {
       case READ -> readRead(in);
       case SETTLE ->
           new Settle(in.readLong(), Wire.readKey(in), Wire.readVersion(in), in.readInt());
-      case WRITE -> new Write(in.readLong(), Wire.readItem(in), in.readInt(), in.readBoolean());
+      case WRITE ->
+          new Write(
+              in.readLong(), Wire.readItem(in), in.readInt(), in.readLong(), in.readBoolean());
+      case RESERVE ->
+          new Reserve(
+              in.readLong(),
+              Wire.readKey(in),
+              Wire.readVersion(in),
+              notNegative(in.readInt(), "budget"));
+      case RESERVED -> new Reserved(in.readLong(), readStamp(in));
       case CHANGE -> readChange(in);
       case CHANGED -> new Changed(in.readLong(), ChangeWire.readSeen(in));
       case SCAN -> readScan(in);
@@ -171,9 +193,11 @@ public final class QuorumCodec implements Codec {
 
   private static void writeHeld(ByteBuf out, Held held, @Nullable ByteBuffer lent) {
     Load load = held.load();
+    boolean hasReserved = !held.reserved().equals(Version.ABSENT);
     out.writeLong(held.id())
         .writeByte(
             (held.sealed() ? SEALED : 0)
+                | (hasReserved ? HAS_RESERVED : 0)
                 | (load.dropsHedges() ? DROPS_HEDGES : 0)
                 | (load.shortOfDisk() ? SHORT_OF_DISK : 0));
     writeStamp(out, held.stamp());
@@ -184,7 +208,11 @@ public final class QuorumCodec implements Codec {
     } else {
       Wire.lendValue(out, lent);
     }
-    out.writeLong(held.floor()).writeLong(held.nowMillis());
+    out.writeLong(held.floor());
+    if (hasReserved) {
+      Wire.writeVersion(out, held.reserved());
+    }
+    out.writeLong(held.nowMillis());
     out.writeInt(load.loopMicros()).writeInt(load.diskMicros()).writeByte(load.warmth());
   }
 
@@ -200,6 +228,7 @@ public final class QuorumCodec implements Codec {
         Wire.readValue(in),
         (flags & SEALED) != 0,
         in.readLong(),
+        (flags & HAS_RESERVED) != 0 ? Wire.readVersion(in) : Version.ABSENT,
         in.readLong(),
         new Load(
             in.readInt(),

@@ -18,7 +18,9 @@ public sealed interface Reply extends Message {
    * @param valueBytes -1 if the key is absent or deleted
    * @param value present if it was asked for and there is one
    * @param sealed whether it holds every write that was acknowledged under this stamp or before
-   * @param floor the least counter that a write must exceed (R8); zero unless a write asked
+   * @param floor the least counter that a write must exceed (R1, R8); zero unless a write asked
+   * @param reserved a newer version that may be stored elsewhere, if a write asked, or else {@link
+   *     Version#ABSENT}
    * @param nowMillis the replica's time; zero unless a write asked or the value expires
    */
   record Held(
@@ -30,15 +32,29 @@ public sealed interface Reply extends Message {
       byte @Nullable [] value,
       boolean sealed,
       long floor,
+      Version reserved,
       long nowMillis,
       Load load)
       implements Reply, Stamped, Bulky {
     @Override
     public Held withValue(byte @Nullable [] whole) {
       return new Held(
-          id, stamp, version, expiresAtMillis, valueBytes, whole, sealed, floor, nowMillis, load);
+          id,
+          stamp,
+          version,
+          expiresAtMillis,
+          valueBytes,
+          whole,
+          sealed,
+          floor,
+          reserved,
+          nowMillis,
+          load);
     }
   }
+
+  /** Every later write through this replica learns of the version. */
+  record Reserved(long id, Stamp stamp) implements Reply, Stamped {}
 
   /** The replica durably holds the written version, or a newer one. */
   record Stored(long id, Stamp stamp) implements Reply, Stamped, Unhurried {}
@@ -82,11 +98,13 @@ public sealed interface Reply extends Message {
     BUSY,
     DISK_FULL,
     INDEX_FULL,
-    /** The write is based on replies from too long ago (R7, C6). Retrying it can't help. */
+    /** The write is based on replies from too long ago (R1, R7, C6). Retrying it can't help. */
     OLD_ERA,
     /** The version is implausibly far above the key's. */
     BAD_VERSION,
     /** The link's rights don't allow it. */
-    FORBIDDEN
+    FORBIDDEN,
+    /** The version was reserved under another fence, and must be reserved again (R1). */
+    UNRESERVED
   }
 }

@@ -54,16 +54,21 @@ public sealed interface Request extends Message {
   record Settle(long id, byte[] key, Version version, int holder) implements Request {}
 
   /**
+   * A write's second step: "this version may be stored from now on". Answered by {@link
+   * Reply.Reserved}.
+   *
+   * @param budgetMicros how long the coordinator will still wait
+   */
+  record Reserve(long id, byte[] key, Version version, int budgetMicros) implements Request {}
+
+  /**
    * Answered by {@link Reply.Stored}.
    *
    * @param era the lowest among the replies that the version was based on (R7)
+   * @param fence of the stamps under which two replicas reserved the version
    * @param prompt whether reads wait behind it, so that it is worth an earlier commit
    */
-  record Write(long id, Item item, int era, boolean prompt) implements Request, Bulky {
-    public Write(long id, Item item, int era) {
-      this(id, item, era, false);
-    }
-
+  record Write(long id, Item item, int era, long fence, boolean prompt) implements Request, Bulky {
     @Override
     public byte @Nullable [] value() {
       return item.value();
@@ -72,7 +77,11 @@ public sealed interface Request extends Message {
     @Override
     public Write withValue(byte[] whole) {
       return new Write(
-          id, new Item(item.key(), item.version(), item.expiresAtMillis(), whole), era, prompt);
+          id,
+          new Item(item.key(), item.version(), item.expiresAtMillis(), whole),
+          era,
+          fence,
+          prompt);
     }
   }
 

@@ -41,15 +41,18 @@ class QuorumCodecTest {
 
   static List<Message> messages() {
     var load = new Load(16, 17, 200, true, true);
-    var held = new Reply.Held(6, STAMP, VERSION, 13, 2, new byte[] {1, 2}, true, 14, 15, load);
+    var held =
+        new Reply.Held(6, STAMP, VERSION, 13, 2, new byte[] {1, 2}, true, 14, VERSION, 15, load);
     var read = new Request.Read(7, KEY, Request.Want.VALUE, false, false, 8, 9);
     List<Message> messages =
         new ArrayList<>(
             List.of(
                 new Request.Settle(1, KEY, VERSION, 9),
-                new Request.Write(2, new Item(KEY, VERSION, 11, new byte[] {1, 2}), 3),
-                new Request.Write(3, new Item(new byte[0], VERSION, 0, new byte[0]), 3),
-                new Request.Write(4, Item.tombstone(KEY, VERSION), 3, true),
+                new Request.Write(2, new Item(KEY, VERSION, 11, new byte[] {1, 2}), 3, -4, false),
+                new Request.Write(3, new Item(new byte[0], VERSION, 0, new byte[0]), 3, 4, false),
+                new Request.Write(4, Item.tombstone(KEY, VERSION), 3, 4, true),
+                new Request.Reserve(4, KEY, VERSION, 5),
+                new Reply.Reserved(4, STAMP),
                 new Request.Scan(5, 2047, 12, 100),
                 new Request.Latency(1234),
                 new Request.Change(1, KEY, -2, 3, VERSION, 4, COMMANDS, 5),
@@ -57,7 +60,8 @@ class QuorumCodecTest {
                 new Reply.Changed(1, new Seen(Content.ABSENT, 3, true, KEY)),
                 held,
                 read,
-                new Reply.Held(7, STAMP, Version.ABSENT, 0, -1, null, false, 0, 0, Load.NONE),
+                new Reply.Held(
+                    7, STAMP, Version.ABSENT, 0, -1, null, false, 0, Version.ABSENT, 0, Load.NONE),
                 new Reply.Stored(-8, STAMP),
                 new Reply.Keys(
                     9, STAMP, List.of(new Reply.Listed(KEY, 17, VERSION, true)), Reply.Keys.END)));
@@ -137,7 +141,8 @@ class QuorumCodecTest {
   }
 
   private static Message write(int keyBytes, int valueBytes) {
-    return new Request.Write(1, new Item(new byte[keyBytes], VERSION, 0, new byte[valueBytes]), 0);
+    return new Request.Write(
+        1, new Item(new byte[keyBytes], VERSION, 0, new byte[valueBytes]), 0, 0, false);
   }
 
   private byte[] encode(Message message) {

@@ -143,6 +143,7 @@ final class Pull {
       done.accept(lossAccepted ? null : answer.standing());
     } else {
       shard.counters().add(Event.REPAIR_KEYS_LISTED, listing.entries().size());
+      partition.reservations.inherit(listing.stranded());
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (listOnly == null) {
         fetchNext(page);

@@ -28,6 +28,7 @@ public final class Repair {
   private int life;
   private boolean busy;
   private boolean rescanning;
+  private boolean hurried;
   private int rounds;
   private int skipped;
   private Map<Integer, Cursor> savedCursors = Map.of();
@@ -41,16 +42,17 @@ public final class Repair {
   }
 
   public void tick() {
-    if (busy || shard.now() - dueNanos < 0) {
+    if (busy || (!hurried && shard.now() - dueNanos < 0)) {
       return;
     }
     rescanning = shard.now() - rescanDueNanos >= 0;
-    if (!rescanning && skipped < MOST_ROUNDS_SKIPPED && hasNothingToLearn()) {
+    if (!rescanning && !hurried && skipped < MOST_ROUNDS_SKIPPED && hasNothingToLearn()) {
       skipped++;
       endRound();
       return;
     }
     skipped = 0;
+    hurried = false;
     busy = true;
     if (rescanning) {
       // Comparing every version again finds whatever a bug may have hidden behind a cursor.
@@ -58,6 +60,11 @@ public final class Repair {
     }
     int mine = life;
     shard.repairTurns().take(release -> pullFrom(partition.sources(), mine, release));
+  }
+
+  /** Someone waits for a round that starts after now. */
+  public void hurry() {
+    hurried = true;
   }
 
   /** What each peer showed when its log was last pulled to the head. The view stays current. */

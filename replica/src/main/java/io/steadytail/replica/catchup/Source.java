@@ -15,6 +15,7 @@ import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Stranded;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -125,15 +126,17 @@ public final class Source {
     Replication.Changes changes = store.replication().changesAfter(copy.id(), after, limit);
     if (replica == null) {
       // A kept copy's records may be from before a purge, and none holds an acknowledged write.
-      return new Body.Listing(changes.entries(), List.of(), changes.next(), changes.last());
+      return new Body.Listing(
+          changes.entries(), List.of(), Stranded.NONE, changes.next(), changes.last());
     }
     Replication.Changes records =
         store.replication().changesAfter(replica.records.id, after, limit);
     // The next page starts where the shorter of the two ended.
     Position next =
         (changes.next().sequence() <= records.next().sequence() ? changes : records).next();
-    return new Body.Listing(
-        changes.entries(), records.entries(), next, changes.last() && records.last());
+    boolean last = changes.last() && records.last();
+    Stranded stranded = last ? replica.reservations.stranded() : Stranded.NONE;
+    return new Body.Listing(changes.entries(), records.entries(), stranded, next, last);
   }
 
   private void fetchRecords(Link link, Copy copy, Partition replica, Body.FetchRecords fetch) {

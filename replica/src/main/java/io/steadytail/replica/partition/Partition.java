@@ -18,6 +18,7 @@ import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Watermarks;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -48,6 +49,7 @@ public final class Partition {
   public final MissingKeys missing;
 
   public final HeldRecords records;
+  public final Reservations reservations;
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
   public final Set<Integer> starvedOf = new TreeSet<>();
@@ -80,6 +82,7 @@ public final class Partition {
     this.onAnswer = onAnswer;
     this.missing = new MissingKeys(shard.missingBudget());
     this.records = new HeldRecords(this);
+    this.reservations = new Reservations(this);
     this.stamp = new Stamp(0, 0, 0);
     derive();
   }
@@ -110,6 +113,9 @@ public final class Partition {
 
   /** Only catch-up calls it, as it takes a step. */
   public void noteProgress(boolean hasEveryVersion, boolean hasEveryValue) {
+    if (hasEveryVersion && !knowsEveryVersion) {
+      reservations.resume();
+    }
     knowsEveryVersion = hasEveryVersion;
     whole = hasEveryValue;
   }
@@ -251,10 +257,23 @@ public final class Partition {
     if (fence.term() > state.reserved) {
       state.reserve(fence.term());
     }
+    if (fence.excludesSomeone()
+        && (fence.term() != state.fence.term() || !state.fence.excludesSomeone())) {
+      reservations.strand();
+    }
     state.fence = fence;
     state.escrow = whole && state.reserved == fence.term() ? held : null;
     save();
     spreadNews();
+  }
+
+  /** Raises its own watermarks to these, where they are higher. */
+  public void inherit(Watermarks others) {
+    Watermarks raised = state.watermarks.inheriting(others);
+    if (!raised.equals(state.watermarks)) {
+      state.watermarks = raised;
+      save();
+    }
   }
 
   /** Whether it holds every acknowledged write, by a plain seal or by one in escrow. */
@@ -285,6 +304,7 @@ public final class Partition {
   /** Saves without holding anything back: a cursor that a crash sets back only costs a listing. */
   public void saveCursors() {
     if (!closed) {
+      state.stranded = reservations.toSave();
       state.checkBeforeSaving(shard.self());
       shard.store().replication().putState(id, state.encode());
     }
@@ -317,6 +337,7 @@ public final class Partition {
         state.fence,
         state.reserved,
         state.eras,
+        state.watermarks,
         state.bad,
         state.sealed,
         whole,
@@ -386,6 +407,7 @@ public final class Partition {
   /** Ends all work on the copy, which its {@link Holding} keeps or drops. */
   public void close() {
     closed = true;
+    reservations.close();
     voter = false;
     whole = false;
     state.markDamaged();

@@ -11,7 +11,9 @@ import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.PeerFields;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
+import io.steadytail.replica.peer.Watermarks;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * later term is reserved, and that the disk is not known bad.
  */
 public final class PartitionState {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   public Placement placement;
   public int since;
@@ -32,6 +34,7 @@ public final class PartitionState {
   public Fence fence = Fence.opening(0);
   public int reserved;
   public Eras eras = Eras.FIRST;
+  public Watermarks watermarks = Watermarks.FIRST;
   public boolean bad;
   public boolean sealed;
   public @Nullable Escrow escrow;
@@ -40,6 +43,9 @@ public final class PartitionState {
   public long caughtUpRank;
 
   public final Map<Integer, Cursor> cursors = new TreeMap<>();
+
+  /** What was last saved of those that {@link Reservations} keeps. */
+  Stranded stranded = Stranded.NONE;
 
   /** Not saved. */
   public final Doubt doubt = new Doubt();
@@ -138,6 +144,8 @@ public final class PartitionState {
     out.writeLong(caughtUpRank).writeByte(cursors.size());
     cursors.forEach((peer, cursor) -> PeerFields.writeCursor(out.writeInt(peer), cursor));
     PeerFields.writeEscrow(out.writeInt(since).writeBoolean(pledged), escrow);
+    PeerFields.writeWatermarks(out, watermarks);
+    PeerFields.writeStranded(out, stranded);
     return ByteBufUtil.getBytes(out);
   }
 
@@ -160,6 +168,8 @@ public final class PartitionState {
     state.since = format == 1 ? 0 : in.readInt();
     state.pledged = format > 1 && in.readBoolean();
     state.escrow = in.isReadable() ? PeerFields.readEscrow(in) : null;
+    state.watermarks = format > 3 ? PeerFields.readWatermarks(in) : Watermarks.ABOVE_TIMED_COUNTERS;
+    state.stranded = format > 3 ? PeerFields.readStranded(in) : Stranded.NONE;
     return state;
   }
 }

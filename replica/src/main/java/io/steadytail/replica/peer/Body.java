@@ -52,8 +52,12 @@ public sealed interface Body {
   /** Answers a hello, and any call that the receiver won't serve now. */
   record Noted() implements Answer {}
 
-  /** A page of changes, oldest first. The last one reaches the head of the sender's history. */
-  record Listing(List<Entry> entries, List<Entry> records, Position next, boolean last)
+  /**
+   * A page of changes, oldest first. The last one reaches the head of the sender's history, and has
+   * all its stranded reservations.
+   */
+  record Listing(
+      List<Entry> entries, List<Entry> records, Stranded stranded, Position next, boolean last)
       implements Answer {}
 
   /**

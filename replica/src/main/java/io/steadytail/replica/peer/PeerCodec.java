@@ -127,6 +127,7 @@ public final class PeerCodec implements Codec {
     standing.placement().write(out);
     PeerFields.writeFence(out, standing.fence());
     PeerFields.writeEras(out.writeInt(standing.reserved()), standing.eras());
+    PeerFields.writeWatermarks(out, standing.watermarks());
     out.writeBoolean(standing.bad()).writeBoolean(standing.sealed()).writeBoolean(standing.whole());
     PeerFields.writeEscrow(out.writeBoolean(standing.voting()), standing.escrow());
     PeerFields.writeCursor(out, standing.cursor());
@@ -138,6 +139,7 @@ public final class PeerCodec implements Codec {
         PeerFields.readFence(in),
         in.readInt(),
         PeerFields.readEras(in),
+        PeerFields.readWatermarks(in),
         in.readBoolean(),
         in.readBoolean(),
         in.readBoolean(),
@@ -171,6 +173,7 @@ public final class PeerCodec implements Codec {
       case Body.Listing listing -> {
         Wire.writeList(out.writeByte(LISTING), listing.entries(), PeerCodec::writeEntry);
         Wire.writeList(out, listing.records(), PeerCodec::writeEntry);
+        PeerFields.writeStranded(out, listing.stranded());
         PeerFields.writePosition(out, listing.next());
         out.writeBoolean(listing.last());
       }
@@ -201,6 +204,7 @@ public final class PeerCodec implements Codec {
           new Body.Listing(
               Wire.readList(in, PeerCodec::readEntry),
               Wire.readList(in, PeerCodec::readEntry),
+              PeerFields.readStranded(in),
               PeerFields.readPosition(in),
               in.readBoolean());
       case ITEMS -> new Body.Items(Wire.readList(in, Wire::readItem), in.readBoolean());

@@ -2,6 +2,7 @@ package io.steadytail.replica.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.steadytail.engine.Position;
+import io.steadytail.protocol.net.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** The fields that peer messages share with a partition's saved state. */
@@ -31,6 +32,31 @@ public final class PeerFields {
   public static Eras readEras(ByteBuf in, boolean withSettled) {
     return new Eras(
         in.readInt(), in.readInt(), in.readInt(), in.readLong(), withSettled ? in.readLong() : 0);
+  }
+
+  public static void writeWatermarks(ByteBuf out, Watermarks watermarks) {
+    out.writeLong(watermarks.ceiling()).writeLong(watermarks.lapsed());
+  }
+
+  public static Watermarks readWatermarks(ByteBuf in) {
+    return new Watermarks(in.readLong(), in.readLong());
+  }
+
+  public static void writeStranded(ByteBuf out, Stranded stranded) {
+    Wire.writeList(
+        out,
+        stranded.writes(),
+        (to, write) -> {
+          Wire.writeKey(to, write.key());
+          Wire.writeVersion(to, write.version());
+        });
+    Wire.writeVersion(out, stranded.rest());
+  }
+
+  public static Stranded readStranded(ByteBuf in) {
+    return new Stranded(
+        Wire.readList(in, from -> new Stranded.Write(Wire.readKey(from), Wire.readVersion(from))),
+        Wire.readVersion(in));
   }
 
   public static void writeCursor(ByteBuf out, Cursor cursor) {

@@ -20,6 +20,7 @@ public record Standing(
     Fence fence,
     int reserved,
     Eras eras,
+    Watermarks watermarks,
     boolean bad,
     boolean sealed,
     boolean whole,

@@ -21,14 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores coordinators' writes, and acknowledges each once it is durable (R1). */
 final class Acknowledgements {
-  /** Past what clocks give, no honest write jumps further. It takes 2^31 such jumps to run out. */
-  private static final long MAX_COUNTER_JUMP = 1L << 32;
-
   private final Voice voice;
   private final Store store;
   private final Pacer pacer;
   private final ReplicaCounters counters;
   private final Holdups holdups;
+  private final Reserving reserving;
 
   /** Oldest first, which is the order in which the store reports them durable. */
   private final Queue<Unsynced> unsynced = new ArrayDeque<>();
@@ -36,9 +34,17 @@ final class Acknowledgements {
   private final Runnable onOldestDurable = this::onOldestDurable;
   private long lastTimedNanos;
 
-  private record Unsynced(Link link, Partition partition, long id, int attempt, long beganNanos) {}
+  private record Unsynced(
+      Link link,
+      Partition partition,
+      long id,
+      byte[] key,
+      Version version,
+      int attempt,
+      long beganNanos) {}
 
-  Acknowledgements(ShardContext shard, Holdups holdups, Voice voice) {
+  Acknowledgements(ShardContext shard, Holdups holdups, Voice voice, Reserving reserving) {
+    this.reserving = reserving;
     this.voice = voice;
     this.store = shard.store();
     this.pacer = shard.pacer();
@@ -79,7 +85,14 @@ final class Acknowledgements {
     }
     if (Holdups.mayVote(link, partition, write.id()) && holdups.beginWait(link, write.id())) {
       unsynced.add(
-          new Unsynced(link, partition, write.id(), partition.attempt(), voice.nowNanos()));
+          new Unsynced(
+              link,
+              partition,
+              write.id(),
+              write.item().key(),
+              write.item().version(),
+              partition.attempt(),
+              voice.nowNanos()));
       store.whenDurable(onOldestDurable);
     }
   }
@@ -87,6 +100,7 @@ final class Acknowledgements {
   private void onOldestDurable() {
     Unsynced write = unsynced.remove();
     holdups.endWait();
+    write.partition().reservations.onDurable(write.key(), write.version());
     if (write.beganNanos() != lastTimedNanos) {
       // The first write of a batch stands for it.
       lastTimedNanos = write.beganNanos();
@@ -105,21 +119,12 @@ final class Acknowledgements {
     if (!partition.state.eras.admits(write.era())) {
       return Reason.OLD_ERA;
     }
-    if (!isPlausible(partition, item)) {
-      return Reason.BAD_VERSION;
+    Reason objection = reserving.objection(partition, write);
+    if (objection != null) {
+      return objection;
     }
     Item stored = item.value() == null ? Item.tombstone(item.key(), item.version()) : item;
     return holdups.reasonFor(partition.put(stored, Work.FOREGROUND));
-  }
-
-  private boolean isPlausible(Partition partition, Item item) {
-    long counter = item.version().counter();
-    return counter > 0
-        && item.version().step() == 0
-        && (counter <= Version.LAST_TIMED_COUNTER
-            || counter - MAX_COUNTER_JUMP
-                <= Math.max(
-                    partition.floor(), store.newestAccepted(partition.id, item.key()).counter()));
   }
 
   private void acknowledge(Link link, Partition partition, long id, int attempt) {

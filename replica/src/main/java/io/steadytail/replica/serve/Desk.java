@@ -26,6 +26,7 @@ public final class Desk implements Inbox.Server {
   private final Voice voice;
   private final Votes votes;
   private final WriteBacks writeBacks;
+  private final Reserving reserving;
   private final Acknowledgements acknowledgements;
   private final Scans scans;
   private final Rounds rounds;
@@ -41,7 +42,8 @@ public final class Desk implements Inbox.Server {
     voice = new Voice(shard, new LoadMeter(shard.now()));
     votes = new Votes(shard, holdups, voice, pins);
     writeBacks = new WriteBacks(shard, holdups, votes);
-    acknowledgements = new Acknowledgements(shard, holdups, voice);
+    reserving = new Reserving(shard, holdups);
+    acknowledgements = new Acknowledgements(shard, holdups, voice, reserving);
     scans = new Scans(shard.store(), holdups, pins);
     hotKeys = new HotKeys(shard.loop().random());
     inbox = new Inbox(shard.loop(), shard.store(), this);
@@ -54,7 +56,12 @@ public final class Desk implements Inbox.Server {
 
   public void onRequest(Link link, Request request) {
     switch (request) {
-      case Request.Read _, Request.Write _, Request.Settle _, Request.Scan _, Request.Change _ ->
+      case Request.Read _,
+          Request.Reserve _,
+          Request.Write _,
+          Request.Settle _,
+          Request.Scan _,
+          Request.Change _ ->
           inbox.add(link, request);
       case Request.Latency latency -> shard.pacer().reportClientLatency(latency.micros());
     }
@@ -70,6 +77,7 @@ public final class Desk implements Inbox.Server {
         ? null
         : switch (request) {
           case Request.Read read -> held.partitionOf(read.key());
+          case Request.Reserve reserve -> held.partitionOf(reserve.key());
           case Request.Write write -> held.partitionOf(write.item().key());
           case Request.Settle settle -> held.partitionOf(settle.key());
           case Request.Change change -> held.partitionOf(change.key());
@@ -90,6 +98,8 @@ public final class Desk implements Inbox.Server {
         hotKeys.note(read.key());
         votes.read(link, partition, read);
       }
+      case Request.Reserve reserve when partition != null ->
+          reserving.reserve(link, partition, reserve);
       case Request.Write write when partition != null ->
           acknowledgements.write(link, partition, write);
       case Request.Settle settle when partition != null ->
@@ -98,6 +108,7 @@ public final class Desk implements Inbox.Server {
           scans.scan(link, partition, scan, voice.nowNanos());
       case Request.Change change when partition != null -> rounds.change(link, partition, change);
       case Request.Read read -> decline(link, read.id());
+      case Request.Reserve reserve -> decline(link, reserve.id());
       case Request.Write write -> decline(link, write.id());
       case Request.Settle settle -> decline(link, settle.id());
       case Request.Scan scan -> decline(link, scan.id());

@@ -71,7 +71,7 @@ final class DiskReads {
               link.send(
                   value == null
                       ? new Reply.Declined(read.id(), Reason.ABSTAINS)
-                      : voice.held(read.id(), stamp, entry, value, sealed, 0, nowMillis));
+                      : voice.held(read.id(), stamp, entry, value, sealed, nowMillis));
             });
   }
 }

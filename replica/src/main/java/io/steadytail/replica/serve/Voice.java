@@ -6,7 +6,9 @@ import io.steadytail.engine.Entry;
 import io.steadytail.protocol.quorum.Load;
 import io.steadytail.protocol.quorum.LoadMeter;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,26 @@ final class Voice {
       @Nullable Entry entry,
       byte @Nullable [] value,
       boolean sealed,
+      long nowMillis) {
+    return held(id, stamp, entry, value, sealed, 0, Version.ABSENT, nowMillis);
+  }
+
+  /** For a write's first step, which must also learn what others have reserved (R1). */
+  Reply.Held heldToWrite(
+      Request.Read read, Partition partition, @Nullable Entry entry, long nowMillis) {
+    long floor = Math.max(partition.floor(), partition.reservations.highest());
+    Version reserved = partition.reservations.above(read.key(), entry);
+    return held(read.id(), partition.stamp(), entry, null, false, floor, reserved, nowMillis);
+  }
+
+  private Reply.Held held(
+      long id,
+      Stamp stamp,
+      @Nullable Entry entry,
+      byte @Nullable [] value,
+      boolean sealed,
       long floor,
+      Version reserved,
       long nowMillis) {
     if (load == null) {
       load = meter.load(shard.pacer().lagMicros(), shard.pacer().dropsHedges(), nowNanos);
@@ -56,6 +77,7 @@ final class Voice {
         value,
         sealed,
         floor,
+        reserved,
         nowMillis,
         load);
   }

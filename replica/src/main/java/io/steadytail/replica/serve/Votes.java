@@ -133,7 +133,7 @@ final class Votes {
     }
     counters.add(value == null ? Event.VERSION_READS : Event.VALUE_READS, 1);
     Reply.Held vote =
-        voice.held(read.id(), partition.stamp(), entry, null, partition.holdsEveryWrite(), 0, now);
+        voice.held(read.id(), partition.stamp(), entry, null, partition.holdsEveryWrite(), now);
     if (value == null) {
       link.send(vote);
     } else if (value.remaining() < Bulky.LARGE_BYTES) {
@@ -153,7 +153,7 @@ final class Votes {
     counters.add(refusal == null ? Event.VERSION_READS : Event.WRITES_REFUSED, 1);
     link.send(
         refusal == null
-            ? voice.held(read.id(), partition.stamp(), entry, null, false, partition.floor(), now)
+            ? voice.heldToWrite(read, partition, entry, now)
             : new Reply.Declined(read.id(), refusal));
   }
 

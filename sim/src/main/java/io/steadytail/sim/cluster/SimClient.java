@@ -20,6 +20,7 @@ import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ public final class SimClient {
   private final MapFollower maps;
   private final Coordinator coordinator;
   private final Map<String, byte[]> lastSeen = new HashMap<>();
+  private final Set<Operation> awaitedWrites = new LinkedHashSet<>();
   private int unanswered;
 
   SimClient(String name, SimCluster cluster, CoordinatorSettings settings) {
@@ -64,8 +66,17 @@ public final class SimClient {
     return unanswered == 0 || !loop.isAlive();
   }
 
-  /** Its unanswered writes stay pending for ever, which the checker treats as uncertain. */
+  /** Its callers give up on their writes, as those of a gateway do by closing their connections. */
+  public void walkAway() {
+    for (Operation write : awaitedWrites) {
+      history.end(write, Result.UNCERTAIN);
+      write.remark("its caller went away");
+    }
+    awaitedWrites.clear();
+  }
+
   public void crash() {
+    walkAway();
     loop.kill();
     cluster.network().reset(name);
   }
@@ -202,10 +213,22 @@ public final class SimClient {
   private <T extends @Nullable Object> Outcome<T> recording(
       Operation operation, Consumer<T> success, Runnable then) {
     unanswered++;
+    if (operation.isWrite()) {
+      awaitedWrites.add(operation);
+    }
     return new Outcome<T>() {
+      private boolean answered;
+
+      @Override
+      public boolean isAwaited() {
+        return awaitedWrites.contains(operation);
+      }
+
       @Override
       public void succeeded(T result) {
-        success.accept(result);
+        if (isHeard()) {
+          success.accept(result);
+        }
         unanswered--;
         then.run();
       }
@@ -215,10 +238,19 @@ public final class SimClient {
         if (failure == Failure.FORBIDDEN) {
           throw new Violation("forbidden although it had the right: " + operation);
         }
-        history.end(operation, failure == Failure.REFUSED ? Result.REFUSED : Result.UNCERTAIN);
+        if (isHeard()) {
+          history.end(operation, failure == Failure.REFUSED ? Result.REFUSED : Result.UNCERTAIN);
+        }
         operation.remark(reason);
         unanswered--;
         then.run();
+      }
+
+      // A second answer counts as heard, so that the history catches it.
+      private boolean isHeard() {
+        boolean repeated = answered;
+        answered = true;
+        return awaitedWrites.remove(operation) || !operation.isWrite() || repeated;
       }
     };
   }

@@ -159,7 +159,6 @@ public final class SimNode {
     clockErrorMillis = errorMillis;
     loops.forEach(loop -> loop.setClockErrorMillis(errorMillis));
     cluster.clocks.jumped(name, cluster.world().nowNanos(), errorMillis);
-    cluster.history().clockErred(errorMillis);
   }
 
   /** Hands its replicas a changed map, which they keep until the next real one. */

@@ -25,7 +25,6 @@ public final class History {
   private final Map<String, List<Operation>> byKey = new TreeMap<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
-  private final Skew skew = new Skew();
 
   public History(SimWorld world) {
     this.world = world;
@@ -70,11 +69,6 @@ public final class History {
     scans.clear();
   }
 
-  /** Records that a node's clock is now wrong by this much. */
-  public void clockErred(long errorMillis) {
-    skew.clockErred(world.nowNanos(), errorMillis);
-  }
-
   public void note(Object text) {
     lines.add(new Line(world.nowNanos(), "", text));
   }
@@ -94,7 +88,7 @@ public final class History {
           if (operations.stream().anyMatch(o -> o.kind == Kind.CHANGE)) {
             MixedOrder.check(key, operations);
           } else {
-            Linearizability.check(key, operations, skew);
+            Linearizability.check(key, operations);
           }
         });
     scans.forEach(scan -> scan.check(byKey));

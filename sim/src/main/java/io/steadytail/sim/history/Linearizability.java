@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * expire, and then it acts like a delete. Such deletes may happen after they start, or never.
  *
  * <p>Beyond linearizability, a failed write must not take effect after an acknowledged write that
- * began after its error: see {@link Skew#overrules}.
+ * began after its error: see {@link Operation#overrules}.
  */
 final class Linearizability {
   /** A {@code blind} one is a put that nobody read and that can't expire. */
@@ -42,14 +42,14 @@ final class Linearizability {
   private @Nullable Operation stuckOn;
 
   /** Takes the operations in the order of their starts. */
-  static void check(String key, List<Operation> operations, Skew skew) {
-    Linearizability search = new Linearizability(operations, firstReads(key, operations), skew);
+  static void check(String key, List<Operation> operations) {
+    Linearizability search = new Linearizability(operations, firstReads(key, operations));
     if (!search.extend(new BitSet(), null, new BitSet())) {
       throw new Violation(key, "not linearizable: no order gets past " + search.stuckOn);
     }
   }
 
-  private Linearizability(List<Operation> operations, Map<String, Long> firstReadEnd, Skew skew) {
+  private Linearizability(List<Operation> operations, Map<String, Long> firstReadEnd) {
     List<Operation> unseen = new ArrayList<>();
     for (Operation operation : operations) {
       Long readByNanos = operation.kind == Kind.PUT ? firstReadEnd.get(operation.value) : null;
@@ -66,7 +66,7 @@ final class Linearizability {
       }
     }
     for (Step step : steps) {
-      overruled.add(stepsWhere(other -> skew.overrules(step.operation, other)));
+      overruled.add(stepsWhere(step.operation::overrules));
     }
     // The one that is overruled soonest is spent first, since it is of the least use later.
     unseen.sort(Comparator.comparingLong(Operation::endNanos));
@@ -74,8 +74,7 @@ final class Linearizability {
       long fromNanos = write.kind == Kind.DELETE ? 0 : write.mayExpireAtNanos;
       possibleDeletes.add(
           new PossibleDelete(
-              Math.max(write.startNanos, fromNanos),
-              stepsWhere(other -> skew.overrules(other, write))));
+              Math.max(write.startNanos, fromNanos), stepsWhere(other -> other.overrules(write))));
     }
   }
 

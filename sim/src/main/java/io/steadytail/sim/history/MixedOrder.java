@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * The check of a key that has conditional writes. It searches for an order of all its operations
  * that respects real time, and in which each found what it says. Each takes effect at most once.
  *
- * <p>A write of unknown outcome may take effect at any time after its start, or never. So it is
- * placed only right before an operation that can't be explained without it. So is an expiry.
+ * <p>A write of unknown outcome may take effect after its start and before any write that {@link
+ * Operation#overrules} it, or never. So it is placed only right before an operation that can't be
+ * explained without it. So is an expiry.
  *
  * <p>Many sets of such writes lead to one state, and nearly always any will do. So a first search
  * follows only one way to each state, and each search that fails is followed by a wider one.
@@ -52,6 +53,10 @@ final class MixedOrder {
   private final String key;
   private final List<Operation> steps = new ArrayList<>();
   private final List<Operation> uncertain = new ArrayList<>();
+
+  /** For each uncertain write, the steps that it must precede. */
+  private final List<BitSet> overruledBy = new ArrayList<>();
+
   private final TreeSet<String> seenValues = new TreeSet<>();
   private final Map<Position, List<BitSet>> tried = new HashMap<>();
   private final int width;
@@ -85,6 +90,15 @@ final class MixedOrder {
       for (Command command : operation.commands) {
         noteSeen(command.expected());
       }
+    }
+    // Of writes that are alike, the one that is overruled soonest is of the least use later.
+    uncertain.sort(Comparator.comparingLong(Operation::endNanos));
+    for (Operation failed : uncertain) {
+      BitSet later = new BitSet();
+      for (int i = 0; i < steps.size(); i++) {
+        later.set(i, steps.get(i).overrules(failed));
+      }
+      overruledBy.add(later);
     }
   }
 
@@ -141,7 +155,7 @@ final class MixedOrder {
           return true;
         }
       }
-      for (Reached further : silentSteps(at, byNanos)) {
+      for (Reached further : silentSteps(done, at, byNanos)) {
         if (isNew(visited.computeIfAbsent(further.state, _ -> new ArrayList<>()), further)) {
           queue.add(further);
         }
@@ -150,15 +164,18 @@ final class MixedOrder {
     return false;
   }
 
-  private List<Reached> silentSteps(Reached at, long byNanos) {
+  private List<Reached> silentSteps(BitSet done, Reached at, long byNanos) {
     List<Reached> next = new ArrayList<>();
     if (at.state.mayExpireAtNanos <= byNanos) {
       next.add(new Reached(State.ABSENT, at.spent));
     }
     Set<List<Command>> alike = new HashSet<>();
-    for (int i = 0; i < uncertain.size() && uncertain.get(i).startNanos <= byNanos; i++) {
+    for (int i = 0; i < uncertain.size(); i++) {
       Operation write = uncertain.get(i);
-      if (!at.spent.get(i) && alike.add(write.commands)) {
+      if (write.startNanos <= byNanos
+          && !at.spent.get(i)
+          && !overruledBy.get(i).intersects(done)
+          && alike.add(write.commands)) {
         next.add(new Reached(after(write, at.state), with(at.spent, i)));
       }
     }

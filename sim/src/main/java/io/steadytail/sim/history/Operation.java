@@ -3,6 +3,7 @@ package io.steadytail.sim.history;
 import static java.util.stream.Collectors.joining;
 
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,10 @@ public final class Operation {
     return result;
   }
 
+  public boolean isWrite() {
+    return kind != Kind.GET;
+  }
+
   public boolean hasEnded() {
     return result != Result.PENDING;
   }
@@ -122,6 +127,21 @@ public final class Operation {
   /** Whether it is a write that took effect, or may have. */
   boolean mayHaveWritten() {
     return kind != Kind.GET && result != Result.REFUSED;
+  }
+
+  /** Whether it succeeded, and gave the key a new content. */
+  boolean hasWritten() {
+    return kind != Kind.GET
+        && result == Result.OK
+        && (found == null || Commands.apply(commands, found, nowMillis).changes());
+  }
+
+  /** Whether it is a write that the failed one must not take effect after. */
+  boolean overrules(Operation failed) {
+    return failed.kind != Kind.CHANGE
+        && failed.result == Result.UNCERTAIN
+        && startNanos > failed.endNanos
+        && hasWritten();
   }
 
   /** The latest time at which it can take effect. */

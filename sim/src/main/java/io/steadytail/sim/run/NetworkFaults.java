@@ -24,6 +24,8 @@ final class NetworkFaults {
   private static final List<Kind> KINDS =
       List.of(
           kind(Request.Read.class),
+          kind(Request.Reserve.class),
+          kind(Reply.Reserved.class),
           kind(Request.Write.class),
           kind(Request.Settle.class),
           kind(Reply.Held.class),

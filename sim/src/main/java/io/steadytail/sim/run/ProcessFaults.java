@@ -111,6 +111,10 @@ final class ProcessFaults {
     SimClient client = dice.pick(workload.clients());
     chaos.note("client pause", client.name());
     client.loop().pause();
+    if (dice.oneIn(2)) {
+      chaos.note("callers go away", client.name());
+      client.walkAway();
+    }
     chaos.undoAfter(dice.millis(10, 2000), client.loop()::resume);
   }
 

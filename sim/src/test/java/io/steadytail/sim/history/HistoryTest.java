@@ -84,20 +84,6 @@ class HistoryTest {
   }
 
   @Test
-  void aWrongClockExcusesThatOnlyForAsLongAsItsError() {
-    history.clockErred(-5);
-    run(PUT, "a", UNCERTAIN);
-    run(PUT, "b", OK);
-    read("a");
-    history.check();
-    run(PUT, "c", UNCERTAIN);
-    world.runFor(Duration.ofMillis(5));
-    run(PUT, "d", OK);
-    read("c");
-    assertBroken("not linearizable");
-  }
-
-  @Test
   void aValueMustNotExpireEarly() {
     run(PUT, "a", OK).mayExpireAt(world.nowNanos() + 1000);
     read(null);
@@ -138,7 +124,7 @@ class HistoryTest {
       boolean expected = someOrderFits(operations, null, 0);
       boolean found = true;
       try {
-        Linearizability.check("k", operations, new Skew());
+        Linearizability.check("k", operations);
       } catch (Violation _) {
         found = false;
       }
@@ -177,9 +163,7 @@ class HistoryTest {
     for (Operation next : left) {
       long atNanos = Math.max(nowNanos, next.startNanos);
       List<Operation> rest =
-          left.stream()
-              .filter(other -> other != next && !new Skew().overrules(next, other))
-              .toList();
+          left.stream().filter(other -> other != next && !next.overrules(other)).toList();
       boolean fits =
           next.kind != GET || Objects.equals(next.value, current == null ? null : current.value);
       Operation after = next.kind == GET ? current : next.kind == PUT ? next : null;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimClient;
@@ -12,12 +13,12 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/**
- * A write that starts after another's error, and is acknowledged, stands. Clocks do no more (R1).
- */
+/** A write that starts after another's error, and is acknowledged, stands on any clocks (R1). */
 class FailedWriteScenariosTest extends Scene {
   private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final List<Command> TAKE = List.of(new Command.Delete(null, true));
 
   @Scenario
   void aDeleteOfAnAbsentKeyOutranksAFailedPutThatItNeverSaw() {
@@ -46,9 +47,7 @@ class FailedWriteScenariosTest extends Scene {
 
   @Scenario
   void aDeleteOutranksAFailedPutThatIsStillInTheNetwork() {
-    SimClient unlucky = newClient();
-    Gate stores = stop(Request.Write.class).from(unlucky);
-    assertUncertain(unlucky.put(KEY, 20, Expiry.NEVER, SECOND, NOTHING));
+    Gate stores = failInTheNetwork();
     delete(KEY);
     stores.deliver();
     pass(10);
@@ -68,16 +67,179 @@ class FailedWriteScenariosTest extends Scene {
   }
 
   @Scenario
-  void oneClockThatIsYearsAheadStaysOutOfTheVersion() {
-    c.crash();
-    pass(10_000);
-    restart(a);
-    awaitWhole(a);
-    a.setClockErrorMillis(Duration.ofDays(3650).toMillis());
-    put(KEY);
+  void aDeleteOutranksAFailedPutThoughEveryClockGoesBack() {
+    Gate repair = stopRepair();
+    putOnlyOn(a, KEY);
+    setEveryClockBack(1);
+    saved(blindToA().delete(KEY, PATIENT, NOTHING));
+    repair.lift();
 
-    assertThat(entryOn(b, KEY).version().counter())
-        .isLessThan(Version.counterAt(cluster.world().wallMillis() + 1));
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aDeleteOutranksAFailedPutAfterBothOthersHaveLostPower() {
+    strandPutsOnA(3);
+    setEveryClockBack(1);
+    restart(b);
+    restart(c);
+    awaitWhole(b, c);
+    delete(KEY);
+    a.start();
+    awaitWhole(a);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aDeleteOutranksAFailedPutAfterTheOnlyOtherReplicaThatReservedItIsWiped() {
+    Gate unheard = stop(Request.Reserve.class).to(c);
+    strandPutsOnA(3);
+    unheard.lift();
+    setEveryClockBack(1);
+    wipe(b);
+    awaitWhole(b);
+    delete(KEY);
+    a.start();
+    awaitWhole(a);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aPutWhoseCallerHasGoneDoesNotUndoALaterDelete() {
+    SimClient gateway = newClient();
+    gateway.loop().pause();
+    startPut(gateway, KEY);
+    gateway.walkAway();
+    pass(1);
+    delete(KEY);
+    gateway.loop().resume();
+    await(gateway::isIdle);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void norDoesOneWhoseCallerGoesWhileItsVersionIsBeingReserved() {
+    SimClient gateway = newClient();
+    Gate slow = stop(Request.Reserve.class).from(gateway);
+    IntStream.range(0, 3).forEach(_ -> put(KEY));
+    startPut(gateway, KEY);
+    slow.awaitCatch();
+    gateway.walkAway();
+    pass(1);
+    saved(take(PATIENT));
+    slow.deliver();
+    await(gateway::isIdle);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aConditionalWriteFindsAFailedPutThatOnlyOneReplicaHolds() {
+    put(KEY);
+    Gate repair = stopRepair();
+    String failed = putOnlyOn(a, KEY);
+    stop(Request.class).from(client).to(a);
+    assertRefused(finish(take(SECOND)));
+    repair.lift();
+
+    assertThat("v" + saved(take(PATIENT)).found().valueBytes()).isEqualTo(failed);
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aFailedPutThatIsStillInTheNetworkLapsesBeforeAConditionalWrite() {
+    put(KEY);
+    Gate stores = failInTheNetwork();
+    saved(take(PATIENT));
+    stores.deliver();
+    pass(200);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void itAlsoLapsesWhileTheThirdIsSealedOut() {
+    put(KEY);
+    a.crash();
+    awaitSeal(b, c);
+    Gate stores = failInTheNetwork();
+    saved(take(PATIENT));
+    stores.deliver();
+    a.start();
+    awaitWhole(a);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void restartsThatForgetAReservationAlsoVoidItsStores() {
+    put(KEY);
+    SimClient unlucky = newClient();
+    stop(Request.Reserve.class).from(unlucky).to(a);
+    Gate stores = stop(Request.Write.class).from(unlucky);
+    startPut(unlucky, KEY);
+    stores.awaitCatch();
+    pass(5);
+    unlucky.loop().pause();
+    unlucky.walkAway();
+    restart(b);
+    restart(c);
+    awaitWhole(a, b, c);
+    saved(take(SECOND));
+    stores.deliver();
+    pass(200);
+    unlucky.crash();
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aKeyWhoseFailedPutMayBeOnASealedOutNodeRefusesOnlyConditionalWrites() {
+    put("other");
+    strandPutsOnA(1);
+    restart(b);
+    restart(c);
+    awaitWhole(b, c);
+
+    assertRefused(finish(take(SECOND)));
+    saved(client.change("other", TAKE, SECOND, NOTHING));
+    assertThat(read(b, c, KEY)).isNull();
+    put(KEY);
+    saved(take(SECOND));
+    a.start();
+    awaitWhole(a);
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aWipedDiskLearnsOfSuchAKeyFromItsPartner() {
+    Gate unheard = stop(Request.Reserve.class).to(c);
+    strandPutsOnA(1);
+    unheard.lift();
+    wipe(b);
+    awaitWhole(b);
+
+    assertRefused(finish(take(SECOND)));
+    a.start();
+    assertThat(saved(take(PATIENT)).found().exists()).isTrue();
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void suchAKeyIsFreedOnceTheNodeIsBackWithoutThePut() {
+    put(KEY);
+    Gate repair = stopRepair();
+    failInTheNetwork();
+    a.crash();
+    repair.lift();
+    awaitSeal(b, c);
+    assertRefused(finish(take(SECOND)));
+    a.start();
+
+    saved(take(PATIENT));
   }
 
   @Scenario
@@ -122,6 +284,34 @@ class FailedWriteScenariosTest extends Scene {
 
     assertThat(entryOn(a, KEY).version()).isGreaterThan(tombstone);
     assertEveryPairReads(KEY, reborn);
+  }
+
+  /** A client dies with puts on A alone, which is then down and sealed out. None is overdue. */
+  private void strandPutsOnA(int puts) {
+    Gate repair = stopRepair();
+    SimClient unlucky = newClient();
+    stop(Request.Write.class).from(unlucky).to(b, c);
+    for (int i = 0; i < puts; i++) {
+      String value = startPut(unlucky, KEY).value();
+      await(() -> value.equals(valueOn(a, KEY)));
+    }
+    unlucky.crash();
+    a.crash();
+    repair.lift();
+    awaitSeal(b, c);
+  }
+
+  /** Returns the gate that holds a failed put's values. */
+  private Gate failInTheNetwork() {
+    SimClient unlucky = newClient();
+    Gate stores = stop(Request.Write.class).from(unlucky);
+    assertUncertain(unlucky.put(KEY, 20, Expiry.NEVER, SECOND, NOTHING));
+    return stores;
+  }
+
+  /** Deletes the key, and returns what it held. */
+  private Operation take(Duration timeout) {
+    return client.change(KEY, TAKE, timeout, NOTHING);
   }
 
   private void setEveryClockBack(int days) {

@@ -11,6 +11,7 @@ import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
@@ -115,9 +116,12 @@ class FullIndexScenariosTest extends Scene {
     Gate aFromB = stop(PeerMessage.Exchange.class).from(a, b).to(a, b);
     pass(200);
     Gate slow = stop(Request.Write.class).to(a);
+    SimClient slowWriter = newClient();
     for (int key = 0; key < 250; key++) {
-      finish(client.put("late" + key, 20, Expiry.NEVER, Duration.ofMillis(10), NOTHING));
+      startPut(slowWriter, "late" + key);
+      pass(12);
     }
+    slowWriter.loop().pause();
 
     // An emptied B takes its fence from C and its eras from A, and shows both to C.
     b.crash();
@@ -140,6 +144,7 @@ class FullIndexScenariosTest extends Scene {
     slow.deliver();
     await(() -> entryOn(a, KEY) == null);
     assertThat(valueOn(c, KEY)).isNotNull();
+    slowWriter.crash();
     List.of(aFromB, aFromC, missed, deaf).forEach(Gate::lift);
     pass(2000);
     List<Stage> stages = b.behind().stream().map(Behind::stage).toList();

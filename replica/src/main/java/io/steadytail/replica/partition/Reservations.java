@@ -1,0 +1,154 @@
+package io.steadytail.replica.partition;
+
+import io.steadytail.core.Version;
+import io.steadytail.engine.Entry;
+import io.steadytail.replica.partition.ReservedVersions.Reserved;
+import io.steadytail.replica.peer.Stranded;
+import io.steadytail.replica.peer.Watermarks;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that writes have reserved here, and may have stored anywhere (R1). A later plain
+ * write outranks them all. A later conditional write can't (C2), so it waits for its own key's.
+ *
+ * <p>Invariant: of any two voters, one holds or knows each version that a member has or may yet be
+ * sent. A start may forget them, since its fence voids the stores in flight, and its catch-up finds
+ * the rest. But no catch-up reaches a member that is sealed out. So those from before a seal are
+ * <i>stranded</i>: they are saved, and copied with every listing, until that member is back.
+ */
+public final class Reservations {
+  /** Raising the ceiling holds back votes for a sync, and each start skips up to this many. */
+  private static final long COUNTERS_AHEAD = 1 << 20;
+
+  private static final int MOST_SAVED_BYTES = 2 << 10;
+  private static final int MOST_LISTED_BYTES = 256 << 10;
+
+  private final Partition partition;
+  private final ReservedVersions open;
+  private final ReservedVersions stranded;
+  private long highest;
+
+  /** Bounds the heap that one shard's partitions spend on this. */
+  public static final class Budget {
+    long bytesLeft = 32 << 20;
+  }
+
+  Reservations(Partition partition) {
+    this.partition = partition;
+    this.open = new ReservedVersions(partition.shard.reservationBudget());
+    this.stranded = new ReservedVersions(partition.shard.reservationBudget());
+    stranded.addAll(partition.state.stranded, partition.shard.now());
+  }
+
+  /** The counter that a new write must exceed. */
+  public long highest() {
+    return Math.max(highest, partition.state.watermarks.lapsed());
+  }
+
+  public boolean hasLapsed(Version version) {
+    return version.counter() <= partition.state.watermarks.lapsed();
+  }
+
+  /** It counts once the partition's state is saved. */
+  public void reserve(byte[] key, Version version, long dueNanos) {
+    long counter = version.counter();
+    highest = Math.max(highest, counter);
+    open.add(key, new Reserved(version, dueNanos));
+    if (counter > partition.state.watermarks.ceiling()) {
+      long ceiling = counter + Math.min(COUNTERS_AHEAD, Long.MAX_VALUE - counter);
+      partition.inherit(new Watermarks(ceiling, 0));
+    }
+  }
+
+  /** A reserved version that the key's durable entry has not reached, or else ABSENT. */
+  public Version above(byte[] key, @Nullable Entry held) {
+    Version reserved = open.of(key).orNewer(stranded.of(key));
+    return held != null && held.version().isAtLeast(reserved) ? Version.ABSENT : reserved;
+  }
+
+  public void onDurable(byte[] key, Version version) {
+    open.removeUpTo(key, version);
+  }
+
+  /** Forgets the versions that are durable here, and says whether any others are left. */
+  public boolean prune() {
+    open.removeKeys(this::isHeld);
+    stranded.removeKeys(this::isHeld);
+    return !open.isEmpty() || !stranded.isEmpty();
+  }
+
+  /** The highest counter that only coordinators who have given up are known to use, or zero. */
+  public long overdueUpTo(long now) {
+    Predicate<Reserved> overdue = reserved -> now - reserved.dueNanos() >= 0;
+    long leastLive =
+        open.all()
+            .filter(overdue.negate())
+            .mapToLong(reserved -> reserved.version().counter())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return open.all()
+        .mapToLong(reserved -> reserved.version().counter())
+        .filter(counter -> counter < leastLive)
+        .max()
+        .orElse(0);
+  }
+
+  /** For those that no member can still be sent, and that this replica has if any has. */
+  public void forgetOpenUpTo(long counter) {
+    open.removeUpTo(counter);
+  }
+
+  public boolean hasStranded() {
+    return !stranded.isEmpty();
+  }
+
+  /** As {@link #forgetOpenUpTo}. */
+  public void forgetStranded() {
+    stranded.clear();
+    partition.saveCursors();
+  }
+
+  /** For a peer's listing. */
+  public Stranded stranded() {
+    return stranded(MOST_LISTED_BYTES);
+  }
+
+  /** They are saved with the step of catch-up or of the seal that the listing is for. */
+  public void inherit(Stranded ofPeer) {
+    stranded.addAll(ofPeer, partition.shard.now());
+  }
+
+  /** A replica begins to vote. It may have reserved anything up to the ceiling in a past life. */
+  void resume() {
+    highest = partition.state.watermarks.ceiling();
+  }
+
+  /** A member is being left out. */
+  void strand() {
+    open.removeKeys(this::isHeld);
+    Stranded all = open.list(Integer.MAX_VALUE);
+    open.clear();
+    inherit(all);
+  }
+
+  Stranded toSave() {
+    return stranded(MOST_SAVED_BYTES);
+  }
+
+  /** Returns their memory to the shard. */
+  void close() {
+    open.clear();
+    stranded.clear();
+  }
+
+  private Stranded stranded(int mostBytes) {
+    stranded.removeKeys(this::isHeld);
+    return stranded.isEmpty() ? Stranded.NONE : stranded.list(mostBytes);
+  }
+
+  private boolean isHeld(byte[] key, Version version) {
+    Entry held = partition.shard.store().get(partition.id, key);
+    return held != null && held.version().isAtLeast(version);
+  }
+}

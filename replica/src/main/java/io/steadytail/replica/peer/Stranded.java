@@ -1,0 +1,16 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.core.Version;
+import java.util.List;
+
+/**
+ * Reserved versions that only a member which is sealed out may hold (R1).
+ *
+ * @param rest stands for those that did not fit, and so applies to every key
+ */
+public record Stranded(List<Write> writes, Version rest) {
+  public static final Stranded NONE = new Stranded(List.of(), Version.ABSENT);
+
+  /** The highest such version of one key. */
+  public record Write(byte[] key, Version version) {}
+}

@@ -1,0 +1,18 @@
+package io.steadytail.replica.peer;
+
+/**
+ * What a replica saves of the versions that writes reserve (R1). Both only rise, and spread.
+ *
+ * @param ceiling no counter above it has been reserved, so a start resumes from here
+ * @param lapsed a coordinator's store at or below this counter is refused
+ */
+public record Watermarks(long ceiling, long lapsed) {
+  public static final Watermarks FIRST = new Watermarks(0, 0);
+
+  /** Data from before reservations took its counters from clocks, which pass this in 2039. */
+  public static final Watermarks ABOVE_TIMED_COUNTERS = new Watermarks(1L << 47, 0);
+
+  public Watermarks inheriting(Watermarks peer) {
+    return new Watermarks(Math.max(ceiling, peer.ceiling), Math.max(lapsed, peer.lapsed));
+  }
+}

@@ -1,0 +1,66 @@
+package io.steadytail.replica.purge;
+
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.partition.PartitionState;
+import io.steadytail.replica.partition.Reservations;
+import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Watermarks;
+import java.util.Map;
+
+/**
+ * Ends a whole replica's reservations whose values never came, on proof and never on age (R1).
+ *
+ * <p>Age only says when to begin. Each voter then refuses such stores, and this replica pulls what
+ * each had stored by then. So it has the value, or nobody ever will.
+ */
+public final class Lapse {
+  private final Partition partition;
+  private final PartitionState state;
+  private final Reservations reservations;
+  private final Map<Integer, Standing> lastPulled;
+
+  /**
+   * @param lastPulled what each peer showed when its log was last pulled to the head
+   */
+  public Lapse(Partition partition, Map<Integer, Standing> lastPulled) {
+    this.partition = partition;
+    this.state = partition.state;
+    this.reservations = partition.reservations;
+    this.lastPulled = lastPulled;
+  }
+
+  /** Returns whether a pull from the peers would now end a reservation. */
+  public boolean tick() {
+    // A newcomer may have copied what its source has since lost, and nobody pulls from it.
+    if (!reservations.prune() || state.placement.phase() != Placement.Phase.STABLE) {
+      return false;
+    }
+    long overdue = reservations.overdueUpTo(partition.shard.now());
+    partition.inherit(new Watermarks(0, overdue));
+    long proven = lapsedAtEveryVoter();
+    reservations.forgetOpenUpTo(proven);
+    // Stranded versions were reserved under an earlier fence, so any pull under this one will do.
+    boolean mayEndStranded = reservations.hasStranded() && !state.fence.excludesSomeone();
+    if (mayEndStranded && proven >= 0) {
+      reservations.forgetStranded();
+    }
+    return overdue > Math.max(0, proven) || (mayEndStranded && proven < 0);
+  }
+
+  /** Negative until each has been pulled under this fence. One that is out takes no store of it. */
+  private long lapsedAtEveryVoter() {
+    long lapsed = state.watermarks.lapsed();
+    for (int node : partition.sources()) {
+      Standing shown = lastPulled.get(node);
+      if (node != state.fence.out()) {
+        boolean counts =
+            shown != null
+                && shown.fence().equals(state.fence)
+                && shown.placement().equals(state.placement);
+        lapsed = Math.min(lapsed, shown != null && counts ? shown.watermarks().lapsed() : -1);
+      }
+    }
+    return lapsed;
+  }
+}
