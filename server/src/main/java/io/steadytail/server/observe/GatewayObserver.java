@@ -1,14 +1,12 @@
 package io.steadytail.server.observe;
 
+import static io.steadytail.server.observe.Exchange.TEXT;
 import static io.steadytail.server.observe.HttpPort.ANSWER_SECONDS;
-import static io.steadytail.server.observe.HttpPort.TEXT;
-import static io.steadytail.server.observe.HttpPort.send;
 import static io.steadytail.server.observe.Snapshots.by;
 import static io.steadytail.server.observe.Snapshots.one;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.steadytail.client.Lane;
 import io.steadytail.client.SteadytailClient;
@@ -49,23 +47,23 @@ public final class GatewayObserver {
     this.client = client;
     this.listener = listener;
     this.slowLog = slowLog;
-    http = new HttpPort(address);
+    http = new HttpPort(address, this::route);
     http.export(this::metrics);
     http.export(() -> SecurityMetrics.of(security, dialling).snapshots());
-    http.serve(this::route);
+    http.serve();
   }
 
   public int port() {
     return http.port();
   }
 
-  private void route(HttpExchange exchange) throws IOException {
-    switch (HttpPort.routeOf(exchange)) {
+  private void route(Exchange exchange) throws IOException {
+    switch (exchange.route()) {
       case "GET /metrics" -> http.sendMetrics(exchange);
       case "GET /health" ->
-          send(exchange, 200, TEXT, "the gateway's " + views().size() + " loops are running\n");
+          exchange.send(200, TEXT, "the gateway's " + views().size() + " loops are running\n");
       case "GET /ready" -> HttpPort.sendReadiness(exchange, unready());
-      default -> send(exchange, 404, TEXT, "try GET /metrics, /health or /ready\n");
+      default -> exchange.send(404, TEXT, "try GET /metrics, /health or /ready\n");
     }
   }
 

@@ -1,11 +1,9 @@
 package io.steadytail.server.observe;
 
+import static io.steadytail.server.observe.Exchange.TEXT;
 import static io.steadytail.server.observe.HttpPort.ANSWER_SECONDS;
-import static io.steadytail.server.observe.HttpPort.TEXT;
-import static io.steadytail.server.observe.HttpPort.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.protocol.map.ClusterMap;
@@ -63,10 +61,10 @@ public final class Observer implements AutoCloseable {
     this.reports = reports;
     verdicts = new Verdicts(census);
     this.holdCompaction = holdCompaction;
-    http = new HttpPort(address);
+    http = new HttpPort(address, this::route);
     http.export(() -> NodeMetrics.of(report()));
     http.export(() -> security.get().snapshots());
-    http.serve(this::route);
+    http.serve();
   }
 
   public int port() {
@@ -78,12 +76,12 @@ public final class Observer implements AutoCloseable {
     http.close();
   }
 
-  private void route(HttpExchange exchange) throws IOException {
-    switch (HttpPort.routeOf(exchange)) {
-      case "GET /" -> send(exchange, 200, "text/html; charset=utf-8", resource("page.html"));
-      case "GET /page.js" -> send(exchange, 200, "text/javascript", resource("page.js"));
+  private void route(Exchange exchange) throws IOException {
+    switch (exchange.route()) {
+      case "GET /" -> exchange.send(200, "text/html; charset=utf-8", resource("page.html"));
+      case "GET /page.js" -> exchange.send(200, "text/javascript", resource("page.js"));
       case "GET /metrics" -> http.sendMetrics(exchange);
-      case "GET /health" -> send(exchange, 200, TEXT, report().name() + " is running\n");
+      case "GET /health" -> exchange.send(200, TEXT, report().name() + " is running\n");
       case "GET /ready" -> HttpPort.sendReadiness(exchange, NodeView.of(report()).unready());
       case "GET /verdict" -> sendJson(exchange, verdicts.of(report().map()).join());
       case "GET /nodes" -> sendJson(exchange, Peer.all(report(), port()));
@@ -93,29 +91,29 @@ public final class Observer implements AutoCloseable {
       }
       case "POST /hold-compaction" -> hold(exchange);
       default ->
-          send(exchange, 404, TEXT, "try GET /, /metrics, /health, /ready, /verdict or /stats\n");
+          exchange.send(404, TEXT, "try GET /, /metrics, /health, /ready, /verdict or /stats\n");
     }
   }
 
-  private void hold(HttpExchange exchange) throws IOException {
-    String query = Objects.toString(exchange.getRequestURI().getQuery(), "");
+  private void hold(Exchange exchange) {
+    String query = exchange.getQueryString();
     if (holdCompaction == null) {
-      send(exchange, 403, TEXT, "this needs 'experiments = true' in the node's configuration\n");
+      exchange.send(403, TEXT, "this needs 'experiments = true' in the node's configuration\n");
     } else if (!query.matches("seconds=[0-9]{1,5}")) {
-      send(exchange, 400, TEXT, "expected ?seconds=N, with N from 0 to 99999\n");
+      exchange.send(400, TEXT, "expected ?seconds=N, with N from 0 to 99999\n");
     } else {
       holdCompaction.accept(
           Duration.ofSeconds(Long.parseLong(query.substring("seconds=".length()))));
-      send(exchange, 200, TEXT, "ok\n");
+      exchange.send(200, TEXT, "ok\n");
     }
   }
 
   /** Any node's page charts all nodes. Pages from elsewhere may not read the figures. */
-  private void shareWithPeerPages(HttpExchange exchange) {
-    String origin = exchange.getRequestHeaders().getFirst("Origin");
+  private void shareWithPeerPages(Exchange exchange) {
+    String origin = exchange.getHeader("Origin");
     List<Peer> peers = origin == null ? List.of() : Peer.all(report(), port());
     if (origin != null && peers.stream().anyMatch(peer -> peer.serves(origin))) {
-      exchange.getResponseHeaders().set("Access-Control-Allow-Origin", origin);
+      exchange.setHeader("Access-Control-Allow-Origin", origin);
     }
   }
 
@@ -138,7 +136,7 @@ public final class Observer implements AutoCloseable {
     }
   }
 
-  private static void sendJson(HttpExchange exchange, Object value) throws IOException {
-    send(exchange, 200, "application/json", JsonMapper.shared().writeValueAsString(value));
+  private static void sendJson(Exchange exchange, Object value) {
+    exchange.send(200, "application/json", JsonMapper.shared().writeValueAsString(value));
   }
 }

@@ -7,9 +7,11 @@ import io.steadytail.scheduler.Scheduler;
 import io.steadytail.scheduler.SchedulerSettings;
 import io.steadytail.server.node.NodeReport;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,15 +22,16 @@ class UnfinishedRequestsTest {
   private final List<Socket> sockets = new ArrayList<>();
 
   @Test
-  void healthIsAnsweredHoweverManyRequestsAreLeftUnfinished() throws IOException {
+  void healthIsAnsweredAndFewConnectionsAreHeldHoweverManyAreLeftUnfinished() throws IOException {
     var stats = new Scheduler(SchedulerSettings.defaults()).stats();
     var report = new NodeReport(1, "n0", null, stats, List.of(), false);
     try (var observer =
         new Observer(
             new InetSocketAddress(HERE, 0), done -> done.accept(report), null, null, null)) {
-      for (int i = 0; i < Exchanges.MAX_UNDER_WAY; i++) {
+      for (int i = 0; i < HttpConnections.MAX_OPEN; i++) {
         send(observer, "GET /health HTTP/1.1\r\nHost: n");
         send(observer, "POST /nothing HTTP/1.1\r\nContent-Length: 100\r\n\r\nhalf");
+        send(observer, "");
       }
 
       Socket probe = send(observer, "GET /health HTTP/1.1\r\nConnection: close\r\n\r\n");
@@ -36,10 +39,22 @@ class UnfinishedRequestsTest {
       assertThat(new String(probe.getInputStream().readAllBytes(), US_ASCII))
           .startsWith("HTTP/1.1 200")
           .endsWith("n0 is running\n");
+      assertThat(sockets.stream().filter(UnfinishedRequestsTest::isHeldOpen))
+          .hasSizeLessThanOrEqualTo(HttpConnections.MAX_OPEN);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  private static boolean isHeldOpen(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      return false;
+    } catch (IOException failure) {
+      return failure instanceof SocketTimeoutException;
     }
   }
 
