@@ -6,6 +6,7 @@ import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,13 +33,49 @@ class TrueReportsIT {
       assertThat(copy.run("down").succeeded()).contains("Stopped 0 of 3");
       assertThat(cluster.redis(0, "get", "fare")).isEqualTo("12.50");
 
-      long[] pids = {cluster.pid(0), cluster.pid(1), cluster.pid(2)};
+      aDrainThatLapsesIsRenewedWhileItsCommandWaits(cluster);
+
+      long[] pids = {cluster.pid(0), cluster.pid(1)};
       Files.move(cluster.dir, renamed.dir);
       renamed.run("down").succeeded();
       for (long pid : pids) {
         assertThat(ProcessHandle.of(pid).flatMap(node -> node.info().commandLine())).isEmpty();
       }
     }
+  }
+
+  private static void aDrainThatLapsesIsRenewedWhileItsCommandWaits(TestCluster cluster)
+      throws Exception {
+    cluster.kill(2);
+    Process waiting = cluster.spawn("node", "drain", "node-0");
+    try {
+      Callable<?> isDraining =
+          () ->
+              assertThat(cluster.run("status", "--json").output())
+                  .containsPattern("\"draining\" ?: true");
+      Shell.eventually(isDraining);
+      cluster.run("node", "drain", "node-0", "--cancel").succeeded();
+      Shell.eventually(isDraining);
+    } finally {
+      waiting.destroyForcibly();
+    }
+  }
+
+  @Test
+  void downLetsASlowStopFinish() throws Exception {
+    Files.writeString(scratch.resolve("cluster.properties"), "nodes=1\nport=1\n");
+    String node =
+        """
+        trap 'sleep 16; touch "$0/stopped"; exit' TERM
+        echo $$ >"$0/node-0.pid"
+        for i in $(seq 300); do sleep 1; done
+        """;
+    Shell.builder("sh", "-c", node, scratch, "--config", scratch.resolve("node-0.conf")).start();
+    Shell.eventually(() -> assertThat(scratch.resolve("node-0.pid")).isNotEmptyFile());
+
+    Shell.run(Shell.STEADYTAIL, "down", "--dir", scratch).succeeded();
+
+    assertThat(scratch.resolve("stopped")).exists();
   }
 
   @Test
