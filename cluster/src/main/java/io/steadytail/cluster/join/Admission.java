@@ -1,5 +1,6 @@
 package io.steadytail.cluster.join;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.steadytail.cluster.wire.Control.Charter;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,9 +34,13 @@ public final class Admission {
 
   private static final int HELLOS_PER_LOG = 100;
   private static final int HELLOS_PER_LINK = 10;
+  private static final int HELLOS_PER_SEARCH = 30;
 
   /** Enough for the leader to see whether another holder of the name still runs. */
   private static final int REFUSALS_BORNE = 50;
+
+  /** Refusals pause while there is no leader, and the next one has to look for itself. */
+  private static final int HELLOS_THAT_END_REFUSALS = 8;
 
   /** Hears, once, how admission ended. */
   public interface Verdict {
@@ -44,7 +50,9 @@ public final class Admission {
   }
 
   private final Loop loop;
+  private final Network network;
   private final FolderCheck folderCheck;
+  private final ClusterSearch search;
   private final Links links;
   private final SavedFile<Identity> file;
   private final List<Endpoint> seeds;
@@ -57,6 +65,7 @@ public final class Admission {
   private boolean cancelled;
   private int hellos;
   private int refusals;
+  private int hellosAtLastRefusal;
 
   public Admission(
       Loop loop,
@@ -69,6 +78,7 @@ public final class Admission {
       Verdict verdict) {
     this.loop = loop;
 
+    this.network = network;
     this.links = links;
     this.file = file;
     this.self = self;
@@ -76,7 +86,8 @@ public final class Admission {
     this.token = token;
     this.verdict = verdict;
     Collections.shuffle(this.seeds, loop.random());
-    folderCheck = new FolderCheck(loop, network, this.seeds);
+    folderCheck = new FolderCheck(loop, network, self, this.seeds);
+    search = new ClusterSearch(loop, network, self, this.seeds, this::greet);
   }
 
   /** Runs {@code loaded} once {@link #clusterId} can be trusted. */
@@ -112,7 +123,7 @@ public final class Admission {
   }
 
   public void cancel() {
-    asking = false;
+    stopAsking();
     cancelled = true;
     folderCheck.end();
   }
@@ -124,13 +135,10 @@ public final class Admission {
 
   public void onCharter(Charter charter) {
     Member listed = charter.map().named(self.name());
-    if (!asking
-        || listed == null
-        || !listed.isPlacedLike(self)
-        || (clusterId != null && !clusterId.equals(charter.map().clusterId()))) {
+    if (!asking || listed == null || !listed.isPlacedLike(self) || !isOfOwnCluster(charter)) {
       return;
     }
-    asking = false;
+    stopAsking();
     boolean founding = clusterId == null && charter.founders().contains(token.getAsLong());
     clusterId = charter.map().clusterId();
     Identity identity = new Identity(listed.id(), self.name(), charter.map());
@@ -139,18 +147,35 @@ public final class Admission {
   }
 
   public void onRefusal(Refusal refusal) {
+    if (hellos - hellosAtLastRefusal > HELLOS_THAT_END_REFUSALS) {
+      refusals = 0;
+    }
+    hellosAtLastRefusal = hellos;
     if (asking && (refusal.kind() != Refusal.Kind.PASSING || ++refusals > REFUSALS_BORNE)) {
       refuse(refusal.reason(), refusal.kind() == Refusal.Kind.REMOVED);
     }
   }
 
+  /** A charter with founders is the word of {@code init}, which needs no seed's. */
+  private boolean isOfOwnCluster(Charter charter) {
+    UUID offered = charter.map().clusterId();
+    return clusterId == null
+        ? search.hasFound(offered) || !charter.founders().isEmpty()
+        : clusterId.equals(offered);
+  }
+
   /** Seeds that are down don't hold a start up, but are still heeded when they come. */
   private void admitUnlessMisplaced(Identity saved) {
+    Consumer<String> refused = objection -> refuse(objection, false);
+    if (!saved.member().isPlacedLike(self)) {
+      LOG.info("This folder is from another address or zone, so a seed must confirm its cluster");
+    }
     folderCheck.start(
-        saved.map().clusterId(),
-        () -> {
+        saved,
+        informant -> {
           if (saved.member().isPlacedLike(self)) {
-            admit(saved, null, false);
+            new SuccessorCheck(loop, network, saved, token)
+                .start(informant, () -> admit(saved, null, false), refused);
           } else {
             // It may be a copy of a running node's folder, so the leader has to agree first.
             moved = saved;
@@ -158,7 +183,7 @@ public final class Admission {
             startAsking();
           }
         },
-        objection -> refuse(objection, false));
+        refused);
   }
 
   private void startAsking() {
@@ -166,21 +191,37 @@ public final class Admission {
     sayHello();
   }
 
+  private void stopAsking() {
+    asking = false;
+    search.end();
+  }
+
   private void sayHello() {
     if (!asking) {
       return;
     }
+    if (clusterId == null && hellos % HELLOS_PER_SEARCH == 0) {
+      search.restart();
+    }
     if (++hellos % HELLOS_PER_LOG == 0) {
       LOG.warn(
           clusterId == null
-              ? "Not in a cluster yet: waiting for a seed to admit this node, or for 'init'"
+              ? "Not in a cluster yet: "
+                  + requireNonNullElse(
+                      search.doubt(), "waiting for a seed to admit this node, or for 'init'")
               : "Waiting for the cluster to accept this node's new address or zone. That needs"
                   + " most nodes running, with seeds that name their present addresses");
     }
+    greet();
+    loop.schedule(RETRY_NANOS, this::sayHello);
+  }
+
+  private void greet() {
     Hello hello = new Hello(self, token.getAsLong(), false);
-    if (!seeds.isEmpty()) {
-      Endpoint seed = seeds.get(hellos % seeds.size());
-      if (hellos / seeds.size() % HELLOS_PER_LINK == HELLOS_PER_LINK - 1) {
+    List<Endpoint> asked = clusterId == null ? search.seedsToAsk() : seeds;
+    if (!asked.isEmpty()) {
+      Endpoint seed = asked.get(hellos % asked.size());
+      if (hellos / asked.size() % HELLOS_PER_LINK == HELLOS_PER_LINK - 1) {
         // A seed names no node, so its link may have reached one that can't help, even this one.
         links.close(seed);
       }
@@ -193,7 +234,6 @@ public final class Admission {
         links.send(member.control(), hello);
       }
     }
-    loop.schedule(RETRY_NANOS, this::sayHello);
   }
 
   private void admit(Identity identity, @Nullable Charter charter, boolean founding) {
@@ -213,7 +253,8 @@ public final class Admission {
   }
 
   private void refuse(String reason, boolean removed) {
-    asking = false;
+    stopAsking();
+    cancelled = true;
     verdict.refused(reason, removed);
   }
 }

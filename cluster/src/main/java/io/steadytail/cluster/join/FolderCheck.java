@@ -4,14 +4,15 @@ import io.steadytail.cluster.wire.Control.Describe;
 import io.steadytail.cluster.wire.Control.Description;
 import io.steadytail.cluster.wire.Survey;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a folder from another cluster, by asking the seeds which cluster they are in.
@@ -26,28 +27,34 @@ final class FolderCheck {
 
   private final Loop loop;
   private final Network network;
+  private final Member self;
   private final List<Endpoint> asked;
   private boolean ended;
 
-  FolderCheck(Loop loop, Network network, List<Endpoint> seeds) {
+  FolderCheck(Loop loop, Network network, Member self, List<Endpoint> seeds) {
     this.loop = loop;
     this.network = network.anonymous();
+    this.self = self;
     asked = List.copyOf(seeds.subList(0, Math.min(seeds.size(), SEEDS_CHECKED)));
   }
 
   /**
-   * @param passed runs if the first round finds nothing against the folder
+   * @param passed runs once a round finds nothing against the folder, and hears of a node that is
+   *     in its cluster and has a leader, if one answered. A folder from another address also needs
+   *     another node's word, since its own cluster would take it in wherever it is
    * @param refused hears why it can't belong here, which may be after that
    */
-  void start(UUID own, Runnable passed, Consumer<String> refused) {
-    new Survey<>(loop, network, new Describe(), Description.class)
-        .until(answer -> own.equals(answer.clusterId()))
+  void start(Identity saved, Consumer<@Nullable Member> passed, Consumer<String> refused) {
+    UUID own = saved.map().clusterId();
+    var survey = new Survey<>(loop, network, new Describe(), Description.class);
+    survey
+        .until(_ -> confirms(inCluster(own, witnesses(survey.answers().values()))))
         .ask(
             asked,
             PATIENCE,
-            survey -> {
+            _ -> {
               if (!ended) {
-                judge(own, survey.answers().values(), passed, refused);
+                judge(saved, witnesses(survey.answers().values()), passed, refused);
               }
             });
   }
@@ -57,19 +64,50 @@ final class FolderCheck {
   }
 
   private void judge(
-      UUID own, Collection<Description> answers, Runnable passed, Consumer<String> refused) {
-    List<UUID> theirs =
-        answers.stream().map(Description::clusterId).filter(Objects::nonNull).toList();
-    if (asked.isEmpty() || theirs.contains(own)) {
-      passed.run();
-    } else if (2 * theirs.size() > asked.size() || answers.stream().anyMatch(Description::led)) {
-      // A lone stranger without a leader may be the misplaced one, so it is not enough.
+      Identity saved,
+      List<Description> witnesses,
+      Consumer<@Nullable Member> passed,
+      Consumer<String> refused) {
+    UUID own = saved.map().clusterId();
+    List<Description> ours = inCluster(own, witnesses);
+    List<Description> strangers = witnesses.stream().filter(node -> !ours.contains(node)).toList();
+    // A lone stranger without a leader may be the misplaced one, so it is not enough.
+    if (strangers.size() > ours.size()
+        && (2 * strangers.size() > asked.size() || strangers.stream().anyMatch(Description::led))) {
       refused.accept(
           "this folder belongs to another cluster: it is from %s, and the seeds are in %s"
-              .formatted(own, theirs.getFirst()));
-    } else {
-      passed.run();
-      loop.schedule(RETRY.toNanos(), () -> start(own, () -> {}, refused));
+              .formatted(own, strangers.getFirst().clusterId()));
+      return;
     }
+    boolean passes =
+        confirms(ours) || saved.member().isPlacedLike(self) || ours.size() > strangers.size();
+    if (passes) {
+      passed.accept(
+          ours.stream().filter(Description::led).map(Description::self).findFirst().orElse(null));
+    }
+    if (!confirms(ours)) {
+      loop.schedule(RETRY.toNanos(), () -> start(saved, passes ? _ -> {} : passed, refused));
+    }
+  }
+
+  /** Whether the other seeds could not outnumber these. */
+  private boolean confirms(List<Description> ours) {
+    return 2 * ours.size() >= asked.size();
+  }
+
+  /** A seed may lead to this very node, and several to one other, however they are spelled. */
+  private List<Description> witnesses(Collection<Description> answers) {
+    return answers.stream()
+        .filter(node -> node.clusterId() != null && !isSelf(node.self()))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isSelf(Member node) {
+    return node.name().equals(self.name()) && node.address().equals(self.address());
+  }
+
+  private static List<Description> inCluster(UUID cluster, List<Description> nodes) {
+    return nodes.stream().filter(node -> cluster.equals(node.clusterId())).toList();
   }
 }

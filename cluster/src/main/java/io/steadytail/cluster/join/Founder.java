@@ -18,9 +18,11 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -68,11 +70,8 @@ public final class Founder {
             SURVEY_PATIENCE,
             survey -> {
               Map<Endpoint, Description> answers = survey.answers();
-              for (Description node : answers.values()) {
-                if (node.clusterId() != null) {
-                  fail(node.self().name() + " is already in the cluster " + node.clusterId());
-                  return;
-                }
+              if (failIfTaken(answers.values(), null)) {
+                return;
               }
               if (answers.size() == nodes.size()) {
                 create(nodes.stream().map(answers::get).distinct().toList(), partitions);
@@ -110,23 +109,46 @@ public final class Founder {
     ClusterMap map = FirstMap.of(clusterId, members, partitions);
     List<Seat> seats =
         Seating.first(members).stream().map(m -> new Seat(m.id(), tokens.get(m.id() - 1))).toList();
-    List<Endpoint> endpoints = members.stream().map(Member::control).toList();
-    new Survey<>(loop, network, new Charter(map, new TreeSet<>(tokens), seats), Description.class)
+    Charter charter = new Charter(map, new TreeSet<>(tokens), seats);
+    // A node takes one charter only. So of attempts that differ, only one gets past the first node.
+    Member first = Collections.min(members, Comparator.comparing(Member::name));
+    hand(charter, List.of(first), () -> hand(charter, members, () -> result.complete(map)));
+  }
+
+  private void hand(Charter charter, List<Member> nodes, Runnable confirmed) {
+    List<Endpoint> endpoints = nodes.stream().map(Member::control).toList();
+    UUID clusterId = charter.map().clusterId();
+    new Survey<>(loop, network, charter, Description.class)
         .insisting()
         .ask(
             endpoints,
             SURVEY_PATIENCE,
             survey -> {
-              survey.answers().values().removeIf(n -> !Objects.equals(n.clusterId(), clusterId));
-              if (survey.answers().size() == endpoints.size()) {
-                result.complete(map);
+              Map<Endpoint, Description> answers = survey.answers();
+              answers.values().removeIf(node -> node.clusterId() == null);
+              if (failIfTaken(answers.values(), clusterId)) {
+                return;
+              }
+              if (answers.size() == endpoints.size()) {
+                confirmed.run();
               } else {
                 fail(
                     "no confirmation from "
-                        + addresses(endpoints, survey.answers())
+                        + addresses(endpoints, answers)
                         + "; see 'steadytail status'");
               }
             });
+  }
+
+  /** Returns whether some node is in a cluster other than the one that is being created. */
+  private boolean failIfTaken(Collection<Description> nodes, @Nullable UUID created) {
+    for (Description node : nodes) {
+      if (node.clusterId() != null && !node.clusterId().equals(created)) {
+        fail(node.self().name() + " is already in the cluster " + node.clusterId());
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String addresses(List<Endpoint> nodes, Map<Endpoint, Description> except) {

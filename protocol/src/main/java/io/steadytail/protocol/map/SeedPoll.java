@@ -46,6 +46,11 @@ public final class SeedPoll {
      * @param doubt why the answers don't do, or null if there are none
      */
     void unsettled(@Nullable String doubt);
+
+    /** Whether a map shows by itself that it is the asker's, so long as no other is on offer. */
+    default boolean recognises(ClusterMap map) {
+      return false;
+    }
   }
 
   private final Loop loop;
@@ -69,6 +74,11 @@ public final class SeedPoll {
   public void close() {
     closed = true;
     seeds.forEach(seed -> seed.link.close());
+  }
+
+  /** The seeds that have answered for a cluster. */
+  public List<Endpoint> seedsIn(UUID cluster) {
+    return seeds.stream().filter(seed -> seed.isIn(cluster)).map(seed -> seed.at).toList();
   }
 
   private void repeat() {
@@ -105,7 +115,9 @@ public final class SeedPoll {
         clusters().stream().sorted(Comparator.comparingLong(map -> -support(map))).toList();
     long best = ranked.isEmpty() ? 0 : support(ranked.getFirst());
     long second = ranked.size() < 2 ? 0 : support(ranked.get(1));
-    boolean leads = best > second && (2 * best > seeds.size() || best >= ENOUGH_SEEDS);
+    boolean leads =
+        (best > second && (2 * best > seeds.size() || best >= ENOUGH_SEEDS))
+            || (ranked.size() == 1 && verdict.recognises(ranked.getFirst()));
     if (leads && (allHeard || isBeyondDoubt(ranked.getFirst()))) {
       settled = true;
       network.settleOn(ranked.getFirst().clusterId());

@@ -15,7 +15,7 @@ class SeatHealthTest {
 
   @Test
   void aWipedSeatMustBeRemovedAndThenFilled() {
-    SimNetwork.Filter unnoticed = block(Control.Describe.class);
+    SimNetwork.Filter unnoticed = block(Control.Description.class);
     SimNetwork.Filter uninvited = block(Control.Invite.class);
     centre.node(1).kill();
     centre.node(1).wipe();

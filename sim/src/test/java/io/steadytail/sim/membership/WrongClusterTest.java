@@ -1,0 +1,203 @@
+package io.steadytail.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.join.Founder;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Neither one seed's word nor a node's own decides which cluster it is in, or as whom (R10). */
+class WrongClusterTest {
+  private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
+
+  private final Datacentre centre = new Datacentre(1, SMALL);
+
+  @Test
+  void aFolderDoesNotVouchForItselfThroughASeedThatLeadsToIt() {
+    centre.found(3);
+    Machine stranger = otherCluster().getFirst();
+    Machine node = centre.node(0);
+    stranger.kill();
+    node.kill();
+    node.controlDisk = stranger.controlDisk;
+    node.shardDisk = stranger.shardDisk;
+
+    node.start(aliasedSeedsFor(node), List.of());
+    centre.runFor(20);
+
+    assertThat(node.failure).startsWith("this folder belongs to another cluster");
+  }
+
+  @Test
+  void aFolderFromElsewhereDoesNotRejoinItsOwnClusterWhileTheSeedsAreDown() {
+    centre.found(3);
+    Machine stranger = otherCluster().getFirst();
+    Machine node = centre.node(0);
+    stranger.kill();
+    centre.machines.forEach(Machine::kill);
+    node.controlDisk = stranger.controlDisk;
+    node.shardDisk = stranger.shardDisk;
+
+    node.start();
+    centre.runFor(20);
+    assertThat(node.started).isFalse();
+
+    centre.allBut(node).forEach(Machine::start);
+    centre.runFor(5);
+    assertThat(node.failure).startsWith("this folder belongs to another cluster");
+  }
+
+  @Test
+  void aNewDiskIsNotTakenInByTheClusterOfOneStaleSeed() {
+    centre.found(3);
+    Machine stale = otherCluster("old-").getFirst();
+    List<Endpoint> seeds = seedsWith(stale);
+    Machine node = centre.node(2);
+
+    for (int disk = 0; disk < 12; disk++) {
+      node.kill();
+      node.wipe();
+      node.start(seeds, List.of());
+      centre.runFor(3);
+      assertThat(clusterOf(node)).isEqualTo(centre.map().clusterId());
+      assertThat(stale.node.map().named(node.name)).isNull();
+    }
+  }
+
+  @Test
+  void nodesThatWaitForInitDoNotJoinTheClusterOfOneStaleSeed() {
+    centre.build(3);
+    List<Endpoint> seeds = seedsWith(otherCluster("old-").getFirst());
+    centre.machines.forEach(machine -> machine.start(seeds, List.of()));
+
+    centre.runFor(20);
+
+    assertThat(centre.machines).noneMatch(machine -> machine.started);
+  }
+
+  @Test
+  void oneSeedIsEnoughIfItsClusterListsTheNode() {
+    centre.found(3);
+    Machine node = centre.node(2);
+    centre.node(1).kill();
+    centre.runFor(10);
+    node.kill();
+    node.wipe();
+
+    node.start(aliasedSeedsFor(node), List.of());
+    centre.runFor(10);
+
+    assertThat(node.started).isTrue();
+  }
+
+  @Test
+  void twoInitsAtOnceMakeOneCluster() {
+    List<Machine> all = centre.build(6);
+    all.forEach(Machine::start);
+    // Each is near one half, and neither goes on before both have found all nodes empty.
+    centre.network.addFilter(
+        (from, to, message, release) -> {
+          if (!(message instanceof Control.Charter) || !from.host().startsWith("init")) {
+            return true;
+          }
+          boolean isNear = from.host().equals("init-a") == to.host().compareTo("node-3") < 0;
+          centre.world.schedule(isNear ? 100_000_000 : 180_000_000, release);
+          return false;
+        });
+    var one = init("init-a", centre.seeds());
+    var other = init("init-b", centre.seeds().reversed());
+
+    centre.runFor(20);
+
+    assertThat(all.stream().map(this::clusterOf).distinct()).hasSize(1);
+    assertThat(one.isCompletedExceptionally()).isNotEqualTo(other.isCompletedExceptionally());
+    centre.awaitHealthy();
+  }
+
+  @Test
+  void aReplacedMachineThatStartsAgainLeavesItsSuccessorAlone() {
+    centre.found(3);
+    Machine old = centre.node(2);
+    old.kill();
+    Machine successor = new Machine(centre, old.name, old.zone);
+    successor.host = "elsewhere";
+    successor.start();
+    centre.awaitHealthy();
+
+    old.start();
+    centre.runFor(10);
+
+    assertThat(old.failure).isEqualTo("another process already runs as node-2 at elsewhere:7000");
+    assertThat(successor.failure).isNull();
+  }
+
+  @Test
+  void refusalsFromBeforeAnElectionAreNotHeldAgainstANodeThatHasMoved() {
+    centre.found(3);
+    Machine twin = new Machine(centre, "node-1", "zone-1");
+    twin.host = "elsewhere";
+    twin.start();
+
+    for (int spell = 0; spell < 4; spell++) {
+      centre.runFor(5);
+      centre.split(List.of(twin), centre.machines);
+      centre.runFor(4);
+      centre.network.heal();
+    }
+
+    assertThat(twin.failure).isNull();
+  }
+
+  /** With the same names as the first, at other addresses. */
+  private List<Machine> otherCluster() {
+    return otherCluster("node-");
+  }
+
+  private List<Machine> otherCluster(String prefix) {
+    List<Machine> others = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      others.add(new Machine(centre, prefix + i, "zone-" + i));
+      others.getLast().host = "other-" + i;
+    }
+    List<Endpoint> seeds = others.stream().map(Machine::control).toList();
+    others.forEach(machine -> machine.start(seeds, List.of()));
+    init("other-init", seeds);
+    centre.world.await(() -> others.stream().allMatch(machine -> machine.started));
+    centre.runFor(5);
+    return others;
+  }
+
+  private List<Endpoint> seedsWith(Machine stale) {
+    return Stream.concat(centre.seeds().stream(), Stream.of(stale.control())).toList();
+  }
+
+  /** The usual seeds, but not spelled as the nodes advertise them. */
+  private List<Endpoint> aliasedSeedsFor(Machine asker) {
+    List<Endpoint> seeds = new ArrayList<>();
+    for (Endpoint seed : centre.seeds()) {
+      centre.network.misroute(asker.host, "alias-" + seed.host(), seed.host());
+      seeds.add(new Endpoint("alias-" + seed.host(), seed.port(), seed.lane()));
+    }
+    return seeds;
+  }
+
+  private CompletableFuture<ClusterMap> init(String host, List<Endpoint> nodes) {
+    SimLoop loop = centre.world.newLoop();
+    return new Founder(loop, centre.network.attach(loop, host))
+        .found(nodes, 8, Duration.ofSeconds(5));
+  }
+
+  private UUID clusterOf(Machine machine) {
+    return machine.node.map().clusterId();
+  }
+}
