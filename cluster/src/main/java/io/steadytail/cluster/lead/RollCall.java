@@ -24,7 +24,8 @@ import java.util.function.Consumer;
  *
  * <p>A node splits the list that it is given into {@link #FAN_OUT} parts, hands each to its first
  * node, and passes the answers up. If that node doesn't answer, the part goes to the next one, so
- * the tree routes around failures without any state that could be wrong.
+ * the tree routes around failures without any state that could be wrong. The silent node is also
+ * added to another part, since only the link to it may be broken.
  */
 public final class RollCall {
   private static final int FAN_OUT = 8;
@@ -84,9 +85,12 @@ public final class RollCall {
     void begin() {
       List<Integer> below = roll.below();
       int partSize = Math.ceilDiv(below.size(), FAN_OUT);
+      List<List<Integer>> parts = new ArrayList<>();
       for (int from = 0; from < below.size(); from += partSize) {
-        call(below.subList(from, Math.min(below.size(), from + partSize)));
+        parts.add(new ArrayList<>(below.subList(from, Math.min(below.size(), from + partSize))));
       }
+      askForSecondOpinions(parts);
+      parts.forEach(this::call);
       awaited.add(self);
       if (!below.isEmpty()) {
         passUp();
@@ -97,6 +101,19 @@ public final class RollCall {
             List<Note> own = note.saysNothing() ? List.of() : List.of(note);
             hear(new Present(roll.round(), self, List.of(self), own, true));
           });
+    }
+
+    /** One node for each part at most, and in turns, so that a lost zone costs little. */
+    void askForSecondOpinions(List<List<Integer>> parts) {
+      List<Integer> missed =
+          parts.stream().flatMap(part -> part.stream().takeWhile(silent::contains)).toList();
+      List<List<Integer>> helpers =
+          parts.stream().filter(part -> !silent.containsAll(part)).toList();
+      for (int i = 0; i < Math.min(missed.size(), helpers.size()); i++) {
+        helpers
+            .get(Math.floorMod(roll.round() / missed.size() + i, helpers.size()))
+            .add(missed.get(Math.floorMod(roll.round() + i, missed.size())));
+      }
     }
 
     void call(List<Integer> part) {
