@@ -1,0 +1,14 @@
+# Keys wait for one node, although the other two run on sound disks
+
+**Found by** independent testers (models) of the core and of membership. **These are open.** No answer is wrong, and the keys are served once the node is back or removed.
+
+**A restart before the seal.** A dies, and B restarts before it has sealed with C. B and C then see just what they would see in this history: A and B acknowledged a write that C
+missed, and B's disk was put back to a copy from before it. One old disk is within the promises, so B must not vote. A mark of a clean stop doesn't help, since a copy has it too.
+The window is the 3 to 6 s before the seal. Counting a refused connection as silence would narrow it after a crash of the process. That is safe, but is not built.
+A founder that dies during `init` leaves the other two in the same wait. Founders could be let vote without a first fence, which has not been modelled.
+
+**A restart of a survivor and of the witness, after an orderly stop.** A stops, and B and C hold the seal in escrow. B and the witness restart. C holds every write, but can't know it:
+the witness may have let B go on with A, and B's disk may since have been put back. Saving the witness's grants would cure the wait, but then an old copy of the witness's folder and one of
+a member's could lose writes. Dropping escrow would bring back the outage after [a crash during a rolling restart](orderly-stop.md).
+
+**Tests.** `KnownOutagesTest` has all three, as expected failures.

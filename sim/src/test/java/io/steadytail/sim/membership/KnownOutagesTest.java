@@ -1,0 +1,69 @@
+package io.steadytail.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.testkit.KnownBug;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs: keys wait for one node, although the other two members run on sound disks. */
+class KnownOutagesTest {
+  private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
+  private static final String PROMISE = "partitions that wait with two good members";
+
+  @Test
+  void aRestartJustAfterAnotherNodeDied() throws Exception {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    centre.node(0).kill();
+    centre.runFor(1);
+
+    restart(centre.node(1));
+
+    expectOutage(centre, 30);
+  }
+
+  @Test
+  void aRestartOfASurvivorAndOfTheWitnessAfterAnOrderlyStop() throws Exception {
+    Datacentre centre = Datacentre.of(1, 4, SMALL);
+    AtomicBoolean left = new AtomicBoolean();
+    centre.node(0).node.leave(() -> left.set(true));
+    centre.world.await(left::get);
+    centre.node(0).kill();
+    centre.runFor(20);
+
+    restart(centre.node(1));
+    restart(centre.node(3));
+
+    // Longer than a seal stays in escrow.
+    expectOutage(centre, 130);
+  }
+
+  @Test
+  void aFounderThatDiesDuringInit() throws Exception {
+    Datacentre centre = new Datacentre(1, SMALL);
+    List<Machine> founders = centre.build(3);
+    centre.network.addFilter(
+        (_, to, message, _) -> !(message instanceof Control.Charter && to.host().equals("node-2")));
+    centre.node(0).start(centre.seeds(), centre.seeds());
+    founders.subList(1, 3).forEach(Machine::start);
+    centre.world.await(() -> centre.node(1).started);
+
+    centre.node(2).kill();
+
+    expectOutage(centre, 30);
+  }
+
+  private static void restart(Machine machine) {
+    machine.kill();
+    machine.start();
+  }
+
+  private static void expectOutage(Datacentre centre, int seconds) throws Exception {
+    centre.runFor(seconds);
+    KnownBug.expectFailure(
+        PROMISE, () -> assertThat(centre.status().unavailablePartitions()).as(PROMISE).isZero());
+  }
+}
