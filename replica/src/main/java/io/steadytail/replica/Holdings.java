@@ -151,7 +151,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
           && !replica.partition.state.doubt.ofMembers
           && !replica.partition.contradicts(exchange.standing().placement())) {
         replica.learn(exchange.from(), exchange.standing());
-        return replica;
+        return replica.partition.isClosed() ? null : replica;
       }
     }
     return null;

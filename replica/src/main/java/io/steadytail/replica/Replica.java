@@ -10,6 +10,7 @@ import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.purge.ExpirySweep;
 import io.steadytail.replica.purge.Lapse;
@@ -79,6 +80,7 @@ final class Replica {
     boolean promoted = last.phase() == Placement.Phase.SWAPPED && next.equals(last.promoted());
     state.placement = next;
     state.cursors.keySet().retainAll(next.members());
+    state.incarnations = state.incarnations.only(next.holders());
     lastShown.clear();
     if (isNewcomer) {
       state.markBad();
@@ -94,6 +96,15 @@ final class Replica {
 
   /** Takes in a holder's standing. Everything taken only rises, so a late one does no harm. */
   void learn(int from, Standing peer) {
+    if (partition.isClosed() || state.incarnations.supersede(from, peer)) {
+      return;
+    }
+    if (partition.incarnation.isSupersededBy(peer)) {
+      close();
+      partition.shard.moves().superseded();
+      return;
+    }
+    learnIncarnations(peer);
     if (peer.placement().epoch() == state.placement.epoch()) {
       lastShown.put(from, peer);
     }
@@ -120,6 +131,21 @@ final class Replica {
   void close() {
     partition.close();
     startOver();
+  }
+
+  private void learnIncarnations(Standing peer) {
+    if (catchUp.hasFenced()
+        && peer.fence().rank() > state.fence.rank()
+        && !partition.incarnation.isNamedBy(peer)) {
+      // The others have forgotten this process, so another may have taken that fence in its name.
+      startOver();
+    }
+    Incarnations merged =
+        state.incarnations.inheriting(peer.incarnations(), state.placement.holders());
+    if (!merged.equals(state.incarnations)) {
+      state.incarnations = merged;
+      partition.save();
+    }
   }
 
   private void learnEras(Eras theirs) {

@@ -38,12 +38,18 @@ public interface ShardReplicas {
   /** The placement of each partition that this shard holds or once held, whatever the map says. */
   Map<Integer, Placement> placements();
 
-  /** Hears how this node fares as a newcomer (R6). Each is repeated until the placement changes. */
+  /**
+   * Hears how this node fares as a newcomer (R6), which is repeated until the placement changes,
+   * and if its part has moved to another process.
+   */
   interface MoveListener {
     /** The bulk copy of this {@code COPYING} epoch is done, so the map may swap. */
     void copied(int partition, int epoch);
 
     /** It holds every value of this {@code SWAPPED} epoch, so the map may promote it. */
     void ready(int partition, int epoch);
+
+    /** A later process has taken over the node's id, so this one must end (R10). */
+    void superseded();
   }
 }

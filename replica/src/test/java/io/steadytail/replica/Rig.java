@@ -259,6 +259,11 @@ final class Rig {
     }
 
     @Override
+    public void superseded() {
+      throw new AssertionError(name + " has only one process");
+    }
+
+    @Override
     public void succeeded(LsmStore opened) {
       store = opened;
     }

@@ -21,9 +21,12 @@ import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Fitness;
+import io.steadytail.replica.peer.Incarnation;
+import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.replica.peer.Presence;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
@@ -58,7 +61,9 @@ class PeerCodecFuzzTest {
             true,
             true,
             new Escrow(5, 6, true),
-            Cursor.START);
+            Cursor.START,
+            Incarnations.NONE.with(1, new Incarnation(7, 8)),
+            new Presence(8, true, true, false));
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),

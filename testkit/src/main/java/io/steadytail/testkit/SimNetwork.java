@@ -181,6 +181,13 @@ public final class SimNetwork {
     List.copyOf(host(host).connections).forEach(SimConnection::reset);
   }
 
+  /** Ends only the connections between two hosts. */
+  public void reset(String host, String other) {
+    List.copyOf(host(host).connections).stream()
+        .filter(host(other).connections::contains)
+        .forEach(SimConnection::reset);
+  }
+
   public long messagesSent() {
     return hosts.values().stream().mapToLong(host -> host.sent).sum();
   }

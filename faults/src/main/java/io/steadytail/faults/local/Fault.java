@@ -23,6 +23,8 @@ public enum Fault {
   /** A node's folder is replaced by an earlier copy. */
   ROLLBACK,
   DAMAGE,
+  /** A frozen node gets an empty successor at another address, and then thaws. */
+  TWIN,
   /** After a change of membership two seats lose their control folders, often to old copies. */
   SEATS,
   /** Nodes join or one leaves, with other faults during the moves. */

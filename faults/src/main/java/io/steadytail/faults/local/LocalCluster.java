@@ -101,6 +101,17 @@ public final class LocalCluster implements AutoCloseable {
     return added;
   }
 
+  /** Starts an empty node under another's name, and leaves that one's process as it is. */
+  Server replace(Server node) throws IOException, InterruptedException {
+    Server successor = node.successorAt(firstPort + nodesMade++);
+    if (needs.contains(Need.DISKS)) {
+      successor.useOwnDisk();
+    }
+    members.set(members.indexOf(node), successor);
+    start(successor);
+    return successor;
+  }
+
   void start(Server server) throws IOException {
     start(server, Map.of());
   }

@@ -82,6 +82,7 @@ public final class Nemesis {
       case RELAY -> outages.relay();
       case OVERLAP -> outages.overlap();
       case WIPE, ROLLBACK, DAMAGE -> loseDisk(fault);
+      case TWIN -> new Twins(outages).run();
       case RESIZE -> resize();
       case LOSE -> loseNode();
       case RESTART -> restart();

@@ -16,6 +16,7 @@ public final class Server {
   private static final int HTTP_TIMEOUT_MILLIS = 10_000;
 
   private final String name;
+  private final String stem;
   private final int zone;
   private final int shards;
   private final Path dir;
@@ -25,13 +26,23 @@ public final class Server {
   private @Nullable Process process;
 
   Server(String name, int zone, int port, Path dir, Path build) {
+    this(name, name, zone, port, 1 + port % 2, dir, build);
+  }
+
+  private Server(String name, String stem, int zone, int port, int shards, Path dir, Path build) {
     this.build = build;
     this.name = name;
+    this.stem = stem;
     this.zone = zone;
     this.port = port;
     this.dir = dir;
-    shards = 1 + port % 2;
-    folder = dir.resolve(name);
+    this.shards = shards;
+    folder = dir.resolve(stem);
+  }
+
+  /** The same node on another machine, with files of its own. */
+  Server successorAt(int newPort) {
+    return new Server(name, name + "-" + newPort, zone, newPort, shards, dir, build);
   }
 
   int zone() {
@@ -68,7 +79,7 @@ public final class Server {
   }
 
   public Path file(String extension) {
-    return dir.resolve(name + "." + extension);
+    return dir.resolve(stem + "." + extension);
   }
 
   public long bytesOnDisk() throws IOException, InterruptedException {

@@ -3,7 +3,6 @@ package io.steadytail.replica.catchup;
 import io.steadytail.core.pace.Work;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Body;
-import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.function.BooleanSupplier;
@@ -65,8 +64,7 @@ final class Comparison {
       done.accept(null);
     } else if (summary.fingerprint() == ownWhenAsked
         || summary.fingerprint() == partition.fingerprint()) {
-      partition.state.cursors.put(
-          source, new Cursor(summary.head(), answer.standing().fence().rank()));
+      partition.state.advanceCursor(source, summary.head(), answer.standing());
       partition.starvedOf.remove(source);
       done.accept(answer.standing());
     } else if (tries < TRIES) {

@@ -48,6 +48,7 @@ final class Fencing {
       // A reservation would end the others' seal, and nothing would come of it (R12).
       partition.shard.loop().execute(this::stayAside);
     } else {
+      partition.incarnation.bid();
       greet(partition.othersToFence(), this::choose);
     }
   }
@@ -67,14 +68,20 @@ final class Fencing {
     for (var peer : answered.entrySet()) {
       if (knowsMembers
           && coverage.isSealed(peer.getKey(), peer.getValue())
-          && (!allCanFence || isOutSick())) {
+          && (!allCanFence || isOutUnfit(answered))) {
+        partition.incarnation.establish();
         Fence fence = partition.state.fence.restarted();
         partition.adopt(fence);
-        done.accept(new Fenced(List.of(peer.getKey()), fence.rank(), true));
+        succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true));
         return;
       }
     }
+    if (allCanFence && isOutOfReach(answered)) {
+      stayAside();
+      return;
+    }
     if (allCanFence) {
+      partition.incarnation.establish();
       reserveAt(List.copyOf(answered.keySet()));
       return;
     }
@@ -95,19 +102,39 @@ final class Fencing {
   /** A full replica comes back only if the two that went on without it are in need too. */
   private boolean isBetterLeftOut(Map<Integer, Standing> answered) {
     return partition.shard.peers().ownFitness() != Fitness.WELL
-        && answered.values().stream().anyMatch(p -> p.fence().out() == partition.shard.self())
+        && isLeftOut(answered)
         && answered.values().stream().allMatch(Standing::whole)
         && answered.keySet().stream().allMatch(this::isWell);
   }
 
-  private boolean isOutSick() {
+  /**
+   * The others would only have to seal it out again, and neither could restart meanwhile. A new
+   * process gets one try, since their links to it may just be slow to come back.
+   */
+  private boolean isOutOfReach(Map<Integer, Standing> answered) {
+    return partition.incarnation.isEstablished()
+        && isLeftOut(answered)
+        && answered.values().stream().noneMatch(peer -> peer.presence().reachesReceiver());
+  }
+
+  private boolean isLeftOut(Map<Integer, Standing> answered) {
+    return answered.values().stream().anyMatch(p -> p.fence().out() == partition.shard.self());
+  }
+
+  private boolean isOutUnfit(Map<Integer, Standing> answered) {
     Peer out = partition.peer(partition.state.fence.out());
-    return out != null && out.stepsAside();
+    Standing shown = answered.get(partition.state.fence.out());
+    return (out != null && out.stepsAside()) || (shown != null && shown.presence().mute());
   }
 
   private boolean isWell(int node) {
     Peer peer = partition.peer(node);
     return peer != null && peer.isWell();
+  }
+
+  private void succeed(Fenced plan) {
+    partition.incarnation.noteFenced();
+    done.accept(plan);
   }
 
   private void stayAside() {
@@ -133,7 +160,7 @@ final class Fencing {
           if (partition.state.fence.yieldsTo(fence)) {
             partition.adopt(fence);
           }
-          done.accept(
+          succeed(
               new Fenced(
                   others.stream().filter(partition.sources()::contains).toList(),
                   fence.rank(),
@@ -141,13 +168,14 @@ final class Fencing {
         });
   }
 
+  /** An answer that names another process under our id counts as none (R10). */
   private void greet(List<Integer> nodes, Consumer<Map<Integer, Standing>> then) {
     Map<Integer, Standing> answered = new TreeMap<>();
     Countdown all =
         new Countdown(
             nodes.size(),
             () -> {
-              if (wanted.getAsBoolean()) {
+              if (wanted.getAsBoolean() && partition.incarnation.leads()) {
                 then.accept(answered);
               } else {
                 done.accept(new Waiting(Stage.WAITING_FOR_PEERS, nodes));
@@ -158,7 +186,7 @@ final class Fencing {
           node,
           new Body.Hello(),
           answer -> {
-            if (answer != null) {
+            if (answer != null && partition.incarnation.isNamedBy(answer.standing())) {
               answered.put(node, answer.standing());
             }
             all.tick();

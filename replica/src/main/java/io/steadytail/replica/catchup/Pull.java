@@ -12,7 +12,6 @@ import io.steadytail.replica.partition.MissingKeys;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
-import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayDeque;
@@ -330,7 +329,7 @@ final class Pull {
           }
           Position next = page.listing().next();
           if (listOnly == null && !rescanning && salvageable == null && !skipped) {
-            partition.state.cursors.put(source, new Cursor(next, page.standing().fence().rank()));
+            partition.state.advanceCursor(source, next, page.standing());
           }
           if (page.listing().last()) {
             if (listOnly == null) {

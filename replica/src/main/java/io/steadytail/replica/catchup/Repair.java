@@ -133,7 +133,9 @@ public final class Repair {
     Peer peer = partition.peer(source);
     if (peer != null && !partition.missedPurge(shown)) {
       lastPulled.put(source, shown);
-      peer.sawHead(partition.state.cursorInto(source).position());
+      if (!shown.bad()) {
+        peer.sawHead(partition.state.cursorInto(source).position());
+      }
     }
   }
 

@@ -44,6 +44,7 @@ public final class Partition {
   public final PartitionState state;
   public final ShardContext shard;
   public final AgreedTime time = new AgreedTime(this);
+  public final OwnIncarnation incarnation = new OwnIncarnation(this);
 
   /** What it is known to lack, while it votes but is not whole. */
   public final MissingKeys missing;
@@ -343,7 +344,9 @@ public final class Partition {
         whole,
         knowsEveryVersion,
         state.escrow,
-        state.cursorInto(to));
+        state.cursorInto(to),
+        state.incarnations,
+        incarnation.presenceFor(to));
   }
 
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */
@@ -369,6 +372,7 @@ public final class Partition {
                     !closed
                             && answer instanceof Exchange exchange
                             && !contradicts(exchange.standing().placement())
+                            && !state.incarnations.supersede(node, exchange.standing())
                         ? exchange
                         : null);
               });

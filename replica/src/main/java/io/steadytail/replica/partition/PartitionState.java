@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.core.Invariant;
+import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.PeerFields;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
@@ -38,6 +40,7 @@ public final class PartitionState {
   public boolean bad;
   public boolean sealed;
   public @Nullable Escrow escrow;
+  public Incarnations incarnations = Incarnations.NONE;
 
   /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
   public long caughtUpRank;
@@ -69,6 +72,17 @@ public final class PartitionState {
 
   public Cursor cursorInto(int peer) {
     return cursors.getOrDefault(peer, Cursor.START);
+  }
+
+  /**
+   * Notes that all of a peer's history up to a position is durable here. A known-bad disk that has
+   * not fenced has acknowledged nothing, and the real one may yet come back. That has never reached
+   * the position, so it would be taken for an old copy.
+   */
+  public void advanceCursor(int peer, Position position, Standing shown) {
+    if (!shown.bad() || shown.presence().fenced()) {
+      cursors.put(peer, new Cursor(position, shown.fence().rank()));
+    }
   }
 
   /** Ends the seal: once the term opens, writes may be acknowledged without this replica. */
@@ -146,6 +160,7 @@ public final class PartitionState {
     PeerFields.writeEscrow(out.writeInt(since).writeBoolean(pledged), escrow);
     PeerFields.writeWatermarks(out, watermarks);
     PeerFields.writeStranded(out, stranded);
+    PeerFields.writeIncarnations(out, incarnations);
     return ByteBufUtil.getBytes(out);
   }
 
@@ -170,6 +185,7 @@ public final class PartitionState {
     state.escrow = in.isReadable() ? PeerFields.readEscrow(in) : null;
     state.watermarks = format > 3 ? PeerFields.readWatermarks(in) : Watermarks.ABOVE_TIMED_COUNTERS;
     state.stranded = format > 3 ? PeerFields.readStranded(in) : Stranded.NONE;
+    state.incarnations = format > 3 ? PeerFields.readIncarnations(in) : Incarnations.NONE;
     return state;
   }
 }

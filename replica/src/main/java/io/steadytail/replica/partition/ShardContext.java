@@ -6,11 +6,17 @@ import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
+import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Peers;
 
-/** What all the partitions of one shard share. */
+/**
+ * What all the partitions of one shard share.
+ *
+ * @param birth the least that this process bids for its id
+ */
 public record ShardContext(
     int self,
+    Incarnation birth,
     Loop loop,
     Store store,
     Pacer pacer,
@@ -39,6 +45,7 @@ public record ShardContext(
       ShardReplicas.MoveListener moves) {
     return new ShardContext(
         self,
+        new Incarnation(loop.wallMillis(), loop.random().nextLong()),
         loop,
         store,
         pacer,

@@ -131,6 +131,10 @@ public final class PeerCodec implements Codec {
     out.writeBoolean(standing.bad()).writeBoolean(standing.sealed()).writeBoolean(standing.whole());
     PeerFields.writeEscrow(out.writeBoolean(standing.voting()), standing.escrow());
     PeerFields.writeCursor(out, standing.cursor());
+    PeerFields.writeIncarnations(out, standing.incarnations());
+    Presence presence = standing.presence();
+    out.writeLong(presence.life()).writeBoolean(presence.fenced());
+    out.writeBoolean(presence.reachesReceiver()).writeBoolean(presence.mute());
   }
 
   private static Standing readStanding(ByteBuf in) {
@@ -145,7 +149,9 @@ public final class PeerCodec implements Codec {
         in.readBoolean(),
         in.readBoolean(),
         PeerFields.readEscrow(in),
-        PeerFields.readCursor(in));
+        PeerFields.readCursor(in),
+        PeerFields.readIncarnations(in),
+        new Presence(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean()));
   }
 
   private static void writeBody(ByteBuf out, Body body) {

@@ -3,6 +3,8 @@ package io.steadytail.replica.peer;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.net.Wire;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The fields that peer messages share with a partition's saved state. */
@@ -77,6 +79,21 @@ public final class PeerFields {
 
   public static @Nullable Escrow readEscrow(ByteBuf in) {
     return in.readBoolean() ? new Escrow(in.readInt(), in.readLong(), in.readBoolean()) : null;
+  }
+
+  public static void writeIncarnations(ByteBuf out, Incarnations incarnations) {
+    out.writeByte(incarnations.byNode().size());
+    incarnations
+        .byNode()
+        .forEach((node, bid) -> out.writeInt(node).writeLong(bid.number()).writeLong(bid.life()));
+  }
+
+  public static Incarnations readIncarnations(ByteBuf in) {
+    SortedMap<Integer, Incarnation> byNode = new TreeMap<>();
+    for (int left = in.readUnsignedByte(); left > 0; left--) {
+      byNode.put(in.readInt(), new Incarnation(in.readLong(), in.readLong()));
+    }
+    return new Incarnations(byNode);
   }
 
   static void writePosition(ByteBuf out, Position position) {

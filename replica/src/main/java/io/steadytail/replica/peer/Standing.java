@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param voting it knows every version, though it may lack values
  * @param escrow its seal, while that needs a witness
  * @param cursor into the receiver's history
+ * @param incarnations which process counts as each holder
  */
 public record Standing(
     Placement placement,
@@ -26,7 +27,9 @@ public record Standing(
     boolean whole,
     boolean voting,
     @Nullable Escrow escrow,
-    Cursor cursor) {
+    Cursor cursor,
+    Incarnations incarnations,
+    Presence presence) {
   /** By a plain seal, or by one in escrow. */
   public boolean holdsEveryWrite() {
     return sealed || (escrow != null && escrow.pulled());

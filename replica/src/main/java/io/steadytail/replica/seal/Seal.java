@@ -187,7 +187,8 @@ public final class Seal {
   }
 
   private boolean agreesToExclude(int partner, int third) {
-    if (!partition.shard.peers().isMissed(third)) {
+    boolean mute = isMute(third);
+    if (!mute && !partition.shard.peers().isMissed(third)) {
       return false;
     }
     Peer partnerLink = partition.peer(partner);
@@ -202,6 +203,9 @@ public final class Seal {
     if (thirdLink == null) {
       return partition.shard.peers().isRemoved(third);
     }
+    if (mute && thirdLink.isReachable()) {
+      return ownFitness() == Fitness.WELL && partnerLink.isWell();
+    }
     // Every member took part in opening the term, even if our own link to it is not back yet.
     long termNanos = partition.shard.now() - termSinceNanos;
     long sealAfterNanos = partition.shard.settings().sealAfter().toNanos();
@@ -214,6 +218,12 @@ public final class Seal {
           termNanos >= sealAfterNanos / 2 && thirdLink.asideNanos() >= spread(sealAfterNanos / 2);
     }
     return due && ownFitness() != Fitness.STOPPED && partnerLink.agreesIsSilent(third);
+  }
+
+  /** It answers pings, but can't call out. So it neither votes nor lets others catch up from it. */
+  private boolean isMute(int node) {
+    Standing shown = lastShown.get(node);
+    return shown != null && shown.presence().mute() && shown.fence().equals(state.fence);
   }
 
   /** Differs by partition: sealing them all at once stalls reads that have no third to go to. */

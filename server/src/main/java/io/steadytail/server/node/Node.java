@@ -305,5 +305,10 @@ public final class Node {
     public void ready(int partition, int epoch) {
       copied(partition, epoch);
     }
+
+    @Override
+    public void superseded() {
+      loop.execute(() -> fail(settings.name() + " has since been started as another process"));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.wire.SeatState;
+import io.steadytail.core.Invariant;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.Store;
@@ -40,8 +41,12 @@ public final class SimNode {
 
   private final SimCluster cluster;
   private final String name;
-  private final List<SimDisk> disks;
+  private List<SimDisk> disks;
   private final List<SimLoop> loops = new ArrayList<>();
+
+  /** Those of an earlier process, which has been replaced but not killed. */
+  private final List<SimLoop> twinLoops = new ArrayList<>();
+
   private List<Map.Entry<Integer, Placement>> heldAtStop = List.of();
   private @Nullable Node node;
   private boolean started;
@@ -54,10 +59,7 @@ public final class SimNode {
   SimNode(SimCluster cluster, String name, int shards) {
     this.cluster = cluster;
     this.name = name;
-    disks =
-        Stream.generate(() -> new SimDisk(cluster.world().random().nextLong()))
-            .limit(1 + shards)
-            .toList();
+    disks = emptyDisks(1 + shards);
     setClockErrorMillis(0);
   }
 
@@ -155,8 +157,34 @@ public final class SimNode {
     loops.forEach(SimLoop::resume);
   }
 
+  /**
+   * Freezes the process, and gives its name and its address to a machine with empty disks, which is
+   * yet to be started. The process keeps its own disks, and its connections.
+   */
+  public void freezeAsTwin() {
+    Invariant.check(isRunning() && !hasTwin(), "one running process becomes the twin");
+    pause();
+    twinLoops.addAll(loops);
+    forgetProcess();
+    disks = emptyDisks(disks.size());
+  }
+
+  public void thawTwin() {
+    twinLoops.forEach(SimLoop::resume);
+  }
+
+  public void killTwin() {
+    twinLoops.forEach(SimLoop::kill);
+    twinLoops.clear();
+  }
+
+  public boolean hasTwin() {
+    return !twinLoops.isEmpty();
+  }
+
   public void setClockErrorMillis(long errorMillis) {
     clockErrorMillis = errorMillis;
+    twinLoops.forEach(loop -> loop.setClockErrorMillis(errorMillis));
     loops.forEach(loop -> loop.setClockErrorMillis(errorMillis));
     cluster.clocks.jumped(name, cluster.world().nowNanos(), errorMillis);
   }
@@ -316,7 +344,19 @@ public final class SimNode {
     return name;
   }
 
+  private List<SimDisk> emptyDisks(int count) {
+    return Stream.generate(() -> new SimDisk(cluster.world().random().nextLong()))
+        .limit(count)
+        .toList();
+  }
+
   private void halt() {
+    loops.forEach(SimLoop::kill);
+    forgetProcess();
+    disks.forEach(SimDisk::killProcess);
+  }
+
+  private void forgetProcess() {
     tally();
     if (started) {
       heldAtStop = placements().toList();
@@ -324,9 +364,7 @@ public final class SimNode {
     node = null;
     started = false;
     stopping = false;
-    loops.forEach(SimLoop::kill);
     loops.clear();
-    disks.forEach(SimDisk::killProcess);
   }
 
   private IntStream shards() {
@@ -354,13 +392,21 @@ public final class SimNode {
 
   /** Starts a node again when it gives up, as a service manager would. */
   private final class Supervisor implements NodeListener {
+    private final SimLoop control = loops.getFirst();
+
     @Override
     public void started() {
-      started = true;
+      started |= !twinLoops.contains(control);
     }
 
     @Override
     public void failed(String reason) {
+      if (twinLoops.contains(control)) {
+        cluster.history().note(name + "'s twin stops itself: " + reason);
+        cluster.coverage().count("node: replaced, and stopped itself");
+        killTwin();
+        return;
+      }
       cluster.history().note(name + " stops itself: " + reason);
       crash();
       // The map may forget the removal, but the node won't.

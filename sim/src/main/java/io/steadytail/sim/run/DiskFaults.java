@@ -44,6 +44,9 @@ final class DiskFaults {
     } else if (losses.policy() == Policy.ONE_AT_A_TIME) {
       chaos.offerBlow(faults::wipe);
       if (chaos.dice.oneIn(4)) {
+        chaos.includeBlow(faults::replaceFrozen);
+      }
+      if (chaos.dice.oneIn(4)) {
         chaos.include(faults::loseTheOnlyCopy);
       }
       // Backups would carry damage past the wipe that the budget takes to have ended it.
@@ -138,6 +141,28 @@ final class DiskFaults {
       }
       chaos.undoLater(node::start);
     }
+  }
+
+  /** A node that only seemed dead gets an empty successor. Then two processes have one id. */
+  private void replaceFrozen(SimNode node) {
+    if (!node.isWhole()
+        || node.isStopping()
+        || node.hasTwin()
+        || !losses.tryLose(node)
+        || !losses.tryLoseFolder(node, node.disks().getFirst())) {
+      return;
+    }
+    chaos.note("frozen node replaced", node);
+    node.freezeAsTwin();
+    for (SimNode peer : chaos.cluster.members()) {
+      if (peer != node && !dice.oneIn(8)) {
+        chaos.cluster.network().reset(node.name(), peer.name());
+      }
+    }
+    node.start();
+    Duration frozen = dice.millis(5, 1000);
+    chaos.after(frozen, node::thawTwin);
+    chaos.undoAfter(frozen.plus(dice.millis(200, 2000)), node::killTwin);
   }
 
   /** The control folder stays, since some node must remember the cluster. */

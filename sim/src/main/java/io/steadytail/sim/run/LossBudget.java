@@ -46,6 +46,10 @@ final class LossBudget {
 
   /** Whether the node may lose data now. If so, it is taken to do so. */
   boolean tryLose(SimNode node) {
+    // A replaced process is an old copy for as long as it runs.
+    if (cluster.members().stream().anyMatch(other -> other != node && other.hasTwin())) {
+      return false;
+    }
     if (node != loser) {
       if (policy == Policy.ONE_AT_A_TIME && loser != null && !hasRecovered(loser)) {
         return false;

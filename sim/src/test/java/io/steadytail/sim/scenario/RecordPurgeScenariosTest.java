@@ -227,10 +227,11 @@ class RecordPurgeScenariosTest extends RoundScene {
     assertThat(entryOn(a, KEY).version()).isGreaterThan(tombstone);
   }
 
-  /** Puts the node's state in format 2, while it runs alone and so saves none itself. */
+  /** Puts the node's state in format 2, while it runs alone and so saves only its bid. */
   private void saveAsBeforeFloorsSettled(SimNode node) {
     node.start();
     await(node::hasStarted);
+    pass(100);
     Replication replication = node.storeOf(0).replication();
     byte[] saved = replication.recoveredStates().get(0);
     long settled = PartitionState.decode(saved).eras.settled();

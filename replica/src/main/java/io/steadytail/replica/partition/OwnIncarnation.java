@@ -1,0 +1,92 @@
+package io.steadytail.replica.partition;
+
+import io.steadytail.core.Invariant;
+import io.steadytail.replica.peer.Incarnation;
+import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.Presence;
+import io.steadytail.replica.peer.Standing;
+
+/**
+ * This process's right to act as its node in one partition (R10).
+ *
+ * <p>A fence voids the votes of a dead process (R5). One that was only frozen or cut off would
+ * follow the fence, and vote beside its successor. So a process first outbids every earlier one,
+ * and chooses its fence from answers that name it. Whoever shows that fence, or a later one, then
+ * shows the bid too, and the earlier process ends before it can follow.
+ */
+public final class OwnIncarnation {
+  private static final int NEVER = -1;
+
+  private final Partition partition;
+  private int fencedAttempt = NEVER;
+
+  /** From its first fence on, a higher bid is a successor's and not a predecessor's. */
+  private boolean established;
+
+  OwnIncarnation(Partition partition) {
+    this.partition = partition;
+  }
+
+  /** Outbids every process that this replica knows to have had its id. */
+  public void bid() {
+    if (leads()) {
+      return;
+    }
+    PartitionState state = partition.state;
+    Incarnation last = state.incarnations.of(self());
+    // The time only helps an empty disk to outbid predecessors of which it has not heard.
+    long number = Math.max(partition.shard.birth().number(), last == null ? 0 : last.number() + 1);
+    state.incarnations = state.incarnations.with(self(), new Incarnation(number, life()));
+    partition.save();
+  }
+
+  /** Whether it has bid, and knows of no higher bid. */
+  public boolean leads() {
+    return partition.state.incarnations.name(self(), life());
+  }
+
+  public boolean isNamedBy(Standing peer) {
+    return peer.incarnations().name(self(), life());
+  }
+
+  /** Call it before a fence is chosen, from answers that all name this process. */
+  public void establish() {
+    Invariant.check(leads(), "only the highest bidder fences");
+    established = true;
+  }
+
+  public boolean isEstablished() {
+    return established;
+  }
+
+  public void noteFenced() {
+    fencedAttempt = partition.attempt();
+  }
+
+  public boolean isSupersededBy(Standing peer) {
+    Incarnation own = partition.state.incarnations.of(self());
+    return established && own != null && peer.incarnations().outrank(self(), own);
+  }
+
+  Presence presenceFor(int receiver) {
+    boolean fenced = fencedAttempt == partition.attempt();
+    return new Presence(
+        life(),
+        fenced,
+        partition.reaches(receiver),
+        !fenced && partition.sources().stream().anyMatch(this::isLongSilent));
+  }
+
+  private boolean isLongSilent(int node) {
+    Peer peer = partition.peer(node);
+    return peer != null && peer.silentNanos() >= partition.shard.settings().sealAfter().toNanos();
+  }
+
+  private int self() {
+    return partition.shard.self();
+  }
+
+  private long life() {
+    return partition.shard.birth().life();
+  }
+}

@@ -1,0 +1,61 @@
+package io.steadytail.replica.peer;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The highest incarnation that a replica has seen of each of its partition's holders (R10). */
+public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
+  public static final Incarnations NONE = new Incarnations(Collections.emptySortedMap());
+
+  public @Nullable Incarnation of(int node) {
+    return byNode.get(node);
+  }
+
+  public boolean name(int node, long life) {
+    Incarnation known = of(node);
+    return known != null && known.life() == life;
+  }
+
+  /**
+   * Whether the sender has bid, and lost. A process that has yet to bid has never voted, so its
+   * word is that of a disk, as after any start.
+   */
+  public boolean supersede(int sender, Standing shown) {
+    Incarnation bid = shown.incarnations().of(sender);
+    return bid != null && bid.life() == shown.presence().life() && outrank(sender, bid);
+  }
+
+  /** Returns these very ones if the bid is not the highest. */
+  public Incarnations with(int node, Incarnation bid) {
+    Incarnation known = of(node);
+    if (known != null && !bid.outranks(known)) {
+      return this;
+    }
+    SortedMap<Integer, Incarnation> next = new TreeMap<>(byNode);
+    next.put(node, bid);
+    return new Incarnations(next);
+  }
+
+  public Incarnations inheriting(Incarnations others, List<Integer> holders) {
+    Incarnations merged = this;
+    for (Map.Entry<Integer, Incarnation> bid : others.byNode.entrySet()) {
+      if (holders.contains(bid.getKey())) {
+        merged = merged.with(bid.getKey(), bid.getValue());
+      }
+    }
+    return merged;
+  }
+
+  public Incarnations only(List<Integer> holders) {
+    return NONE.inheriting(this, holders);
+  }
+
+  public boolean outrank(int node, Incarnation bid) {
+    Incarnation known = of(node);
+    return known != null && known.outranks(bid);
+  }
+}
