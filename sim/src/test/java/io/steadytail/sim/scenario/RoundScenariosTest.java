@@ -314,6 +314,8 @@ class RoundScenariosTest extends RoundScene {
     bytes += append(a).bytes();
     wipe(b);
     awaitWhole(b);
+    // A purge now ends two short eras, and a write that spans them is too old (R7).
+    pass(500);
 
     assertThat(foundBy(append(b))).isEqualTo(bytes);
   }
