@@ -171,7 +171,7 @@ class WrongClusterTest {
     }
     List<Endpoint> seeds = others.stream().map(Machine::control).toList();
     others.forEach(machine -> machine.start(seeds, List.of()));
-    init("other-init", seeds);
+    var _ = init("other-init", seeds);
     centre.world.await(() -> others.stream().allMatch(machine -> machine.started));
     centre.runFor(5);
     return others;
