@@ -25,7 +25,7 @@ final class Admission {
   static final int SMALL_BYTES = 64 << 10;
 
   /** Every connection may hold this much of each kind, which spares most turns the books. */
-  private static final int UNCOUNTED_BYTES = 4 << 10;
+  static final int UNCOUNTED_BYTES = 4 << 10;
 
   /** 4,096 small keys: tens of milliseconds of a busy loop. */
   private static final long WORK_BYTES = 16 << 20;
@@ -99,6 +99,7 @@ final class Admission {
     private final BufferBudget.Account buffered;
     private BufferBudget.Account queued = input.open(this::shed);
     private long heldBytes;
+    private boolean awaitsClient;
     private boolean tookCommand;
     private boolean closed;
 
@@ -285,6 +286,14 @@ final class Admission {
       queued.progressed();
     }
 
+    /** Says whether it is up to the client to free its memory. No other is to blame for it. */
+    void setAwaitsClient(boolean awaits) {
+      if (awaits && !awaitsClient) {
+        buffered.progressed();
+      }
+      awaitsClient = awaits;
+    }
+
     /** Says what it holds now: a large command that has yet to start, and all that came before. */
     void hold(long commandBytes, long earlierBytes) {
       if (overdrawn == this && earlierBytes == 0 && (commandBytes == 0 || tookCommand)) {
@@ -320,7 +329,7 @@ final class Admission {
       long more = (closed ? 0 : totalBytes) - heldBytes;
       heldBytes += more;
       memory.hold(more);
-      buffered.hold(counted(heldBytes), line != null);
+      buffered.hold(counted(heldBytes), !awaitsClient);
     }
 
     private static long counted(long bytes) {

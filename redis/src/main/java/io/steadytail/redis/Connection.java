@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
@@ -120,7 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void shedInput() {
     if (refusal == null) {
-      refusal = isStuck() ? UNREAD : OVERLOADED;
+      refusal = waitsForReader() ? UNREAD : OVERLOADED;
     }
     refuseInput(refusal);
     wake();
@@ -162,7 +161,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       if (refusal != null) {
         refuseInput(refusal);
       } else {
-        ticket.queue(intake.queuedBytes(), !isStuck());
+        ticket.queue(intake.queuedBytes(), !waitsForReader());
         if (intake.queuedBytes() >= Admission.SMALL_BYTES && ticket.othersWaitForMemory()) {
           channel.config().setAutoRead(false); // It may have to wait too, and should hold little.
         }
@@ -251,9 +250,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     int bytes = replies.capacity();
     unsentBytes += bytes;
-    ChannelPromise sent =
-        bytes > Admission.SMALL_BYTES ? stalls.watchedWrite(channel) : channel.newPromise();
-    channel.write(replies, sent).addListener(write -> onSent(bytes, write.isSuccess()));
+    stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
     return true;
   }
 
@@ -290,9 +287,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } else if (!intake.hasRequests()) {
       refusal = null;
     }
+    ticket.setAwaitsClient(awaitsClient() || pipeline.isOverfull());
     ticket.hold(intake.grantedBytes(), pipeline.heldBytes() + unsentBytes);
     if (refusal == null && !closed) {
-      ticket.queue(intake.queuedBytes(), !isStuck());
+      ticket.queue(intake.queuedBytes(), !waitsForReader());
     }
     if (closed) {
       return;
@@ -307,7 +305,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } else if (stuck == null && unsentBytes > 0) {
       stuck = loop.schedule(deaf ? MAX_STUCK_NANOS : DEAF_NANOS, this::onStuck);
     }
-    stalls.watch(unsentBytes > 0 || (intake.grantedBytes() > 0 && !intake.hasRequests()));
+    stalls.watch(awaitsClient());
   }
 
   private boolean refusesBatch() {
@@ -358,10 +356,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** While it waits for a turn it reads ahead, so that what has waited too long is at hand. */
   private boolean wantsInput() {
-    if (!intake.hasRequests() || (deaf && isStuck() && !session.isAnonymous())) {
+    if (!intake.hasRequests() || (deaf && waitsForReader() && !session.isAnonymous())) {
       return true;
     }
     return !ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES;
+  }
+
+  /** Whether it can take no command until the client reads. */
+  private boolean waitsForReader() {
+    return isStuck() || (unsentBytes > 0 && ticket.mustRepay());
+  }
+
+  private boolean awaitsClient() {
+    return unsentBytes > 0 || (intake.grantedBytes() > 0 && !intake.hasRequests());
   }
 
   private boolean isStuck() {

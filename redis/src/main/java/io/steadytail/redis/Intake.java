@@ -72,7 +72,7 @@ final class Intake {
         next = parse();
       }
       if (next != null) {
-        if (next.needsReplicas() && !findRoom(next)) {
+        if (!needsNoRoom(next) && !findRoom(next)) {
           return;
         }
         ticket.tookCommand();
@@ -96,7 +96,9 @@ final class Intake {
       }
       Call call = next == null ? parse() : next;
       if (call != null) {
-        enter(call.isAnswered() ? call : Call.answered(call.worded(refusal)));
+        // Building a large reply takes time, even if it is dropped.
+        until += call.isAnswered() && !needsNoRoom(call) ? call.heldBytes() : 0;
+        enter(call.isAnswered() && needsNoRoom(call) ? call : Call.answered(call.worded(refusal)));
       } else {
         skipIfLong(error);
       }
@@ -128,10 +130,14 @@ final class Intake {
     return true;
   }
 
+  private static boolean needsNoRoom(Call call) {
+    return !call.needsReplicas() && call.heldBytes() <= Admission.UNCOUNTED_BYTES;
+  }
+
   private boolean findRoom(Call call) {
     long more = pipeline.bytesFor(call) - grantedBytes;
     boolean granted = grantedBytes > 0 && more <= Admission.SMALL_BYTES;
-    return ticket.mayWork(call.writes(), pipeline.isEmpty())
+    return (!call.needsReplicas() || ticket.mayWork(call.writes(), pipeline.isEmpty()))
         && (granted || ticket.takeOrQueue(more));
   }
 

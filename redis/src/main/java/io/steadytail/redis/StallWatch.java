@@ -1,9 +1,8 @@
 package io.steadytail.redis;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelProgressiveFuture;
-import io.netty.channel.ChannelProgressiveFutureListener;
-import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelFuture;
 import io.steadytail.core.Loop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,23 +32,18 @@ final class StallWatch {
     }
   }
 
-  /** A large reply on a slow network is not a stall. */
-  ChannelPromise watchedWrite(Channel channel) {
-    return channel
-        .newProgressivePromise()
-        .addListener(
-            new ChannelProgressiveFutureListener() {
-              private long before;
-
-              @Override
-              public void operationProgressed(ChannelProgressiveFuture write, long sent, long all) {
-                moved(sent - before);
-                before = sent;
-              }
-
-              @Override
-              public void operationComplete(ChannelProgressiveFuture write) {}
-            });
+  /**
+   * A large reply on a slow network is not a stall. It is written in parts, since TLS tells of a
+   * write only once all of it has left.
+   */
+  ChannelFuture write(Channel channel, ByteBuf reply) {
+    while (reply.readableBytes() > MIN_MOVED_BYTES) {
+      var _ =
+          channel
+              .write(reply.readRetainedSlice(MIN_MOVED_BYTES))
+              .addListener(_ -> moved(MIN_MOVED_BYTES));
+    }
+    return channel.write(reply);
   }
 
   /** Says whether it is the client that the connection is waiting for. */

@@ -50,11 +50,17 @@ class ConditionalTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"SET b 1", "GET {a}b", "DEL a b", "CLIENT SETNAME x", "SET a 2 EX 0", "WATCH a"})
+      strings = {"SET b 1", "GET {a}b", "DEL a b", "CLIENT SETNAME x", "SET b 2 EX 0", "WATCH a"})
   void nothingIsAppliedOfATransactionThatCannotBeAtomic(String command) throws IOException {
     assertThat(firstWords("MULTI", "SET a 1", command, "SET a 3", "EXEC", "CLIENT GETNAME"))
         .containsExactly("+OK", "+QUEUED", "-ERR", "+QUEUED", "-EXECABORT", "$-1");
     assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void aCommandWithABadArgumentFailsByItself() throws IOException {
+    assertThat(client.pipeline("MULTI", "SET a 1", "SET a 2 EX 0", "INCR a", "EXEC").getLast())
+        .isEqualTo("[+OK, -ERR invalid expire time in 'set' command, :2]");
   }
 
   @Test

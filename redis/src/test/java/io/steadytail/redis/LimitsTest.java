@@ -1,5 +1,7 @@
 package io.steadytail.redis;
 
+import static io.steadytail.testkit.process.Shell.eventually;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Limits;
@@ -12,9 +14,11 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LimitsTest {
   private static final String LARGEST = "v".repeat(Limits.MAX_VALUE_BYTES);
@@ -181,6 +185,84 @@ class LimitsTest {
   void twoHundredUploadsWaitWithinTheLimit() throws Exception {
     String value = "v".repeat(1 << 20);
     atOnce(200, each -> assertThat(each.call("SET", "k", value)).isEqualTo("+OK"));
+  }
+
+  @Test
+  void onlyTheLastOfAScansPatternsIsLookedAt() throws IOException {
+    client.pipeline("SET a 1", "SET b 1");
+    assertThat(client.call("SCAN", "0", "MATCH", "?".repeat(1025), "MATCH", "b"))
+        .isEqualTo("[0, [b]]");
+  }
+
+  @Test
+  void transactionsThatShowALargeValueOftenWaitForRoom() throws Exception {
+    client.call("SET", "k", LARGEST);
+    atOnce(
+        12,
+        each -> {
+          each.send("MULTI\r\n" + "GET k\r\n".repeat(8) + "EXEC\r\n");
+          String reply = each.replies(10).getLast();
+          assertThat(reply.length() > 8 * LARGEST.length() || reply.contains("not applied"))
+              .isTrue();
+        });
+  }
+
+  @Test
+  void valuesThatAreTakenHaveRoomBeforeTheyAreDeleted() throws Exception {
+    byte[] value = new byte[Limits.MAX_CHANGED_VALUE_BYTES];
+    var clients = new AtomicInteger();
+    server.onLoop(() -> server.store.hold(true));
+    server.loop.execute(() -> server.loop.schedule(500_000_000, () -> server.store.hold(false)));
+    atOnce(
+        6,
+        each -> {
+          int number = clients.incrementAndGet();
+          List<String> keys = IntStream.range(0, 32).mapToObj(i -> "slow" + number + i).toList();
+          keys.forEach(key -> server.store.values.put(key, value));
+          each.send(keys.stream().map(key -> "GETDEL " + key + "\r\n").collect(joining()));
+          for (String key : keys) {
+            boolean received = each.reply().length() == value.length;
+            assertThat(server.store.values.containsKey(key)).isEqualTo(!received);
+          }
+        });
+  }
+
+  @Test
+  void aClientThatWaitsForReplicasIsNotClosedForThoseThatDoNotRead() throws Exception {
+    client.call("SET", "k", "v");
+    server.onLoop(() -> server.store.hold(true));
+    client.send(TestServer.Client.framed("SET", "slow", "v".repeat(100_000)));
+    eventually(() -> assertThat(server.store.started).hasValue(2));
+    for (int i = 0; i < 100; i++) {
+      server.connect().send("COMMAND\r\nPING\r\n".repeat(3000));
+    }
+    eventually(() -> assertThat(server.onLoop(server.front::heldBytes)).isGreaterThan(20 << 20));
+    int most = 0;
+    for (int open = 0; open >= most; open = server.onLoop(server.front::connections)) {
+      most = open;
+      Thread.sleep(5);
+    }
+    server.onLoop(() -> server.store.hold(false));
+    assertThat(client.reply()).isEqualTo("+OK");
+  }
+
+  /** The replies ahead of the large command are more than the sockets hold, and less than 2 MiB. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aBatchIsReadOnBehindACommandThatOverdraws() throws IOException {
+    client.call("SET", "k", "v".repeat(1000));
+    var batch = server.connectWithSmallBuffers();
+    String[] pairs =
+        IntStream.range(0, 7)
+            .boxed()
+            .flatMap(i -> Stream.of("big" + i, LARGEST))
+            .toArray(String[]::new);
+    batch.send("GET k\r\n".repeat(500));
+    batch.send(
+        TestServer.Client.framed(
+            Stream.concat(Stream.of("MSET"), Stream.of(pairs)).toArray(String[]::new)));
+    batch.send(TestServer.Client.framed("SET", "later", LARGEST).repeat(4));
+    assertThat(batch.replies(505).subList(500, 505)).containsOnly("+OK");
   }
 
   private interface Script {

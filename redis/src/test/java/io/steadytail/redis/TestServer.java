@@ -3,6 +3,8 @@ package io.steadytail.redis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
@@ -30,12 +32,15 @@ import java.util.function.Supplier;
 
 /** A real port in front of {@link MemoryOperations}. It calls itself node 1. */
 final class TestServer implements AutoCloseable {
+  private static final int SMALL_BUFFER_BYTES = 64 << 10;
+
   private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
   final NettyLoop loop = new NettyLoop("redis-test", fatal::add);
   final MemoryOperations store = new MemoryOperations(loop);
   final LocalMap maps = new LocalMap();
   final RedisFront front;
   private final Listener listener;
+  private volatile boolean smallBuffers;
   private final List<Client> clients = new ArrayList<>();
 
   TestServer(Authenticator authenticator) throws IOException {
@@ -46,7 +51,7 @@ final class TestServer implements AutoCloseable {
             null,
             authenticator,
             Map.of(),
-            List.of(new Listener.Front(loop, front::install)),
+            List.of(new Listener.Front(loop, this::install)),
             fatal::add);
   }
 
@@ -73,6 +78,22 @@ final class TestServer implements AutoCloseable {
   Client connect() throws IOException {
     clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), listener.port())));
     return clients.getLast();
+  }
+
+  /** From now on, the sockets hold little of what either side has yet to read. */
+  Client connectWithSmallBuffers() throws IOException {
+    smallBuffers = true;
+    Client client = connect();
+    client.socket.setReceiveBufferSize(SMALL_BUFFER_BYTES);
+    return client;
+  }
+
+  private void install(Channel channel) {
+    if (smallBuffers) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, SMALL_BUFFER_BYTES);
+      channel.config().setOption(ChannelOption.SO_RCVBUF, SMALL_BUFFER_BYTES);
+    }
+    front.install(channel);
   }
 
   <T> T onLoop(Supplier<T> task) {

@@ -53,7 +53,7 @@ final class Arguments {
   byte[] key(int index) {
     byte[] key = words[index];
     if (key.length > Limits.MAX_KEY_BYTES) {
-      throw new Rejected("ERR key of " + key.length + " bytes is over the limit of 1 KiB");
+      throw Rejected.unlikeRedis("ERR key of " + key.length + " bytes is over the limit of 1 KiB");
     }
     return key;
   }

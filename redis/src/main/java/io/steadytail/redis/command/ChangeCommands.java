@@ -1,6 +1,9 @@
 package io.steadytail.redis.command;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.steadytail.client.Expiry;
+import io.steadytail.client.Operations.Found;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command.Add;
 import io.steadytail.protocol.change.Command.AddDecimal;
@@ -18,9 +21,12 @@ import io.steadytail.redis.pipeline.ChangeCall;
 import io.steadytail.redis.resp.Resp;
 import java.math.BigDecimal;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The commands whose effect depends on what the key holds. */
 final class ChangeCommands {
+  private static final String NOT_A_FLOAT = "ERR value is not a valid float";
+
   private ChangeCommands() {}
 
   static Call put(Arguments words, Put put) {
@@ -65,10 +71,16 @@ final class ChangeCommands {
         throw Rejected.syntax();
       }
     }
-    Expire expire =
-        amount == 0
-            ? new Expire(Life.ENDLESS, Expire.IF_EXPIRING, true)
-            : new Expire(Expiry.lifeOf(WriteCommands.expiryOf(words, unit, amount)), 0, true);
+    Expire expire;
+    try {
+      expire =
+          amount == 0
+              ? new Expire(Life.ENDLESS, Expire.IF_EXPIRING, true)
+              : new Expire(Expiry.lifeOf(WriteCommands.expiryOf(words, unit, amount)), 0, true);
+    } catch (Rejected badTime) {
+      // Redis looks for the key first.
+      return ReadCommands.look(words, false, found -> found == null ? Resp.NIL : badTime.reply());
+    }
     return call(words, new Atom(expire, ChangeCommands::oldValue));
   }
 
@@ -117,10 +129,23 @@ final class ChangeCommands {
 
   static Call addDecimal(Arguments words) {
     BigDecimal amount = Numbers.decimal(words.bytes(2));
-    if (amount == null) {
-      throw new Rejected("ERR value is not a valid float");
+    if (amount == null && isInfinite(words.bytes(2))) {
+      return ReadCommands.look(words, true, ChangeCommands::infiniteSum);
+    } else if (amount == null) {
+      throw new Rejected(NOT_A_FLOAT);
     }
     return call(words, new Atom(new AddDecimal(amount), answer -> new Resp.Bulk(newValue(answer))));
+  }
+
+  /** Redis takes infinity for a number, and objects only to the sum. */
+  private static Resp infiniteSum(@Nullable Found found) {
+    byte[] held = found == null ? null : found.value();
+    boolean isNumber = held == null || Numbers.decimal(held) != null || isInfinite(held);
+    return Resp.error(isNumber ? "ERR increment would produce NaN or Infinity" : NOT_A_FLOAT);
+  }
+
+  private static boolean isInfinite(byte[] number) {
+    return new String(number, ISO_8859_1).matches("(?i)[+-]?inf(inity)?");
   }
 
   static Call append(Arguments words) {
@@ -147,7 +172,7 @@ final class ChangeCommands {
 
   private static Call call(Arguments words, Atom atom) {
     if (atom.command().bytes() > Commands.MAX_BYTES) {
-      throw new Rejected("ERR a conditional write takes values of at most 1 MiB");
+      throw Rejected.unlikeRedis("ERR a conditional write takes values of at most 1 MiB");
     }
     return ChangeCall.of(words.key(1), atom);
   }

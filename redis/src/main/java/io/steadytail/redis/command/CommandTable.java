@@ -92,7 +92,8 @@ public final class CommandTable {
     for (String name : UNSUPPORTED_WRITES) {
       Handler refuse =
           (_, _) -> {
-            throw new Rejected("ERR " + name.toUpperCase(Locale.ROOT) + " is not supported");
+            throw Rejected.unlikeRedis(
+                "ERR " + name.toUpperCase(Locale.ROOT) + " is not supported");
           };
       add(new Command(name, -2, Keys.FIRST, WRITE, refuse));
     }

@@ -1,7 +1,10 @@
 package io.steadytail.redis.command;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Redis pattern over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and {@code \}.
@@ -10,21 +13,24 @@ import java.util.function.Predicate;
  * backtracking.
  */
 final class Glob implements Predicate<byte[]> {
-  /** For each byte, the steps that accept it. Position n means that n steps are matched. */
-  private final long[][] accepting;
+  /** The bytes that each step accepts. Position n means that n steps are matched. */
+  private final List<BitSet> steps = new ArrayList<>();
+
+  /** For each byte, the steps that accept it. Filled on use, so that compiling costs little. */
+  private final long[] @Nullable [] accepting = new long[256][];
 
   /** The positions at which a star lets any byte pass. */
   private final long[] starred;
 
-  private final int steps;
+  private final boolean matchesEmpty;
 
   Glob(byte[] pattern) {
-    accepting = new long[256][pattern.length / 64 + 1];
+    // In Redis no other run of stars does.
+    matchesEmpty = pattern.length == 0 || (pattern.length == 1 && pattern[0] == '*');
     starred = new long[pattern.length / 64 + 1];
-    int step = 0;
     for (int at = 0; at < pattern.length; at++) {
       if (pattern[at] == '*') {
-        starred[step / 64] |= 1L << step;
+        starred[steps.size() / 64] |= 1L << steps.size();
         continue;
       }
       var bytes = new BitSet(256);
@@ -34,27 +40,39 @@ final class Glob implements Predicate<byte[]> {
         case '\\' -> bytes.set(pattern[at + 1 < pattern.length ? ++at : at] & 0xff);
         default -> bytes.set(pattern[at] & 0xff);
       }
-      for (int each = bytes.nextSetBit(0); each >= 0; each = bytes.nextSetBit(each + 1)) {
-        accepting[each][step / 64] |= 1L << step;
-      }
-      step++;
+      steps.add(bytes);
     }
-    steps = step;
   }
 
   @Override
   public boolean test(byte[] text) {
+    if (text.length == 0) {
+      return matchesEmpty;
+    }
     long[] positions = new long[starred.length];
     positions[0] = 1;
     for (byte each : text) {
+      long[] accepted = stepsAccepting(each & 0xff);
       long carry = 0;
       for (int i = 0; i < positions.length; i++) {
-        long advancing = positions[i] & accepting[each & 0xff][i];
+        long advancing = positions[i] & accepted[i];
         positions[i] = (advancing << 1) | carry | (positions[i] & starred[i]);
         carry = advancing >>> 63;
       }
     }
-    return (positions[steps / 64] & (1L << steps)) != 0;
+    return (positions[steps.size() / 64] & (1L << steps.size())) != 0;
+  }
+
+  private long[] stepsAccepting(int value) {
+    long[] known = accepting[value];
+    if (known == null) {
+      known = new long[starred.length];
+      for (int step = 0; step < steps.size(); step++) {
+        known[step / 64] |= steps.get(step).get(value) ? 1L << step : 0;
+      }
+      accepting[value] = known;
+    }
+    return known;
   }
 
   /** Returns the index of the closing bracket, or the pattern's length if there is none. */

@@ -26,7 +26,8 @@ final class KnownScripts {
         words.bytes(1).length > LONGEST_BYTES ? "" : words.text(1).strip().replaceAll("\\s+", " ");
     boolean known = script.equals(INCREMENT) || script.equals(INCREMENT_IF_PRESENT);
     if (!known || words.count() != 5 || words.integer(2) != 1) {
-      throw new Rejected("ERR Steadytail runs no scripts; use a conditional write or MULTI");
+      throw Rejected.unlikeRedis(
+          "ERR Steadytail runs no scripts; use a conditional write or MULTI");
     }
     var add = new Add(words.integer(4), script.equals(INCREMENT));
     return ChangeCall.of(

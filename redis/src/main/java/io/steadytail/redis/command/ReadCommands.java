@@ -80,11 +80,11 @@ final class ReadCommands {
   static Call scan(Arguments words) {
     long cursor = cursorOf(words);
     long count = 10;
-    Predicate<byte[]> wanted = _ -> true;
+    int pattern = 0;
     boolean strings = true;
     for (int i = 2; i < words.count(); i += 2) {
       switch (i + 1 < words.count() ? words.keyword(i) : "") {
-        case "match" -> wanted = patternOf(words.bytes(i + 1));
+        case "match" -> pattern = i + 1;
         case "count" -> count = words.integer(i + 1);
         case "type" -> strings = words.keyword(i + 1).equals("string");
         default -> throw Rejected.syntax();
@@ -93,14 +93,19 @@ final class ReadCommands {
         throw Rejected.syntax();
       }
     }
+    Predicate<byte[]> wanted = pattern == 0 ? _ -> true : patternOf(words.bytes(pattern));
     return strings
         ? new ScanCall(cursor, (int) Math.min(count, MAX_SCAN_COUNT), wanted)
         : Call.answered(Resp.array(Resp.of("0"), Resp.EMPTY));
   }
 
+  /** Redis reads it with {@code strtoul}, which takes a minus sign, and an empty word for 0. */
   private static long cursorOf(Arguments words) {
+    String text = words.quoted(1);
     try {
-      return Long.parseUnsignedLong(words.quoted(1));
+      return text.matches("-\\d+")
+          ? -Long.parseUnsignedLong(text.substring(1))
+          : Long.parseUnsignedLong(text.isEmpty() ? "0" : text);
     } catch (NumberFormatException _) {
       throw new Rejected("ERR invalid cursor");
     }
@@ -123,14 +128,13 @@ final class ReadCommands {
                 : Resp.of(Long.divideUnsigned(millis.applyAsLong(found) + unit / 2, unit)));
   }
 
+  /** A read of the first key alone, whatever words follow it. */
+  static Call look(Arguments words, boolean withValue, Function<@Nullable Found, Resp> format) {
+    return new ReadCall(new byte[][] {words.key(1)}, withValue, found -> format.apply(found[0]));
+  }
+
   private static Call describe(Arguments words, Resp absent, Function<Found, Resp> present) {
-    return new ReadCall(
-        words.keys(),
-        false,
-        found -> {
-          Found only = found[0];
-          return only == null ? absent : present.apply(only);
-        });
+    return look(words, false, only -> only == null ? absent : present.apply(only));
   }
 
   private static Resp valuesOf(@Nullable Found[] found) {

@@ -99,6 +99,11 @@ public final class Session {
       ended |= HTTP_WORDS.contains(keyword);
       throw words.unknownCommand();
     } else if (!command.accepts(words.count())) {
+      if (keyword.equals("exec")) {
+        transaction = null;
+        throw new Rejected(
+            "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
+      }
       throw Rejected.wrongCount(keyword);
     }
     Rights needed = command.needs();
@@ -107,11 +112,7 @@ public final class Session {
     }
     Transaction open = transaction;
     if (open != null && !HEARD_IN_TRANSACTION.contains(keyword)) {
-      // Planning a command with no key may already change the session.
-      if (command.keys() == Command.Keys.NONE) {
-        throw Transaction.notOnOneKey();
-      }
-      return Call.answered(open.queue(command.handler().plan(this, words)));
+      return Call.answered(open.queue(command, this, words));
     }
     return command.handler().plan(this, words).named(command.name());
   }

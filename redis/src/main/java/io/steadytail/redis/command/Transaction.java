@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commands between {@code MULTI} and {@code EXEC}. They become one conditional write, so they
- * must all name one key. Once any is rejected, none is applied.
+ * must all name one key. Once any is rejected, none is applied. As in Redis, one with a bad
+ * argument is not rejected, but fails by itself.
  */
 final class Transaction {
   static final Resp DISCARDED =
@@ -32,12 +33,28 @@ final class Transaction {
   private int heldBytes;
   private @Nullable Resp abortedBy;
 
-  static Rejected notOnOneKey() {
-    return new Rejected("ERR a transaction's commands must each name one key, and all the same");
+  private static Rejected notOnOneKey() {
+    return Rejected.unlikeRedis(
+        "ERR a transaction's commands must each name one key, and all the same");
+  }
+
+  Resp queue(Command command, Session session, Arguments words) {
+    // Planning a command with no key may already change the session.
+    if (command.keys() == Command.Keys.NONE) {
+      throw notOnOneKey();
+    }
+    try {
+      return queue(command.handler().plan(session, words));
+    } catch (Rejected rejected) {
+      if (!rejected.isAsInRedis() || command.keys() == Command.Keys.OF_SCRIPT) {
+        throw rejected;
+      }
+      return queue(ReadCommands.look(words, false, _ -> rejected.reply()));
+    }
   }
 
   /** Takes a call that has not started, and never will. */
-  Resp queue(Call call) {
+  private Resp queue(Call call) {
     Atom atom = call.asAtom();
     if (atom == null || (key != null && !Arrays.equals(key, call.firstKey()))) {
       throw notOnOneKey();
@@ -48,7 +65,7 @@ final class Transaction {
       valuesShown += atom.showsValue() ? 1 : 0;
       heldBytes += call.heldBytes();
       if (weight > Commands.MAX_WEIGHT || valuesShown > MAX_VALUES_SHOWN || heldBytes > MAX_BYTES) {
-        throw new Rejected(
+        throw Rejected.unlikeRedis(
             "ERR a transaction takes at most 2 MiB and 1,024 commands, of which 8 return a value"
                 + " and an APPEND counts as 32");
       }

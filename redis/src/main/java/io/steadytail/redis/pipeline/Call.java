@@ -138,8 +138,8 @@ public abstract sealed class Call
     return false;
   }
 
-  /** How many values it will bring into memory. */
-  int valuesToCome() {
+  /** The room to keep for the values that it will bring into memory. */
+  int bytesToCome(Pipeline pipeline) {
     return 0;
   }
 

@@ -2,6 +2,7 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * its key that arrive before it starts, so that a pipeline of increments costs one round.
  */
 public final class ChangeCall extends Call {
-  /** A value can't be dropped and read again once its key has changed, so few come at once. */
-  private static final int WEIGHT_OF_A_VALUE = 16;
-
   private static final int MAX_RIDING_BYTES = 64 << 10;
 
   private final List<Atom> atoms;
@@ -40,7 +38,7 @@ public final class ChangeCall extends Call {
     super(new byte[][] {key}, true);
     this.atoms = atoms;
     this.join = join;
-    values = (int) atoms.stream().filter(Atom::showsValue).count();
+    values = valuesShownBy(atoms);
     commands = new ArrayList<>(commandsOf(atoms));
     commandWeight = Commands.weight(commands);
     commandBytes = Commands.bytes(commands);
@@ -65,6 +63,7 @@ public final class ChangeCall extends Call {
             Commands.readValue(commands),
             found -> join.apply(replies(atoms, look(commands, found[0]))));
     read.showsExpiry = true;
+    read.copies = valuesShownBy(atoms);
     return read;
   }
 
@@ -81,14 +80,10 @@ public final class ChangeCall extends Call {
     return atoms.getFirst();
   }
 
+  /** A value can't be dropped and read again once its key has changed, so the largest must fit. */
   @Override
-  int valuesToCome() {
-    return values;
-  }
-
-  @Override
-  int weight() {
-    return Math.max(1, values * WEIGHT_OF_A_VALUE);
+  int bytesToCome(Pipeline pipeline) {
+    return values * Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
   @Override
@@ -136,9 +131,7 @@ public final class ChangeCall extends Call {
 
   private Resp replyTo(Pipeline pipeline, List<Answer> answers) {
     Resp answer = join.apply(replies(atoms, answers));
-    if (values > 0 && !pipeline.hold(this, answer.maxBytes())) {
-      pipeline.count(this, answer.maxBytes());
-    }
+    pipeline.settle(this, values > 0 ? answer.maxBytes() : 0);
     return answer;
   }
 
@@ -146,6 +139,10 @@ public final class ChangeCall extends Call {
     return IntStream.range(0, atoms.size())
         .mapToObj(i -> atoms.get(i).reply(answers.get(i)))
         .toList();
+  }
+
+  private static int valuesShownBy(List<Atom> atoms) {
+    return (int) atoms.stream().filter(Atom::showsValue).count();
   }
 
   private static List<Command> commandsOf(List<Atom> atoms) {

@@ -102,6 +102,11 @@ public final class Pipeline {
     return window.peekLast() instanceof Call.Deferred last && last.reply == null;
   }
 
+  /** Whether answers that need no room, during a refusal, have piled up beyond the window. */
+  public boolean isOverfull() {
+    return window.size() > MAX_KEYS;
+  }
+
   public boolean isEmpty() {
     return window.isEmpty();
   }
@@ -112,14 +117,11 @@ public final class Pipeline {
 
   /** The memory that a call will hold once it is added, with the values that it can expect. */
   public int bytesFor(Call call) {
-    return call.heldBytes + expectedBytes(call);
+    return call.heldBytes + call.bytesToCome(this);
   }
 
-  private int expectedBytes(Call call) {
-    int values = call.valuesToCome();
-    return values == 0
-        ? 0
-        : Math.min(values, keysAtOnce()) * Math.clamp(recentValueBytes, 1024, MOST_WORK_BYTES);
+  int likelyBytesOf(int values) {
+    return Math.min(values, keysAtOnce()) * Math.clamp(recentValueBytes, 1024, MOST_WORK_BYTES);
   }
 
   public void add(Call call) {
@@ -141,7 +143,7 @@ public final class Pipeline {
     window.add(call);
     keys += call.weight();
     aloneCalls += call.alone ? 1 : 0;
-    call.reservedBytes = expectedBytes(call);
+    call.reservedBytes = call.bytesToCome(this);
     call.heldBytes += call.reservedBytes;
     heldBytes += call.heldBytes;
     if (!call.waitsForHead && order.enter(call)) {
@@ -349,8 +351,9 @@ public final class Pipeline {
     heldBytes += moreBytes;
   }
 
-  void release(Call call, int bytes) {
-    count(call, -bytes - call.reservedBytes);
+  /** Gives back the room that was kept for a call, and counts so many bytes more instead. */
+  void settle(Call call, int moreBytes) {
+    count(call, moreBytes - call.reservedBytes);
     call.reservedBytes = 0;
   }
 

@@ -24,6 +24,9 @@ public final class ReadCall extends KeyByKey {
   /** Whether the reply may depend on the key's expiry as well as on its value. */
   boolean showsExpiry;
 
+  /** How often the reply may hold each value. */
+  int copies = 1;
+
   private int valueBytes;
   private long crowdedOutBytes;
   private @Nullable Resp error;
@@ -37,8 +40,8 @@ public final class ReadCall extends KeyByKey {
   }
 
   @Override
-  int valuesToCome() {
-    return withValues ? keys.length : 0;
+  int bytesToCome(Pipeline pipeline) {
+    return withValues ? pipeline.likelyBytesOf(keys.length) : 0;
   }
 
   @Override
@@ -85,7 +88,7 @@ public final class ReadCall extends KeyByKey {
   }
 
   private boolean keep(Pipeline pipeline, int index, Found result) {
-    int bytes = withValues ? result.valueBytes() : 0;
+    int bytes = withValues ? copies * result.valueBytes() : 0;
     if (valueBytes + bytes > MAX_REPLY_BYTES) {
       error = Resp.error("ERR reply is over the limit of 32 MiB; ask for fewer keys at once");
       return false;
@@ -106,7 +109,7 @@ public final class ReadCall extends KeyByKey {
     }
     // Keys that it did not get to need room too. Doubling keeps the attempts few.
     long wanted = (valueBytes + crowdedOutBytes) * (keys.length == 1 ? 1 : 2);
-    pipeline.release(this, valueBytes);
+    pipeline.settle(this, -valueBytes);
     Arrays.fill(found, null);
     valueBytes = 0;
     crowdedOutBytes = 0;

@@ -83,7 +83,7 @@ public final class WalkCall extends Call {
 
   private void conclude(Pipeline pipeline) {
     if (error != null) {
-      pipeline.release(this, listedBytes);
+      pipeline.settle(this, -listedBytes);
       listed.clear();
       Resp partly = Failures.uncertain("only some keys are known deleted", lastReason);
       pipeline.finish(this, mayHaveDeleted ? partly : error);

@@ -11,6 +11,8 @@ class GlobTest {
   @ParameterizedTest
   @CsvSource({
     "*, '', true",
+    "**, '', false",
+    "'', '', true",
     "'', a, false",
     "h?llo, hello, true",
     "h?llo, hllo, false",

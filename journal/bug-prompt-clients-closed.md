@@ -1,0 +1,17 @@
+# Prompt Redis clients were closed for memory that others held
+
+**Found by** independent testers (models) of the Redis clients and of the limits. The last two rows came from reading.
+
+**How it showed.** Clients that read each reply at once were closed as having "stalled longest", some after their `GETDEL` had deleted its value.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A read-only transaction asked for room for its value once, and showed it up to eight times | It asks for every copy | `LimitsTest.transactionsThatShowALargeValueOftenWaitForRoom` |
+| Replies made on the spot, such as `COMMAND`'s, asked for no room | Those over 4 KiB wait in line, or are refused | `LimitsTest.aClientThatWaitsForReplicasIsNotClosedForThoseThatDoNotRead` |
+| At the hard limit, a connection that waited for replicas counted as stalled | Only one that waits for its client does, and only since then | The same |
+| `GETDEL`, `GETSET` and `GETEX` counted their values after the fact, up to 32 MiB a connection | Each keeps 1 MiB, the most that it can return, before it starts | `LimitsTest.valuesThatAreTakenHaveRoomBeforeTheyAreDeleted` |
+| Netty's TLS handler reports a write only once all of it has left, so a slow reader of a large reply seemed stalled | Replies are written in parts of 64 KiB | `StallWatchTest` |
+
+**Dropped on paper.** Guessing a taken value's size from recent ones, as reads do. A read that guessed wrong runs again, but a deleted value can't be read twice.
+
+**Cost.** Conditional writes that return a value run 8 at a time on a connection, where 32 did, and 25 at a time on a loop, where 128 did. More of them wait in line.
