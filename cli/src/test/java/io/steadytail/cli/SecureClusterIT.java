@@ -135,6 +135,10 @@ class SecureClusterIT {
     try {
       assertThat(viaGateway("auth read " + password("read") + "\nset theirs 1"))
           .contains("OK", "NOPERM");
+      assertThat(viaGateway("auth admin " + password("admin") + "\nset kept 1\nflushdb\nget kept"))
+          .as("an admin has only the rights of the gateway's user")
+          .startsWith("OK\nOK\nNOPERM")
+          .endsWith("1");
     } finally {
       stop(gateway);
     }

@@ -1,6 +1,7 @@
 package io.steadytail.client;
 
 import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.transport.Gathering;
 import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.NettyNetwork;
@@ -11,6 +12,7 @@ import io.steadytail.transport.NettyNetwork;
  */
 public final class Lane {
   private final NettyLoop loop;
+  private final NettyNetwork network;
   private final MapSource maps;
   private final Coordinator coordinator;
   private final Coordinator background;
@@ -19,6 +21,7 @@ public final class Lane {
 
   Lane(NettyNetwork network, int loops, MapSource maps, CoordinatorSettings settings) {
     this.loop = network.loop();
+    this.network = network;
     Gathering gathering = Gathering.on(loop, loops);
     this.maps = maps;
     coordinator = new Coordinator(loop, network.gatheredBy(gathering), maps, settings);
@@ -33,6 +36,11 @@ public final class Lane {
 
   public Coordinator coordinator() {
     return direct;
+  }
+
+  /** Its user's rights, for any thread. The first lane, which follows the map, always knows. */
+  public Rights rights() {
+    return network.grantedRights();
   }
 
   public MapSource maps() {

@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import io.netty.channel.Channel;
 import io.steadytail.client.Operations;
 import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** Serves the Redis protocol on one loop, where all of its methods are called. */
 public final class RedisFront {
@@ -38,6 +40,7 @@ public final class RedisFront {
   /**
    * Makes a front, on any thread.
    *
+   * @param ownRights those of this process in the cluster, which no client exceeds
    * @param selfId this node's id, or {@code Member.NONE} in a gateway
    * @param slowLog shared by all fronts of the process
    */
@@ -46,6 +49,7 @@ public final class RedisFront {
       Operations operations,
       MapSource maps,
       Authenticator authenticator,
+      Supplier<Rights> ownRights,
       IntSupplier selfId,
       SlowLog slowLog) {
     this.loop = loop;
@@ -60,6 +64,7 @@ public final class RedisFront {
                 loop,
                 commands,
                 authenticator,
+                ownRights,
                 new TopologySource(loop, maps, selfId, operations::seemsDown, deal),
                 health,
                 maps,

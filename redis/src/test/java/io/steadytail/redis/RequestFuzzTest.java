@@ -7,6 +7,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
@@ -118,6 +119,7 @@ class RequestFuzzTest {
         loop,
         new CommandTable(),
         Authenticator.OPEN,
+        () -> Rights.NODE,
         topologies,
         health,
         new LocalMap(),

@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Listener;
@@ -44,7 +45,8 @@ final class TestServer implements AutoCloseable {
   private final List<Client> clients = new ArrayList<>();
 
   TestServer(Authenticator authenticator) throws IOException {
-    front = new RedisFront(loop, store, maps, authenticator, () -> 1, new SlowLog());
+    front =
+        new RedisFront(loop, store, maps, authenticator, () -> Rights.NODE, () -> 1, new SlowLog());
     listener =
         Listener.open(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -40,7 +40,7 @@ final class AcceptedLink extends Connection implements Link {
     if (!Endpoint.mayAnswer(name, hello.node())) {
       object("that address leads to " + name + ", not to " + hello.node());
     } else if (acceptCluster(hello.cluster())) {
-      Frames.writeSignal(output(), Frames.WELCOME, tellCluster());
+      Frames.writeWelcome(output(), tellCluster(), rights);
       channel.pipeline().addLast(this);
       loop.guarded(() -> receiver.onUp(this));
     }

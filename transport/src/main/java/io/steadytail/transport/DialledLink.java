@@ -292,9 +292,9 @@ final class DialledLink implements Link {
 
     private void onWelcome(ByteBuf fields) {
       if (!welcomed && acceptCluster(Frames.readCluster(fields))) {
+        network.welcomed(to, Frames.readRights(fields));
         welcomed = true;
         backoffNanos = MIN_BACKOFF_NANOS;
-        network.welcomed(to);
         loop.guarded(() -> receiver.onUp(DialledLink.this));
       }
     }

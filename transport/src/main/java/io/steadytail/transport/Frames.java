@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.protocol.net.Rights;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,15 @@ final class Frames {
 
   static void writeSignal(ByteBuf out, int signal, @Nullable UUID cluster) {
     writeCluster(out.writeInt(18).writeByte(SIGNAL).writeByte(signal), cluster);
+  }
+
+  static void writeWelcome(ByteBuf out, @Nullable UUID cluster, Rights granted) {
+    writeCluster(out.writeInt(19).writeByte(SIGNAL).writeByte(WELCOME), cluster);
+    out.writeByte(granted.ordinal());
+  }
+
+  static Rights readRights(ByteBuf in) {
+    return Rights.values()[in.readUnsignedByte()];
   }
 
   static void writePiece(ByteBuf out, byte[] value, int from, int length) {

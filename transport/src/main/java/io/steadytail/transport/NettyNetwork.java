@@ -55,6 +55,7 @@ public final class NettyNetwork implements Network {
   private long loggedNanos;
   private @Nullable Endpoint refusedBy;
   private volatile @Nullable String lastRefusal;
+  private volatile Rights granted = Rights.READ;
 
   public NettyNetwork(NettyLoop loop, List<Codec> codecs, ClusterId cluster, Access access) {
     this.loop = loop;
@@ -119,6 +120,11 @@ public final class NettyNetwork implements Network {
    */
   public @Nullable String lastRefusal() {
     return lastRefusal;
+  }
+
+  /** What the last node to let it in allows it. A node ends a link whose rights have changed. */
+  public Rights grantedRights() {
+    return granted;
   }
 
   /** Tells a client's gathering how its links fare, and the nodes when its batches are due. */
@@ -235,7 +241,8 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  void welcomed(Endpoint by) {
+  void welcomed(Endpoint by, Rights rights) {
+    granted = rights;
     if (by.equals(refusedBy)) {
       refusedBy = null;
       lastRefusal = null;

@@ -224,7 +224,7 @@ class LimitsTest {
   private Socket welcomed() throws IOException {
     Socket socket = open();
     send(socket, new Hello(null, 0, "", false, null).write(Unpooled.buffer()));
-    assertThat(socket.getInputStream().readNBytes(22)[5]).isEqualTo((byte) Frames.WELCOME);
+    assertThat(socket.getInputStream().readNBytes(23)[5]).isEqualTo((byte) Frames.WELCOME);
     return socket;
   }
 

@@ -58,7 +58,13 @@ public final class GatewayCommand implements Subcommand {
         var router = new KeyRouter(lanes, fronts.size(), client::laneOf);
         var front =
             new RedisFront(
-                lane.loop(), router, lane.maps(), authenticator, () -> Member.NONE, slowLog);
+                lane.loop(),
+                router,
+                lane.maps(),
+                authenticator,
+                client.lanes().getFirst()::rights,
+                () -> Member.NONE,
+                slowLog);
         fronts.add(front);
         doors.add(new Listener.Front(lane.loop(), front::install));
       }

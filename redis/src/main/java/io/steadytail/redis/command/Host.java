@@ -2,12 +2,14 @@ package io.steadytail.redis.command;
 
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * What the sessions of one port share on one loop.
@@ -18,6 +20,7 @@ public record Host(
     Loop loop,
     CommandTable commands,
     Authenticator authenticator,
+    Supplier<Rights> ownRights,
     TopologySource topologies,
     Health health,
     MapSource maps,

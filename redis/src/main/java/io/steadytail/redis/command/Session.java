@@ -128,6 +128,10 @@ public final class Session {
     } else if (!rights.include(needed)) {
       throw new Rejected(
           "NOPERM this user has no permissions to run the '" + command + "' command");
+    } else if (!host.ownRights().get().include(needed)) {
+      // Replicas can't tell: FLUSHDB reaches them as deletes, and some commands never do.
+      throw new Rejected(
+          "NOPERM this gateway's user has no permissions to run the '" + command + "' command");
     }
   }
 

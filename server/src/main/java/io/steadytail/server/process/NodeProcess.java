@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.route.KeyRouter;
@@ -91,7 +92,13 @@ public final class NodeProcess {
       var router = KeyRouter.ofShard(coordinators, shard, node.maps(shard));
       var front =
           new RedisFront(
-              loop, router, node.maps(shard), security.authenticator(), node::id, slowLog);
+              loop,
+              router,
+              node.maps(shard),
+              security.authenticator(),
+              () -> Rights.NODE,
+              node::id,
+              slowLog);
       fronts.add(front);
       entrances.add(new Listener.Front(loop, front::install));
     }
