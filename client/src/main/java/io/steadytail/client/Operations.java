@@ -53,7 +53,8 @@ public interface Operations {
 
     /**
      * Whether the caller of a write still waits, as of this very moment. One that has gone may have
-     * written the key again, so the write asks this once its rank is fixed, and else is refused.
+     * written the key again, so the write asks this once its rank is fixed, and else is refused. It
+     * may be asked on any thread.
      */
     default boolean isAwaited() {
       return true;

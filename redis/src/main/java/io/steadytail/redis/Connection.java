@@ -11,6 +11,7 @@ import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
+import io.steadytail.transport.Presence;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final Admission.Ticket ticket;
   private final StallWatch stalls;
   private final Linger linger;
+  private final Presence presence;
   private final Pipeline pipeline;
   private final Intake intake;
   private final Runnable turn = this::turn;
@@ -78,6 +80,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     this.ticket = admission.open(this);
     this.stalls = new StallWatch(loop, this::onStall);
     this.linger = new Linger(channel, loop);
+    this.presence = new Presence(channel);
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
         new Pipeline(
@@ -85,6 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             operations,
             ticket,
             session::speaksResp3,
+            presence::isThere,
             this::wake,
             slow -> session.logSlow(slow, client));
     this.intake = new Intake(session, pipeline, ticket);
@@ -174,6 +178,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      presence.look();
       if (closed) {
         channel.close();
       }
@@ -218,6 +223,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     wrote |= sendReplies();
     turnDue = false;
     if (wrote) {
+      if (!pipeline.isEmpty() || intake.hasRequests()) {
+        presence.look();
+      }
       channel.flush();
     }
     if (!closed) {
@@ -256,6 +264,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private void onSent(int bytes, boolean success) {
     unsentBytes -= bytes;
+    presence.onSent();
     linger.onTraffic();
     stalls.moved(bytes);
     ticket.progressed();

@@ -35,6 +35,11 @@ final class MemoryOperations implements Operations {
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
 
+  final AtomicInteger callersAskedFor = new AtomicInteger();
+
+  /** Whether a put is refused once its caller has gone, as a coordinator does. */
+  volatile boolean asksForCallers;
+
   private final Loop loop;
   private int running;
 
@@ -72,7 +77,17 @@ final class MemoryOperations implements Operations {
       outcome.failed(failure, "injected");
       return;
     }
-    later(text(key), outcome, () -> outcome.succeeded(values.put(text(key), value) != null));
+    later(
+        text(key),
+        outcome,
+        () -> {
+          if (asksForCallers && !outcome.isAwaited()) {
+            outcome.failed(Failure.REFUSED, "gone");
+          } else {
+            outcome.succeeded(values.put(text(key), value) != null);
+          }
+          callersAskedFor.incrementAndGet();
+        });
   }
 
   @Override

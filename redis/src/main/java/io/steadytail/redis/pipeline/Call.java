@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public abstract sealed class Call
 
   /** Its connection has lately sent reads behind unanswered writes. */
   boolean aheadOfReads;
+
+  /** Set as it starts. The loop that coordinates its key asks it. */
+  BooleanSupplier clientWaits = () -> true;
 
   /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
@@ -161,6 +165,11 @@ public abstract sealed class Call
     @Override
     public final boolean holdsUpReads() {
       return aheadOfReads;
+    }
+
+    @Override
+    public final boolean isAwaited() {
+      return clientWaits.getAsBoolean();
     }
   }
 

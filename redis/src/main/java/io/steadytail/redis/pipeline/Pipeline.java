@@ -50,6 +50,7 @@ public final class Pipeline {
   private final Operations operations;
   private final Room room;
   private final BooleanSupplier resp3;
+  private final BooleanSupplier clientWaits;
   private final Runnable onProgress;
   private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
@@ -77,12 +78,14 @@ public final class Pipeline {
       Operations operations,
       Room room,
       BooleanSupplier resp3,
+      BooleanSupplier clientWaits,
       Runnable onProgress,
       Consumer<SlowLog.Command> onSlow) {
     this.onSlow = onSlow;
     mixedUntilNanos = loop.nowNanos();
     this.room = room;
     this.resp3 = resp3;
+    this.clientWaits = clientWaits;
     this.loop = loop;
     this.operations = operations;
     this.onProgress = onProgress;
@@ -207,6 +210,7 @@ public final class Pipeline {
       } else if (call.followsFailure && call.startedNanos - call.addedNanos > FOLLOWING_NANOS) {
         finish(call, BEHIND_FAILURE);
       } else {
+        call.clientWaits = clientWaits;
         call.start(this);
       }
     }

@@ -189,6 +189,11 @@ public final class WalkCall extends Call {
       }
 
       @Override
+      public boolean isAwaited() {
+        return clientWaits.getAsBoolean();
+      }
+
+      @Override
       public void succeeded(Boolean existed) {
         mayHaveDeleted = true;
         ended();

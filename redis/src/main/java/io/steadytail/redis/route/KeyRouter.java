@@ -211,6 +211,11 @@ public final class KeyRouter implements Operations {
       return holdsUpReads;
     }
 
+    @Override
+    public final boolean isAwaited() {
+      return caller.isAwaited();
+    }
+
     private void comeBack() {
       ended = true;
       owner.back.post(this);
