@@ -14,3 +14,4 @@ next, and the worst gives way when the queue is full. Made-up names share one co
 **Test.** `SecurityTest.aRightPasswordGoesAheadOfAFloodOfGuesses`.
 
 **Cost.** During a flood, the delay tells a name that exists from one that doesn't. A guesser with the client's address and user name, who keeps connections open, can't be told from it.
+That stays open: `aRightPasswordGoesAheadOfGuessesThatLookJustLikeIt` is expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
@@ -167,6 +168,17 @@ class SecurityTest {
     "127.0.0.1, nobody-%d, false"
   })
   void aRightPasswordGoesAheadOfAFloodOfGuesses(String address, String name, boolean hangsUp) {
+    expectWelcomeAmidGuesses(address, name, hangsUp);
+  }
+
+  @Test
+  void aRightPasswordGoesAheadOfGuessesThatLookJustLikeIt() throws Exception {
+    KnownBug.expectFailure(
+        "the right password's verdict",
+        () -> expectWelcomeAmidGuesses("127.0.0.1", "matcher", false));
+  }
+
+  private static void expectWelcomeAmidGuesses(String address, String name, boolean hangsUp) {
     var hashes = new ArrayDeque<Runnable>();
     var check =
         new PasswordCheck(Users.only("matcher", List.of(MATCHER.password())), null, hashes::add);
@@ -181,7 +193,9 @@ class SecurityTest {
     IntStream.range(300, 600).forEach(guess);
     hashes.remove().run();
 
-    assertThat(welcome).isCompletedWithValue(Optional.of(Rights.WRITE));
+    assertThat(welcome)
+        .as("the right password's verdict")
+        .isCompletedWithValue(Optional.of(Rights.WRITE));
   }
 
   private Users savedAndRead(Users users) throws IOException {
