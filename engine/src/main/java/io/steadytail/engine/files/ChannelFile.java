@@ -86,10 +86,12 @@ final class ChannelFile implements DiskFile {
   public void read(long offset, MemorySegment into, Work work, Completion<Integer> done) {
     Completion<Integer> tracked = tracked(0, done);
     reading.use(ring == null ? channel : descriptor, idle);
-    Runnable onThread = () -> threads.read(work, () -> readBlocking(offset, into), tracked);
+    long leastBytes = Math.clamp(sizeBytes - offset, 0, into.byteSize());
+    Runnable onThread =
+        () -> threads.read(work, () -> readBlocking(offset, into, leastBytes), tracked);
     Descriptor open = descriptor.ifOpen();
     if (ring != null && ring.hasRoom() && open != null) {
-      ring.read(open.number, offset, into, tracked, onThread);
+      ring.read(open.number, offset, into, leastBytes, tracked, onThread);
     } else {
       onThread.run();
     }
@@ -135,17 +137,22 @@ final class ChannelFile implements DiskFile {
     return inFlight == 0 && !unsynced;
   }
 
-  private int readBlocking(long offset, MemorySegment into) throws IOException {
-    if (ring != null) {
-      return new Linux().read(descriptor.get().number, offset, into);
+  /** Linux may end a read early for many reasons, and only the next says which it was. */
+  private int readBlocking(long offset, MemorySegment into, long leastBytes) throws IOException {
+    int got = 0;
+    // Part of a unit means the end of the file, and direct I/O could not go on from there.
+    for (int more = 1; more > 0 && got < into.byteSize() && got % readUnitBytes == 0; ) {
+      MemorySegment rest = into.asSlice(got);
+      more =
+          ring == null
+              ? channel.get().read(rest.asByteBuffer(), offset + got)
+              : new Linux().read(descriptor.get().number, offset + got, rest);
+      got += Math.max(0, more);
     }
-    ByteBuffer bytes = into.asByteBuffer();
-    // Part of a block means the end of the file, and direct I/O could not go on from there.
-    boolean more = true;
-    while (more && bytes.hasRemaining() && bytes.position() % BLOCK_BYTES == 0) {
-      more = channel.get().read(bytes, offset + bytes.position()) > 0;
+    if (got < leastBytes) {
+      throw new IOException("a read ended early");
     }
-    return bytes.position();
+    return got;
   }
 
   private boolean force() throws IOException {

@@ -9,11 +9,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -36,14 +34,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final AtomicInteger OPEN_DISKS = new AtomicInteger();
 
   private final Path folder;
+  private final Channels channels;
   private final IoThreads threads;
   private final Reclaimer reclaimer;
   private final Loop loop;
   private final ChannelFile.Context context;
   private IntSupplier readHandles = () -> (int) READ_HANDLES / Math.max(1, OPEN_DISKS.get());
   private volatile boolean made;
-  private volatile boolean direct;
-  private volatile long blockBytes;
   private volatile @Nullable Ring ring;
 
   /**
@@ -51,7 +48,7 @@ public final class FileDisk implements Disk, AutoCloseable {
    */
   public FileDisk(Loop loop, Path folder, boolean direct) {
     this.folder = folder.toAbsolutePath();
-    this.direct = direct;
+    channels = new Channels(direct, ALIGNMENT_BYTES);
     this.loop = loop;
     threads = new IoThreads(loop, "io-" + this.folder.getFileName());
     reclaimer = new Reclaimer("io-" + this.folder.getFileName() + "-reclaim");
@@ -97,10 +94,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     threads.background(
         () -> {
           Path file = folder().resolve(name);
-          FileChannel channel = channel(file, StandardOpenOption.CREATE);
+          FileChannel channel = channels.open(file, StandardOpenOption.CREATE);
           try {
-            var handle = new Handle<>(channel, () -> channel(file));
-            return new ChannelFile(context, file, handle, direct ? ring : null);
+            var handle = new Handle<>(channel, () -> channels.open(file));
+            return new ChannelFile(context, file, handle, channels.isDirect() ? ring : null);
           } catch (IOException cause) {
             channel.close();
             throw cause;
@@ -163,45 +160,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     } catch (IOException refusal) {
       LOG.info("No io_uring, so threads read {}: {}", folder, refusal.getMessage());
     }
-  }
-
-  private FileChannel channel(Path file, OpenOption... more) throws IOException {
-    var options = new HashSet<OpenOption>(List.of(more));
-    options.addAll(List.of(StandardOpenOption.READ, StandardOpenOption.WRITE));
-    if (!direct) {
-      return FileChannel.open(file, options);
-    }
-    try {
-      if (blockBytes == 0) {
-        blockBytes = Files.getFileStore(folder).getBlockSize(); // It parses the table of mounts.
-      }
-      if (ALIGNMENT_BYTES % blockBytes != 0) {
-        throw new UnsupportedOperationException("its blocks are larger than 4 KiB");
-      }
-      options.add(directOption());
-      return FileChannel.open(file, options);
-    } catch (IOException | UnsupportedOperationException refusal) {
-      if (refusal instanceof IOException cause && !isInvalidArgument(cause)) {
-        throw cause;
-      }
-      LOG.warn("{} has no direct I/O, so it is buffered: {}", folder, refusal.getMessage());
-      direct = false;
-      return channel(file, more);
-    }
-  }
-
-  /** Named by reflection, because javac's warning about this option can't be suppressed. */
-  private static OpenOption directOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException cause) {
-      throw new LinkageError("the JDK lacks the module jdk.unsupported", cause);
-    }
-  }
-
-  private static boolean isInvalidArgument(IOException cause) {
-    return String.valueOf(cause.getMessage()).contains("Invalid argument");
   }
 
   /** One that is made again after it was deleted or moved would hide the loss. */

@@ -19,6 +19,8 @@ import java.util.Collections;
 class Linux {
   static final int EINTR = 4;
   static final int EAGAIN = 11;
+  static final int ENOMEM = 12;
+  static final int EBUSY = 16;
 
   private static final boolean X86 = System.getProperty("os.arch").equals("amd64");
   private static final long OPENAT = X86 ? 257 : 56;

@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Ring {
 
   private static final int ENTRIES = 256;
+  private static final long RETRY_NANOS = 100_000;
+  private static final Set<Integer> PASSING_REFUSALS =
+      Set.of(Linux.EINTR, Linux.EAGAIN, Linux.ENOMEM, Linux.EBUSY);
 
   // From linux/io_uring.h. Completions are posted at the loop's next system call (Linux 5.19).
   private static final int COOP_TASKRUN = 1 << 8;
@@ -31,7 +35,8 @@ final class Ring {
   private static final VarHandle INT = JAVA_INT.varHandle();
 
   /** Holding the buffer keeps the collector from freeing it under the kernel. */
-  private record Request(MemorySegment buffer, Completion<Integer> done, Runnable declined) {}
+  private record Request(
+      MemorySegment buffer, long leastBytes, Completion<Integer> done, Runnable declined) {}
 
   private final Linux linux;
   private final @Nullable Request[] inFlight = new Request[ENTRIES];
@@ -83,13 +88,19 @@ final class Ring {
   }
 
   /**
-   * @param declined runs instead of {@code done} if the kernel would have had to wait. That is no
-   *     error of the disk's
+   * @param leastBytes how many the file has there
+   * @param declined runs instead of {@code done} if the kernel would have had to wait, or read
+   *     less. That is no error of the disk's
    */
   void read(
-      int file, long offset, MemorySegment buffer, Completion<Integer> done, Runnable declined) {
+      int file,
+      long offset,
+      MemorySegment buffer,
+      long leastBytes,
+      Completion<Integer> done,
+      Runnable declined) {
     int slot = freeSlots[--freeCount];
-    inFlight[slot] = new Request(buffer, done, declined);
+    inFlight[slot] = new Request(buffer, leastBytes, done, declined);
     long at = (long) (requestTail & (ENTRIES - 1)) * REQUEST_BYTES;
     requests.set(JAVA_BYTE, at, READ);
     requests.set(JAVA_INT, at + 4, file);
@@ -122,11 +133,11 @@ final class Ring {
     }
     int submitted = linux.enterRing(descriptor, unsubmitted);
     Invariant.check(
-        submitted >= 0 || submitted == -Linux.EINTR || submitted == -Linux.EAGAIN,
+        submitted >= 0 || PASSING_REFUSALS.contains(-submitted),
         "the kernel takes the ring's requests");
     unsubmitted -= Math.max(0, submitted);
     if (unsubmitted > 0) {
-      loop.execute(this::enter);
+      loop.schedule(RETRY_NANOS, this::enter);
     }
   }
 
@@ -153,9 +164,9 @@ final class Ring {
     if (closing) {
       return;
     }
-    if (result >= 0) {
+    if (result >= request.leastBytes) {
       request.done.succeeded(result);
-    } else if (result == -Linux.EAGAIN || result == -Linux.EINTR) {
+    } else if (result >= 0 || PASSING_REFUSALS.contains(-result)) {
       request.declined.run();
     } else {
       request.done.failed(Linux.error(-result));

@@ -57,6 +57,24 @@ class RingTest {
         .hasCauseInstanceOf(IOException.class);
   }
 
+  @Test
+  void aReadThatEndsEarlyIsNotTakenForTheEndOfTheFile() throws IOException {
+    ChannelFile file = open(new Kernel(-512));
+    MemorySegment buffer = Arena.ofAuto().allocate(BLOCK, BLOCK);
+
+    assertThat(read(file, buffer)).isEqualTo(BLOCK);
+    assertThat(buffer.toArray(JAVA_BYTE)).containsOnly(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 16})
+  void aKernelThatIsShortOfMemoryOrBusyIsAskedAgain(int refusal) throws IOException {
+    var kernel = new Kernel(-BLOCK);
+    kernel.refusal = refusal;
+
+    assertThat(read(open(kernel), Arena.ofAuto().allocate(BLOCK, BLOCK))).isEqualTo(BLOCK);
+  }
+
   private int read(ChannelFile file, MemorySegment into) {
     return loop.await((Completion<Integer> done) -> file.read(0, into, Work.FOREGROUND, done));
   }
@@ -71,7 +89,9 @@ class RingTest {
     return new ChannelFile(context, path, channel, loop.call(kernel::newRing));
   }
 
-  /** Turns down every other call to submit, and ends each request with one error. */
+  /**
+   * Turns down every other call to submit, and ends each request with one error, or minus a count.
+   */
   private final class Kernel extends Linux {
     private static final int HEAD_AT = 4;
     private static final int TAIL_AT = 8;
@@ -83,6 +103,7 @@ class RingTest {
     private final MemorySegment requests = Arena.ofAuto().allocate(SLOTS * 64, Long.BYTES);
     private final int error;
     private Runnable whenReadable;
+    private int refusal = EAGAIN;
     private int calls;
     private int taken;
 
@@ -122,7 +143,7 @@ class RingTest {
     @Override
     int enterRing(int ring, int toSubmit) {
       if (calls++ % 2 == 0) {
-        return -EAGAIN;
+        return -refusal;
       }
       for (int i = 0; i < toSubmit; i++) {
         long slot = taken++ % SLOTS;
