@@ -32,6 +32,11 @@ public final class AdminClient {
   /** Several elections' worth, after which the Raft group is taken for lost. */
   private static final long LEADERLESS_MILLIS = 8000;
 
+  /** Some node has just given its map, so it would be a guess to call them all down. */
+  private static final String NO_REPORT =
+      "no node has reported in time: ask again, and if this lasts, check the load on this machine"
+          + " and on theirs";
+
   private final Inquiry inquiry;
 
   public AdminClient(Loop loop, Network network, List<Endpoint> seeds) {
@@ -56,7 +61,12 @@ public final class AdminClient {
 
   /** Takes about two seconds if a node is frozen. It fails only if no node answers. */
   public CompletableFuture<ClusterStatus> status() {
-    return afterCensus(true, now -> completedFuture(Diagnosis.of(now)));
+    return afterCensus(
+        true,
+        now ->
+            now.reports.isEmpty()
+                ? failedFuture(new IllegalStateException(NO_REPORT))
+                : completedFuture(Diagnosis.of(now)));
   }
 
   /** The reasons not to stop a node now. */

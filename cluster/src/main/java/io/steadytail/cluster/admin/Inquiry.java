@@ -116,7 +116,10 @@ final class Inquiry {
               if (ahead.isEmpty()) {
                 Census now = new Census(map, reports.values());
                 // A machine that is busy, or has just started this process, misses answers.
-                return mayRepeat && now.silent().stream().anyMatch(n -> now.isHeardByLeader(n.id()))
+                boolean missedSome =
+                    reports.isEmpty()
+                        || now.silent().stream().anyMatch(n -> now.isHeardByLeader(n.id()));
+                return mayRepeat && missedSome
                     ? census(map, withFigures, false)
                     : CompletableFuture.completedFuture(now);
               }

@@ -1,6 +1,7 @@
 package io.steadytail.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
@@ -40,6 +41,23 @@ class AdviceTest {
                 || centre.world.nowNanos() > untilNanos);
 
     assertThat(centre.status().healthy()).isTrue();
+  }
+
+  @Test
+  void itAsksAgainEvenIfItMissedThemAll() {
+    long untilNanos = centre.world.nowNanos() + 1_900_000_000L;
+    centre.network.addFilter(
+        (_, _, message, _) ->
+            !(message instanceof Control.Report) || centre.world.nowNanos() > untilNanos);
+
+    assertThat(centre.status().healthy()).isTrue();
+  }
+
+  @Test
+  void runningNodesWhoseReportsAreAllLateAreNotCalledDown() {
+    centre.network.addFilter((_, _, message, _) -> !(message instanceof Control.Report));
+
+    assertThatThrownBy(centre::status).hasMessageContaining("no node has reported in time");
   }
 
   @Test
