@@ -18,9 +18,11 @@ import io.steadytail.engine.runs.RunLoader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +43,8 @@ final class Recovery {
   private record Found(DiskFile file, @Nullable Label label) {}
 
   private final Map<String, Found> unclaimed = new LinkedHashMap<>();
+  private final Set<Label> labels = new HashSet<>();
+  private final Set<Label> sharedLabels = new HashSet<>();
   private final Parts parts;
   private final Device device;
   private final Catalog catalog;
@@ -109,6 +113,7 @@ final class Recovery {
         catalog.skipNumber((int) Math.min(Long.parseLong(matcher.group(1)), 1 << 30));
       }
     }
+    unclaimed.values().forEach(this::countLabel);
     if (manifest != null) {
       manifest.segments().forEach(this::claimSegment);
     }
@@ -116,6 +121,12 @@ final class Recovery {
     catalog.runs.forEach(run -> unclaimed.remove(run.name()));
     var loader = new RunLoader(device, parts.memtable, catalog.runs);
     loader.run(() -> replayLog(loader.damagedFile()), failed);
+  }
+
+  private void countLabel(Found found) {
+    if (found.label != null && !labels.add(found.label)) {
+      sharedLabels.add(found.label);
+    }
   }
 
   private void claimSegment(SegmentInfo info) {
@@ -212,7 +223,15 @@ final class Recovery {
           "{} data files belong to a store whose manifest is lost. They are left unused.",
           unlisted - unclaimed.size());
     }
-    unclaimed.keySet().forEach(parts.supply::release);
+    unclaimed.forEach(
+        (name, found) -> {
+          // Without a journal, a rename that was cut off can leave one file under two names.
+          if (found.label != null && sharedLabels.contains(found.label)) {
+            device.delete(name);
+          } else {
+            parts.supply.release(name);
+          }
+        });
     done.run();
   }
 }

@@ -61,6 +61,9 @@ final class Writes {
     if (earlier != null ? earlier.item().version().isAtLeast(item.version()) : holds(ref, item)) {
       return Put.ACCEPTED;
     }
+    if (index.isTooFullToEnlarge(partition, item, work != Work.FOREGROUND)) {
+      return Put.INDEX_FULL;
+    }
     Put room = room(earlier == null && ref == Index.NONE, value == null, work);
     if (room == Put.BUSY && work == Work.FOREGROUND && !parts.log.isOverrun()) {
       room = Put.ACCEPTED;

@@ -4,7 +4,11 @@ import static io.steadytail.engine.StoreRig.bytes;
 import static io.steadytail.engine.StoreRig.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
 import io.steadytail.testkit.SimDisk;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,5 +98,50 @@ class TroubleTest {
     rig.store.replication().drop(0);
     rig.rest(4);
     assertThat(rig.store.trouble()).isEqualTo(Trouble.NONE);
+  }
+
+  /** The largest budget leaves only a third more that the index can address. */
+  @Test
+  void overwritesThatEnlargeEntriesCannotTakeTheIndexAThirdPastItsBudget() {
+    rig.settings = EngineSettings.defaults(0, 1 << 20);
+    rig.open();
+    int keys = 0;
+    while (rig.store.room(true, false) != Store.Put.INDEX_FULL) {
+      for (int i = 0; i < 100; i++) {
+        rig.store.put(0, rig.item("" + keys++, bytes("v")), Work.REPAIR);
+      }
+      rig.sync();
+    }
+    for (Work work : List.of(Work.FOREGROUND, Work.REPAIR)) {
+      for (int i = 0; i < keys; i++) {
+        var wide = new Version(Long.MAX_VALUE / 2, 1, 0);
+        rig.store.put(0, new Item(bytes("" + i), wide, Long.MAX_VALUE, bytes("v")), work);
+        if (i % 100 == 0) {
+          rig.sync();
+        }
+      }
+    }
+
+    assertThat(rig.store.indexShare()).isBetween(1.2, 1.33);
+    var noLarger = new Version(Long.MAX_VALUE / 2 + 1, 1, 0);
+    assertThat(rig.store.put(0, Item.tombstone(bytes("0"), noLarger), Work.FOREGROUND))
+        .isEqualTo(Store.Put.ACCEPTED);
+  }
+
+  @Test
+  void aSpareFileThatAPowerCutLeftUnderTwoNamesIsNotUsedTwice() {
+    rig.open();
+    rig.put(0, "key", bytes("v"));
+    rig.rest(3);
+    rig.kill();
+    rig.disk.fileNames().stream()
+        .filter(name -> name.startsWith("log-"))
+        .forEach(name -> rig.disk.link(name, name + "000"));
+    rig.disk.capacity(rig.disk.usedBytes());
+    rig.open().rest(3);
+    rig.kill();
+
+    assertThat(rig.open().store.integrity().hasLostKeys()).isFalse();
+    assertThat(rig.read(0, "key")).isEqualTo(bytes("v"));
   }
 }

@@ -110,6 +110,16 @@ public final class SimDisk {
     logs().forEach(file -> file.garbleOnce(file.lastWriteEnd, random));
   }
 
+  /**
+   * Garbles, for good, a sector or a block where each log file was last written to, whatever that
+   * write was. No acknowledged data is hit, but the store may be unable to tell.
+   */
+  public String garbleWhereLogsWereWritten() {
+    int sectors = random.nextBoolean() ? 1 : 8;
+    logs().forEach(file -> file.garble(file.anyWriteEnd, sectors, random));
+    return "garbled " + sectors + " sectors after any write to the log files";
+  }
+
   /** Garbles the last sector written to each log file, which may have been acknowledged. */
   public String garbleEndsOfLogs() {
     logs().forEach(file -> file.garbleOnce(file.lastWriteEnd - SimFile.SECTOR_BYTES, random));
@@ -134,6 +144,12 @@ public final class SimDisk {
 
   public void truncate(String name, long bytes) {
     file(name).truncate((int) bytes);
+  }
+
+  /** Gives a file a second name, as a rename that is cut off can, where there is no journal. */
+  public void link(String name, String second) {
+    files.put(second, file(name));
+    syncedFiles.put(second, file(name));
   }
 
   public void remove(String name) {

@@ -24,6 +24,9 @@ final class SimFile {
    */
   int lastWriteEnd = -1;
 
+  /** Where the last write ended or was cut off, or -1 if there was none. */
+  int anyWriteEnd = -1;
+
   int size() {
     return seenBytes;
   }
@@ -58,6 +61,7 @@ final class SimFile {
     boolean same = from.mismatch(MemorySegment.ofArray(seen).asSlice(offset, from.byteSize())) < 0;
     MemorySegment.copy(from, 0, MemorySegment.ofArray(seen), offset, from.byteSize());
     seenBytes = Math.max(seenBytes, end);
+    anyWriteEnd = end;
     lastWriteEnd = same ? -1 : end;
     dirty.set((int) (offset / SECTOR_BYTES), Math.ceilDiv(end, SECTOR_BYTES));
   }
@@ -99,10 +103,17 @@ final class SimFile {
       garbled = true;
       garbledAt = offset;
       beforeGarbling = Arrays.copyOfRange(stored, offset, offset + SECTOR_BYTES);
-      byte[] noise = new byte[SECTOR_BYTES];
+      garble(offset, 1, random);
+    }
+  }
+
+  /** As far as the file reaches. No later write mends it, unless it gets there. */
+  void garble(int offset, int sectors, RandomGenerator random) {
+    if (offset >= 0 && offset < seenBytes) {
+      byte[] noise = new byte[Math.min(sectors * SECTOR_BYTES, seenBytes - offset)];
       random.nextBytes(noise);
-      System.arraycopy(noise, 0, seen, offset, SECTOR_BYTES);
-      System.arraycopy(noise, 0, stored, offset, SECTOR_BYTES);
+      System.arraycopy(noise, 0, seen, offset, noise.length);
+      System.arraycopy(noise, 0, stored, offset, noise.length);
     }
   }
 

@@ -38,6 +38,7 @@ public final class SavedFile<T> {
   private final Loop loop;
   private final Disk disk;
   private final String name;
+  private final String draft;
   private final Class<T> type;
   private final List<Runnable> waitingForThisWrite = new ArrayList<>();
   private final List<Runnable> waitingForNextWrite = new ArrayList<>();
@@ -50,6 +51,7 @@ public final class SavedFile<T> {
     this.loop = loop;
     this.disk = disk;
     this.name = name;
+    draft = name + ".new";
     this.type = type;
   }
 
@@ -67,7 +69,8 @@ public final class SavedFile<T> {
           }
           loop.schedule(SECONDS.toNanos(1), () -> load(done));
         };
-    disk.open(name, step(file -> read(file, done, unreadable), unreadable));
+    Runnable open = () -> disk.open(name, step(file -> read(file, done, unreadable), unreadable));
+    disk.list(step(names -> settleDraft(names, open, unreadable), unreadable));
   }
 
   /** Saves a value that won't change, unless a later one overtakes it. Failures are retried. */
@@ -86,6 +89,17 @@ public final class SavedFile<T> {
       task.run();
     } else if (queue.size() + waitingForThisWrite.size() < MAX_WAITING) {
       queue.add(task);
+    }
+  }
+
+  /** Without a journal, a rename that was cut off can leave the file both names, or the draft's. */
+  private void settleDraft(List<String> names, Runnable then, Consumer<IOException> failed) {
+    if (!names.contains(draft)) {
+      then.run();
+    } else if (names.contains(name)) {
+      disk.delete(draft, step(_ -> then.run(), _ -> then.run()));
+    } else {
+      disk.rename(draft, name, step(_ -> then.run(), failed));
     }
   }
 
@@ -136,7 +150,6 @@ public final class SavedFile<T> {
     out.putInt(4, FORMAT_VERSION).putInt(8, json.length).put(HEADER_BYTES, json);
     out.putInt(0, checksum(out, json.length));
 
-    String draft = name + ".new";
     Consumer<IOException> retry = cause -> retry(value, cause);
     Completion<Boolean> renamed = step(_ -> disk.syncFolder(step(_ -> saved(), retry)), retry);
     Completion<Boolean> written = step(_ -> disk.rename(draft, name, renamed), retry);

@@ -106,6 +106,10 @@ public final class Entries {
         | (entry.expiresAtMillis() != Item.NEVER ? EXPIRES : 0);
   }
 
+  boolean isSmallerThan(int ref, Indexed entry) {
+    return sizeOf(shelves.shapeOf(ref)) < sizeOf(shapeOf(entry));
+  }
+
   /** Makes room for an entry's key, for {@link #write} to fill in the rest. */
   int add(int shape, byte[] key) {
     int ref = shelves.add(shape);

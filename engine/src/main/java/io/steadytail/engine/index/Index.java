@@ -1,7 +1,9 @@
 package io.steadytail.engine.index;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.core.Item;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Records;
@@ -286,6 +288,24 @@ public final class Index {
    */
   public boolean isFull(boolean forCopy) {
     return pages.usedBytes() >= budgetBytes + (forCopy ? budgetBytes / 4 : 0);
+  }
+
+  /**
+   * Whether an item must be refused because its entry would be larger than the one that it
+   * replaces, as with an expiry. Copies again go a little further, which is still short of what
+   * refs address.
+   */
+  public boolean isTooFullToEnlarge(int partition, Item item, boolean forCopy) {
+    if (pages.usedBytes() < budgetBytes + budgetBytes / 4 + (forCopy ? budgetBytes / 24 : 0)) {
+      return false;
+    }
+    int ref = find(partition, item.key());
+    int valueBytes = item.value() == null ? Entry.TOMBSTONE : item.value().length;
+    return ref != NONE
+        && entries.isSmallerThan(
+            ref,
+            new Indexed(
+                partition, 0, item.key(), item.version(), item.expiresAtMillis(), valueBytes, 0));
   }
 
   public double shareOfBudget() {
