@@ -138,6 +138,27 @@ class DamageTest {
   }
 
   @Test
+  void anIdleStoreGetsOverTheDeletionOfAnyOneFile() {
+    for (int i = 0; i < 40; i++) {
+      rig.put(0, "key" + i, value(i, 700));
+      rig.sync();
+    }
+    rig.rest(20);
+    for (int round = 0; round < 30; round++) {
+      List<String> names = rig.disk.fileNames();
+      String name = names.get(names.size() - 1 - round % names.size());
+      rig.disk.remove(name);
+      rig.rest(30);
+
+      assertThat(rig.store.integrity().isInDoubt()).as(name).isFalse();
+    }
+    assertThat(rig.open().store.integrity().hasLostKeys()).isFalse();
+    for (int i = 0; i < 40; i++) {
+      assertThat(rig.read(0, "key" + i)).isEqualTo(value(i, 700));
+    }
+  }
+
+  @Test
   void noGarbledSectorLosesAnAcknowledgedKeyInSilence() {
     for (int i = 0; i < 20; i++) {
       rig.put(0, "key" + i, value(i, 70 * i));

@@ -132,8 +132,11 @@ public final class SegmentSupply {
   }
 
   public void tick() {
-    while (!spares.isEmpty() && isUnfit(spares.getFirst())) {
-      spares.removeFirst().open = false;
+    for (Segment unfit : spares.stream().filter(this::isUnfit).toList()) {
+      spares.remove(unfit);
+      unfit.open = false;
+      // It is empty, so it need not wait for the log to pass it, which an idle one never would.
+      unfit.sealedAt = Label.SECTORS;
     }
     blanks.trim();
     replenish();
