@@ -111,11 +111,10 @@ public final class SimDisk {
   }
 
   /**
-   * Garbles, for good, a sector or a block where each log file was last written to, whatever that
-   * write was. No acknowledged data is hit, but the store may be unable to tell.
+   * Garbles, for good, some sectors where each log file was last written to, whatever that write
+   * was. No acknowledged data is hit, but the store may be unable to tell.
    */
-  public String garbleWhereLogsWereWritten() {
-    int sectors = random.nextBoolean() ? 1 : 8;
+  public String garbleWhereLogsWereWritten(int sectors) {
     logs().forEach(file -> file.garble(file.anyWriteEnd, sectors, random));
     return "garbled " + sectors + " sectors after any write to the log files";
   }
