@@ -112,9 +112,10 @@ class DiskScenariosTest extends Scene {
   @Scenario
   void aValueThatALostTombstoneUncoversIsNotServed() {
     putMany("makes merges rare", 1000, 1);
-    // A merge in between leaves no older run for the value to come back from.
+    // A merge in between leaves no older run for the value to come back from. About one
+    // try in four gets there, and each is checked.
     for (String key = KEY; !loseTombstoneOf(key); key += "!") {
-      assertThat(key).hasSizeLessThan(KEY.length() + 10);
+      assertThat(key).hasSizeLessThan(KEY.length() + 50);
     }
   }
 
