@@ -158,18 +158,14 @@ class StockClientsTest {
       }
     }
     Map<Client, Future<List<String>>> deleted = new LinkedHashMap<>();
-    try (var threads = Executors.newCachedThreadPool()) {
-      Shell.call("kill", "-STOP", "" + cluster.pid(1), "" + cluster.pid(2));
-      try {
-        for (Client client : clients) {
-          if (!(client.driver instanceof CliDriver)) {
-            deleted.put(client, threads.submit(() -> churn(client)));
-          }
+    try (var threads = Executors.newCachedThreadPool();
+        var _ = Outage.begin(cluster)) {
+      for (Client client : clients) {
+        if (!(client.driver instanceof CliDriver)) {
+          deleted.put(client, threads.submit(() -> churn(client)));
         }
-        Thread.sleep(1800);
-      } finally {
-        Shell.call("kill", "-CONT", "" + cluster.pid(1), "" + cluster.pid(2));
       }
+      Thread.sleep(1800);
     }
     return each(
         deleted.keySet().stream(), client -> assertAreGone(deleted.get(client).get(), client));

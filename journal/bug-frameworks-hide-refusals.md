@@ -1,0 +1,21 @@
+# Spring and Django hide refusals (open)
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it shows.** Two nodes are paused for 2 to 3.5 s, and the frameworks have their default settings.
+
+| Framework | Result | Cause |
+|---|---|---|
+| Spring Cache 4.2.0 | 20 of 20 evicted keys stay, with no exception | It sends `put`, `evict` and `clear` in the background, and drops their errors |
+| The same with locking | The cache hangs for ever | Its lock has no expiry, and it sends the unlocking `DEL` once |
+| Django's cache sessions | The user is signed out | `SessionStore.load` takes any exception for an absent session |
+
+**Why the server can't cure it.** Its replies are true, and each framework discards every error, whatever its first word. That leaves these choices:
+
+- Never to refuse, but to wait as a stalled Redis does. That gives up the bounded wait and the shedding of load, for every client: these commands are an ordinary `DEL`, `SET` and `GET`.
+- To wait longer. It only moves the limit, and clients with a timeout of 2 s would no longer hear why they failed.
+- To close the connection, so that Lettuce sends the command again. That would repeat uncertain increments, and Django hides a broken connection too.
+
+**What was done.** The manual names a setting for each. The two for Spring are tested.
+
+**Tests.** `FrameworksInAnOutageTest`, whose three checks of the defaults are expected to fail.
