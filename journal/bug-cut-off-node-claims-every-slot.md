@@ -15,3 +15,4 @@
 
 **Cost.** If most nodes really are dead, new cluster clients are sent to them, even for the few keys that a larger cluster's survivors could serve.
 A client that was already running gets `REFUSED` for that node's share of the keys until it reloads the topology.
+That part is open, and `aClientThatIsAlreadyOnACutOffNodeIsServedOrSentElsewhere` is expected to fail.

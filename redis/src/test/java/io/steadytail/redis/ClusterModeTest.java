@@ -4,7 +4,9 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.protocol.map.Slots;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.List;
@@ -52,6 +54,17 @@ class ClusterModeTest {
     server.store.silentNodes.add(4);
     server.withNodes(5);
     awaitSlots("0, :6552, [host2", "6553, :9829, [host3", "9830, :16383, [host4");
+  }
+
+  /** Stock clients reload the topology only after a redirect, {@code CLUSTERDOWN} or a close. */
+  @Test
+  void aClientThatIsAlreadyOnACutOffNodeIsServedOrSentElsewhere() throws Exception {
+    server.store.silentNodes.addAll(List.of(2, 3));
+    server.store.failures.put("k", Failure.REFUSED);
+    String reply = client.call("GET", "k");
+    KnownBug.expectFailure(
+        "leaves the client here",
+        () -> assertThat(reply).as("leaves the client here").doesNotStartWith("-REFUSED"));
   }
 
   private void awaitSlots(String... expected) throws Exception {

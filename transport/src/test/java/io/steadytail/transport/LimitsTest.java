@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.protocol.net.Receiver;
+import io.steadytail.testkit.KnownBug;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -157,6 +158,30 @@ class LimitsTest {
       assertThat(socket.getInputStream().readNBytes(6)).endsWith(Frames.PONG);
       assertThat(heldBytes()).isBetween(4L << 20, BUDGET_BYTES);
     }
+  }
+
+  @Test
+  void twentyLinksThatSendTheLargestValueAtOnceAllStayOpen() throws Exception {
+    byte[] value = new byte[4 << 20];
+    int closed = 0;
+    for (int i = 0; i < 20; i++) {
+      welcomed();
+    }
+    for (int piece = 0; piece < 2; piece++) {
+      for (Socket socket : sockets) {
+        ByteBuf bytes = Unpooled.buffer();
+        Frames.writePiece(bytes, value, piece * PieceSender.PIECE_BYTES, PieceSender.PIECE_BYTES);
+        Frames.writeSignal(bytes, Frames.PING);
+        try {
+          send(socket, bytes);
+          closed += socket.getInputStream().readNBytes(6).length == 0 ? 1 : 0;
+        } catch (SocketException _) {
+          closed++;
+        }
+      }
+    }
+    int lost = closed;
+    KnownBug.expectFailure("closed links", () -> assertThat(lost).as("closed links").isZero());
   }
 
   @ParameterizedTest

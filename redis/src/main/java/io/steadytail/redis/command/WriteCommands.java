@@ -6,12 +6,11 @@ import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.WriteCall;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * The commands that change keys. A key that is named twice is written once, since the writes of one
@@ -85,18 +84,21 @@ final class WriteCommands {
     if (words.count() % 2 == 0) {
       throw Rejected.wrongCount("mset");
     }
-    SortedMap<byte[], byte[]> last = new TreeMap<>(Arrays::compare);
+    Map<ByteBuffer, byte[]> last = new LinkedHashMap<>();
     for (int i = 1; i < words.count(); i += 2) {
-      last.put(words.key(i), words.bytes(i + 1));
+      last.put(ByteBuffer.wrap(words.key(i)), words.bytes(i + 1));
     }
-    byte[][] keys = last.keySet().toArray(byte[][]::new);
+    byte[][] keys = last.keySet().stream().map(ByteBuffer::array).toArray(byte[][]::new);
     return WriteCall.set(keys, last.values().toArray(byte[][]::new), Expiry.NEVER);
   }
 
   static Call delete(Arguments words) {
-    SortedSet<byte[]> distinct = new TreeSet<>(Arrays::compare);
-    distinct.addAll(Arrays.asList(words.keys()));
-    return WriteCall.delete(distinct.toArray(byte[][]::new));
+    return WriteCall.delete(
+        Arrays.stream(words.keys())
+            .map(ByteBuffer::wrap)
+            .distinct()
+            .map(ByteBuffer::array)
+            .toArray(byte[][]::new));
   }
 
   private static Call setOne(Arguments words, int valueIndex, Expiry expiry) {
