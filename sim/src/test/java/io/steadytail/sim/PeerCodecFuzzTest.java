@@ -83,9 +83,9 @@ class PeerCodecFuzzTest {
                 new Body.FetchRecords(List.of(key), Work.REPAIR),
                 new Body.Copies(List.of(copy, new KeyCopy(null, record)), true),
                 new Body.Prepare(key, new Ballot(1, 2, 3)),
-                new Body.Accept(record, 4),
+                new Body.Accept(record, 4, 5),
                 new Body.Commit(copy, 4),
-                new Body.Promise(stamp, new Eras(5, 4, 3, 2, 1), copy, 9),
+                new Body.Promise(stamp, new Eras(5, 4, 3, 2, 1, 1), copy, 9),
                 new Body.Voted(stamp),
                 new Body.Outbid(7),
                 new Body.Items(

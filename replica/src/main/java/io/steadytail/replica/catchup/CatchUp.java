@@ -273,6 +273,7 @@ public final class CatchUp {
             partition,
             plan.sources(),
             answered -> coverage.stillHolds(plan, answered),
+            coverage.isAccepted(shard.self()),
             wanted,
             clean -> {
               if (clean) {
@@ -295,6 +296,7 @@ public final class CatchUp {
               sources,
               answered ->
                   answered.isEmpty() || answered.values().stream().anyMatch(partition::isGood),
+              false,
               thisAttempt(),
               clean -> {
                 if (!clean) {
@@ -389,6 +391,9 @@ public final class CatchUp {
 
   private void becomeWhole(Fenced plan) {
     boolean rebuilt = state.bad;
+    if (rebuilt && coverage.isAccepted(shard.self())) {
+      partition.inherit(state.watermarks.afterLoss(shard.loop().wallMillis()));
+    }
     state.caughtUp(plan.rank(), plan.throughSeal());
     enter(new Whole(plan));
     coverage.forgetAcceptances();

@@ -82,7 +82,7 @@ final class Salvage {
   }
 
   private boolean mayBeDeleted(Entry kept) {
-    return kept.version().counter() <= partition.state.eras.purgedUpTo()
+    return kept.version().counter() <= partition.state.eras.forgotten()
         && partition.shard.store().newestAccepted(partition.id, kept.key()).equals(Version.ABSENT);
   }
 }

@@ -36,6 +36,7 @@ final class Sift {
   private final BooleanSupplier wanted;
   private final Consumer<Boolean> done;
   private final Eras missed;
+  private final boolean lossAccepted;
 
   /** The entries of one page that no peer has vouched for yet, and the peers that have answered. */
   private record Page(
@@ -43,18 +44,21 @@ final class Sift {
 
   /**
    * @param suffice whether these answers, one from each source, may settle what is kept
+   * @param lossAccepted whether this may be the last copy of an acknowledged write
    * @param done hears whether the copy is now clean
    */
   Sift(
       Partition partition,
       List<Integer> sources,
       Predicate<Map<Integer, Standing>> suffice,
+      boolean lossAccepted,
       BooleanSupplier wanted,
       Consumer<Boolean> done) {
     this.partition = partition;
     this.store = partition.shard.store();
     this.sources = sources;
     this.suffice = suffice;
+    this.lossAccepted = lossAccepted;
     this.wanted = wanted;
     this.done = done;
     this.missed = partition.state.eras;
@@ -86,11 +90,16 @@ final class Sift {
     Store.Page found = store.scan(partition.id, place, partition.shard.settings().pageEntries());
     Page page = new Page(new LinkedHashMap<>(), new TreeMap<>(), found.nextPlace());
     for (Entry entry : found.entries()) {
-      if (entry.version().counter() <= missed.purgedUpTo()) {
+      if (entry.version().counter() <= doubtfulUpTo(missed)) {
         page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
       }
     }
     ask(page, sources);
+  }
+
+  /** Otherwise it also drops failed writes, which a settled floor has ruled out (C9). */
+  private long doubtfulUpTo(Eras eras) {
+    return lossAccepted ? eras.forgotten() : eras.purgedUpTo();
   }
 
   private void ask(Page page, List<Integer> left) {
@@ -146,7 +155,7 @@ final class Sift {
 
   private void endPage(Page page) {
     Eras now = partition.state.eras;
-    if (now.purged() != missed.purged() || now.purgedUpTo() != missed.purgedUpTo()) {
+    if (now.purged() != missed.purged() || doubtfulUpTo(now) != doubtfulUpTo(missed)) {
       // Earlier pages were judged without knowing of this purge.
       done.accept(false);
     } else if (page.next() != KeyOrder.END) {

@@ -48,7 +48,7 @@ final class Acceptor {
           partition.whenSaved(() -> promise(prepare.key(), prepare.ballot(), answer));
       case Body.Accept accept -> {
         Item record = marked(accept.record());
-        writeAhead(record, () -> accept(record, accept.era(), answer), answer);
+        writeAhead(record, () -> accept(record, accept.era(), accept.settled(), answer), answer);
       }
       case Body.Commit commit ->
           writeAhead(commit.copy().item(), () -> commit(commit, answer), answer);
@@ -98,8 +98,9 @@ final class Acceptor {
                 copy == null ? ABSTAINS : new Body.Promise(stamp, eras, checked(copy), nowMillis)));
   }
 
-  private void accept(Item record, int era, Consumer<Body.Answer> answer) {
-    Body.Answer refusal = refusal(record, era);
+  private void accept(Item record, int era, long settled, Consumer<Body.Answer> answer) {
+    Body.Answer refusal =
+        settled < partition.state.eras.settled() ? ABSTAINS : refusal(record, era);
     if (refusal != null) {
       answer.accept(refusal);
       return;

@@ -114,16 +114,19 @@ final class Planner {
   }
 
   private Body.Step accept(KeyRecord proposed) {
-    return new Body.Accept(proposed.encode(), era);
+    return new Body.Accept(proposed.encode(), era, eras.settled());
   }
 
   private Body.Step commit(Item result, KeyRecord closed) {
     return new Body.Commit(new KeyCopy(result, closed.spent().encode()), era);
   }
 
-  /** No plain write can rank between a base and this (C2, C9). */
-  private Version after(Version base) {
-    return base.equals(Version.ABSENT)
+  /**
+   * No plain write can rank between a base and this (C2, C9). A tombstone that others may have
+   * purged counts as absent, or the result would look as old as the key that it ended (R11).
+   */
+  private Version after(Version base, Content found) {
+    return !found.exists() && base.counter() <= eras.settled()
         ? new Version(eras.settled() + 1, LOWEST_WRITER, 2)
         : new Version(base.counter(), base.writer(), base.expired().step() + 1);
   }
@@ -142,7 +145,7 @@ final class Planner {
 
     Batch(Version base, Content found, Receipts receipts) {
       this.base = base;
-      this.result = after(base);
+      this.result = after(base, found);
       this.receipts = receipts;
       this.content = found;
     }

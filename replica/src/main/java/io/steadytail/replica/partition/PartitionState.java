@@ -175,7 +175,7 @@ public final class PartitionState {
     state.sealed = in.readBoolean();
     state.fence = PeerFields.readFence(in);
     state.reserved = in.readInt();
-    state.eras = PeerFields.readEras(in, format > 2);
+    state.eras = PeerFields.readEras(in, format > 2, format > 3);
     state.caughtUpRank = in.readLong();
     for (int left = in.readUnsignedByte(); left > 0; left--) {
       state.cursors.put(in.readInt(), PeerFields.readCursor(in));

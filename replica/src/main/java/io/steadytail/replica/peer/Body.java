@@ -86,8 +86,9 @@ public sealed interface Body {
    * A pin or a proposal. Answered by {@link Voted}.
    *
    * @param era the lower of the promises' (C10)
+   * @param settled the floor that the round took for settled (C9)
    */
-  record Accept(Item record, int era) implements Step {}
+  record Accept(Item record, int era, long settled) implements Step {}
 
   /** The result, and the record that it has spent. Answered by {@link Voted}. */
   record Commit(KeyCopy copy, int era) implements Step {}

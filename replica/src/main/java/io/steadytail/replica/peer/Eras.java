@@ -8,9 +8,11 @@ package io.steadytail.replica.peer;
  * @param purged the era of the last purge that it knows of
  * @param floor every new write must exceed it. It is at least {@code settled}
  * @param settled the floor of the last purge, which every write in flight exceeds (C9), or zero
+ * @param forgotten no tombstone above it is gone. Every write that some member lacks exceeds it, or
+ *     follows a version that the member holds
  */
-public record Eras(int admission, int clean, int purged, long floor, long settled) {
-  public static final Eras FIRST = new Eras(0, 0, 0, 0, 0);
+public record Eras(int admission, int clean, int purged, long floor, long settled, long forgotten) {
+  public static final Eras FIRST = new Eras(0, 0, 0, 0, 0, 0);
 
   /** Whether the copy may hold values whose tombstones are gone elsewhere. */
   public boolean missedPurge() {
@@ -38,23 +40,28 @@ public record Eras(int admission, int clean, int purged, long floor, long settle
         clean,
         Math.max(purged, peer.purged),
         Math.max(floor, peer.floor),
-        Math.max(settled, peer.settled));
+        Math.max(settled, peer.settled),
+        Math.max(forgotten, peer.forgotten));
   }
 
   public Eras withClean(int era) {
-    return new Eras(admission, era, purged, floor, settled);
+    return new Eras(admission, era, purged, floor, settled, forgotten);
   }
 
   public Eras next() {
-    return new Eras(admission + 1, admission + 1, purged, floor, settled);
+    return new Eras(admission + 1, admission + 1, purged, floor, settled, forgotten);
   }
 
   public Eras withFloor(long higher) {
-    return new Eras(admission, clean, purged, Math.max(floor, higher), settled);
+    return new Eras(admission, clean, purged, Math.max(floor, higher), settled, forgotten);
   }
 
   public Eras purging(int era, long settledFloor) {
     return new Eras(
-        admission, clean, Math.max(purged, era), floor, Math.max(settled, settledFloor));
+        admission, clean, Math.max(purged, era), floor, Math.max(settled, settledFloor), forgotten);
+  }
+
+  public Eras forgetting(long counter) {
+    return new Eras(admission, clean, purged, floor, settled, Math.max(forgotten, counter));
   }
 }

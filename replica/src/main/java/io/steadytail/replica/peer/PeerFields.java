@@ -24,16 +24,24 @@ public final class PeerFields {
         .writeInt(eras.clean())
         .writeInt(eras.purged())
         .writeLong(eras.floor())
-        .writeLong(eras.settled());
+        .writeLong(eras.settled())
+        .writeLong(eras.forgotten());
   }
 
   public static Eras readEras(ByteBuf in) {
-    return readEras(in, true);
+    return readEras(in, true, true);
   }
 
-  public static Eras readEras(ByteBuf in, boolean withSettled) {
-    return new Eras(
-        in.readInt(), in.readInt(), in.readInt(), in.readLong(), withSettled ? in.readLong() : 0);
+  public static Eras readEras(ByteBuf in, boolean withSettled, boolean withForgotten) {
+    Eras eras =
+        new Eras(
+            in.readInt(),
+            in.readInt(),
+            in.readInt(),
+            in.readLong(),
+            withSettled ? in.readLong() : 0,
+            0);
+    return eras.forgetting(withForgotten ? in.readLong() : eras.purgedUpTo());
   }
 
   public static void writeWatermarks(ByteBuf out, Watermarks watermarks) {

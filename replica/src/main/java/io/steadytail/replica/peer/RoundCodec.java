@@ -28,7 +28,7 @@ final class RoundCodec {
       }
       case Body.Accept accept -> {
         Wire.writeItem(out.writeByte(ACCEPT), accept.record());
-        out.writeInt(accept.era());
+        out.writeInt(accept.era()).writeLong(accept.settled());
       }
       case Body.Commit commit -> {
         writeCopy(out.writeByte(COMMIT), commit.copy());
@@ -58,7 +58,7 @@ final class RoundCodec {
       case PREPARE ->
           new Body.Prepare(
               Wire.readKey(in), new Ballot(in.readLong(), in.readInt(), in.readLong()));
-      case ACCEPT -> new Body.Accept(Wire.readItem(in), in.readInt());
+      case ACCEPT -> new Body.Accept(Wire.readItem(in), in.readInt(), in.readLong());
       case COMMIT -> new Body.Commit(readCopy(in), in.readInt());
       case PROMISE ->
           new Body.Promise(readStamp(in), PeerFields.readEras(in), readCopy(in), in.readLong());

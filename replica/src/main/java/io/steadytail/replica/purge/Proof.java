@@ -14,6 +14,9 @@ import java.util.function.Supplier;
  * <p>Once it is ripe its floor is <i>settled</i> (C9): no write at or below the floor is in flight,
  * and every replica has those that any has. So a conditional write that finds a key absent can rank
  * just above the floor.
+ *
+ * <p>The tombstones go only once all know that, and hold what was written before they did. So
+ * whatever a member lacks later on is above the floor, and is never taken for a purged key (R11).
  */
 final class Proof {
   private enum Stage {
@@ -25,7 +28,13 @@ final class Proof {
     PULL,
     /** They pull from it in turn. */
     SPREAD,
-    RIPE
+    RIPE,
+    /**
+     * This replica pulls what the others had stored when they learned that the floor is settled.
+     */
+    PULL_AGAIN,
+    SPREAD_AGAIN,
+    KNOWN_TO_ALL
   }
 
   /** All who vote held our tombstones and records up to here. */
@@ -73,6 +82,15 @@ final class Proof {
     return stage == Stage.RIPE;
   }
 
+  /** Call it once the floor is saved as settled. Each of a pair holds every write as it is. */
+  void onSettled() {
+    stage = ofPair ? Stage.KNOWN_TO_ALL : Stage.PULL_AGAIN;
+  }
+
+  boolean isKnownToAll() {
+    return stage == Stage.KNOWN_TO_ALL;
+  }
+
   /**
    * Takes every step that is due. This replica's state must be saved.
    *
@@ -96,6 +114,15 @@ final class Proof {
     }
     if (stage == Stage.SPREAD && leastCursor(peers) >= head) {
       stage = Stage.RIPE;
+    }
+    if (stage == Stage.PULL_AGAIN
+        && pulled.get().stream().filter(peer -> peer.eras().settled() >= floor).count()
+            == peers.size()) {
+      head = partition.shard.store().replication().head().sequence();
+      stage = Stage.SPREAD_AGAIN;
+    }
+    if (stage == Stage.SPREAD_AGAIN && leastCursor(peers) >= head) {
+      stage = Stage.KNOWN_TO_ALL;
     }
   }
 

@@ -71,10 +71,17 @@ public final class Purge {
     }
     List<Standing> peers = confirmations(lastShown);
     double pairPurgesAt = shard.settings().pairPurgesAt();
-    if (state.sealed ? peers.size() == 1 && needsRoom(pairPurgesAt / 2) : peers.size() == 2) {
+    if (state.sealed
+        ? peers.size() == 1 && needsRoom(pairPurgesAt / 2)
+        : peers.size() == 2 && ripe == null) {
       ripen(peers);
     }
-    if (ripe != null && (!ripe.ofPair || needsRoom(pairPurgesAt))) {
+    if (ripe != null && ripe.isRipe() && (!ripe.ofPair || needsRoom(pairPurgesAt))) {
+      settle(ripe);
+    } else if (ripe != null && !ripe.ofPair && peers.size() == 2 && !partition.isSaving()) {
+      ripe.advance(peers, this::pulledInThisEpoch);
+    }
+    if (ripe != null && ripe.isKnownToAll()) {
       begin(ripe);
     }
   }
@@ -136,10 +143,16 @@ public final class Purge {
     return peers;
   }
 
-  /** The settled floor and the purge's era are saved before anything is forgotten (R8). */
+  private void settle(Proof made) {
+    state.eras = state.eras.purging(made.purgeEra(), made.floor);
+    partition.save();
+    made.onSettled();
+  }
+
+  /** The floor and the purge's era are saved before anything is forgotten (R8). */
   private void begin(Proof made) {
     purging = true;
-    state.eras = state.eras.purging(made.purgeEra(), made.floor);
+    state.eras = state.eras.forgetting(made.floor);
     partition.save();
     partition.whenSaved(() -> purgeSlice(made));
   }

@@ -48,7 +48,7 @@ final class Remains {
       return;
     }
     int purged = shown.stream().mapToInt(each -> each.eras().purged()).max().orElse(0);
-    long floor = shown.stream().mapToLong(each -> each.eras().purgedUpTo()).max().orElse(0);
+    long floor = shown.stream().mapToLong(each -> each.eras().forgotten()).max().orElse(0);
     List<SimNode> clean = new ArrayList<>();
     boolean anyGood = false;
     for (int i = 0; i < holders.size(); i++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Member;
@@ -13,6 +14,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -98,6 +100,42 @@ class AcceptLossScenariosTest extends Scene {
 
     assertEveryPairReads(KEY, newer);
     assertEveryPairReads("added", added);
+  }
+
+  @Scenario
+  void aConditionalWriteIsKeptAlthoughOnlyTheGoodCopyKnewOfASettledFloor() {
+    Gate untold =
+        stop(Gate.exchange(call -> call.standing().eras().settled() > 0)).from(c).to(a, b);
+    createOnceCHasDiedInAPurge(untold::awaitCatch);
+    untold.lift();
+
+    assertADamagedDiskGivesWhatWasCreated();
+  }
+
+  @Scenario
+  void aConditionalWriteIsKeptAlthoughTheGoodCopyPurgedItsKeyFirst() {
+    createOnceCHasDiedInAPurge(() -> await(() -> entryOn(c, KEY) == null));
+
+    assertADamagedDiskGivesWhatWasCreated();
+  }
+
+  @Scenario
+  void soIsOneThatOnlyARemovedNodeStillHolds() {
+    SimNode d = cluster.addNode();
+    awaitWhole(d);
+    createOnceCHasDiedInAPurge(() -> await(() -> entryOn(c, KEY) == null));
+    a.crash();
+    wipe(b);
+    c.start();
+    cluster.operator().remove(a);
+    await(() -> cluster.map().isRemoved(a.id()));
+    a.start();
+    awaitOperator(b, c);
+    cluster.operator().acceptLoss(List.of(a, b));
+    await(() -> placement().members().contains(d.id()));
+
+    assertThat(read(b, c, KEY)).isNotNull();
+    assertThat(read(b, c, "never held")).isNotNull();
   }
 
   @Scenario
@@ -324,6 +362,38 @@ class AcceptLossScenariosTest extends Scene {
     var cost = cluster.operator().admin().costOfLoss(Stream.of(nodes).map(SimNode::name).toList());
     await(cost::isDone);
     return cost.join();
+  }
+
+  /** Only C purges, since A and B can't finish their proofs without pulling from each other. */
+  private void createOnceCHasDiedInAPurge(Runnable untilItDies) {
+    Gate apart = stop(Gate.body(Body.ListChanges.class)).from(a, b).to(a, b);
+    for (int i = 0; i < 3; i++) {
+      put(KEY);
+    }
+    delete(KEY);
+    untilItDies.run();
+    pass(20);
+    c.crash();
+    apart.lift();
+    awaitSeal(a, b);
+    saved(create("never held"));
+    saved(create(KEY));
+  }
+
+  private void assertADamagedDiskGivesWhatWasCreated() {
+    crashAndDamage(a);
+    wipe(b);
+    a.start();
+    c.start();
+    acceptLoss(a, b);
+
+    assertThat(read(a, c, KEY)).isNotNull();
+    assertThat(read(a, c, "never held")).isNotNull();
+  }
+
+  private Operation create(String key) {
+    return client.change(
+        key, List.of(new Command.Append(client.newValue(key, 20))), PATIENT, NOTHING);
   }
 
   private void purgeSomething() {

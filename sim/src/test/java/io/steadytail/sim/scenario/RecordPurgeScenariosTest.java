@@ -236,10 +236,10 @@ class RecordPurgeScenariosTest extends RoundScene {
     byte[] saved = replication.recoveredStates().get(0);
     long settled = PartitionState.decode(saved).eras.settled();
     String field = new String(ByteBuffer.allocate(8).putLong(settled).array(), ISO_8859_1);
-    // The floor comes just before it, and is the same.
-    byte[] old = new String(saved, ISO_8859_1).replace(field + field, field).getBytes(ISO_8859_1);
+    // The floor comes just before it, and what is forgotten just after. They are the same.
+    byte[] old = new String(saved, ISO_8859_1).replace(field.repeat(3), field).getBytes(ISO_8859_1);
     old[0] = 2;
-    assertThat(old).hasSize(saved.length - 8);
+    assertThat(old).hasSize(saved.length - 16);
     replication.putState(0, old);
     pass(20);
     node.crash();
