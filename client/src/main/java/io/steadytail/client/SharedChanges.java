@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * next, in the order of their calls, so a hot key's rate is not bound by the time of a round.
  *
  * <p>Invariant: a caller shares only a request whose read starts after its own call. A caller that
- * is told "refused" has had none of its commands sent, and never will.
+ * is told "refused" has had none of its commands confirmed, and never will.
  */
 final class SharedChanges {
   private static final int MAX_WAITING = 16_384;
@@ -155,8 +155,22 @@ final class SharedChanges {
 
     @Override
     public List<Command> commands() {
-      callers.removeIf(caller -> caller.ended);
+      callers.removeIf(Caller::hasLeft);
       return callers.stream().flatMap(caller -> caller.commands.stream()).toList();
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return callers.stream().noneMatch(Caller::hasLeft);
+    }
+
+    @Override
+    public void onVoided() {
+      if (commands().isEmpty()) {
+        line.onFlightEnded();
+      } else {
+        start();
+      }
     }
 
     @Override
@@ -204,7 +218,7 @@ final class SharedChanges {
               Math.max(0, deadlineNanos - loop.nowNanos()),
               () -> {
                 onLeaving.run();
-                leave();
+                leave("the deadline passed while it waited on a hot key");
               });
     }
 
@@ -212,6 +226,13 @@ final class SharedChanges {
       if (timer != null) {
         timer.cancel();
       }
+    }
+
+    boolean hasLeft() {
+      if (!ended && !outcome.isAwaited()) {
+        leave("its client had closed the connection");
+      }
+      return ended;
     }
 
     /** Each has its own task, so that no caller's mistake reaches another. */
@@ -223,10 +244,10 @@ final class SharedChanges {
       }
     }
 
-    private void leave() {
+    private void leave(String reason) {
       Failure failure = mayApply ? Failure.UNCERTAIN : Failure.REFUSED;
       context.counters().add(mayApply ? Count.UNCERTAIN : Count.REFUSED);
-      end(() -> outcome.failed(failure, "the deadline passed while it waited on a hot key"));
+      end(() -> outcome.failed(failure, reason));
     }
   }
 }

@@ -107,13 +107,29 @@ class ChangeTest {
   }
 
   @Test
-  void aFailureIsARefusalOnlyBeforeTheRequestIsSent() {
+  void aFailureIsARefusalOnlyBeforeTheRequestIsConfirmed() {
     declineAll(Reason.DISK_FULL, Request.Read.class);
     assertThat(run(INCREMENT).failure).isEqualTo(Failure.REFUSED);
     assertThat(rig.heard(Request.Change.class)).isEmpty();
 
     declineAll(Reason.OLD_ERA, Request.Change.class);
+    assertThat(run(INCREMENT).failure).isEqualTo(Failure.REFUSED);
+    assertThat(rig.get()).isNull();
+
+    declineAll(null, Request.class);
+    rig.voters().forEach(voter -> voter.losesAnswers = true);
     assertThat(run(INCREMENT).failure).isEqualTo(Failure.UNCERTAIN);
+  }
+
+  @Test
+  void aCallerWhoLeavesBeforeTheConfirmationIsLeftOutAndTheOthersGoOn() {
+    rig.voters().forEach(voter -> voter.prepareNanos = 20 * MILLI);
+    begin(INCREMENT, 1000);
+    var hasty = begin(new Command.Add(10), 30);
+    var patient = run(new Command.Add(100));
+    assertThat(hasty.failure).isEqualTo(Failure.REFUSED);
+    assertThat(sum(patient)).isEqualTo(101);
+    assertThat(rig.heard(Request.Change.class)).hasSize(3);
   }
 
   @Test

@@ -41,6 +41,7 @@ final class ScriptedReplica implements Receiver {
   boolean sealed;
   boolean dropsHedges;
   boolean losesAnswers;
+  long prepareNanos;
   long diskReads;
   long missesLeftOut;
   long nowMillis = 5_000;
@@ -58,6 +59,7 @@ final class ScriptedReplica implements Receiver {
   private final IntFunction<ScriptedReplica> peers;
   private final LoadMeter meter;
   private final Map<String, Item> items = new HashMap<>();
+  private final Map<Long, Request.Change> asked = new HashMap<>();
   private final Map<List<Long>, Seen> receipts = new HashMap<>();
 
   ScriptedReplica(Loop loop, IntFunction<ScriptedReplica> peers) {
@@ -125,7 +127,13 @@ final class ScriptedReplica implements Receiver {
           link.send(new Reply.Declined(scan.id(), reason));
       case Request.Change change when reason != null ->
           link.send(new Reply.Declined(change.id(), reason));
-      case Request.Change change -> after(syncNanos.getAsLong(), () -> propose(link, change));
+      case Request.Change change -> after(prepareNanos, () -> ask(link, change));
+      case Request.Confirm word -> {
+        Request.Change change = asked.remove(word.ticket());
+        if (change != null && word.question() != Request.Confirm.WITHDRAWN) {
+          after(syncNanos.getAsLong(), () -> propose(link, change));
+        }
+      }
       case Request.Read read -> {
         boolean wanted = read.want() == Want.VALUE;
         long wait = wanted && !caches.test(read.key()) ? diskNanos.getAsLong() : 0;
@@ -176,6 +184,11 @@ final class ScriptedReplica implements Receiver {
       case Request.Scan scan -> link.send(list(scan));
       case Request.Latency _ -> {}
     }
+  }
+
+  private void ask(Link link, Request.Change change) {
+    asked.put(change.id(), change);
+    link.send(new Reply.Pending(change.id(), change.id(), Reply.Pending.Stage.ASKING, 1, null));
   }
 
   /** Stands for a whole round, which nothing disturbs. Node 1 keeps the receipts of all. */

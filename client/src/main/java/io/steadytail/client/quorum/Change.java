@@ -14,6 +14,7 @@ import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,15 @@ public final class Change {
     /** Those of the callers who still wait. It is asked before the read, and once after. */
     List<Command> commands();
 
-    /** The last {@link #commands} are about to be sent, whoever leaves meanwhile. */
+    /** The last {@link #commands} may be applied from now on, whoever leaves meanwhile. */
     void onProposing();
+
+    /** Whether every caller of the last {@link #commands} still waits. */
+    @Override
+    boolean isAwaited();
+
+    /** In place of an outcome: a caller left, so the request was never confirmed and has ended. */
+    void onVoided();
   }
 
   private final Context context;
@@ -42,6 +50,7 @@ public final class Change {
 
   private @Nullable Held read;
   private int era;
+  private long beganNanos;
 
   /** The earliest time in the read's replies. Two replicas gave one, so it has surely come. */
   private long passedMillis = Long.MAX_VALUE;
@@ -65,6 +74,7 @@ public final class Change {
   }
 
   public void start() {
+    beganNanos = context.loop.nowNanos();
     List<Command> commands = batch.commands();
     Read.startToChange(
         context,
@@ -100,17 +110,10 @@ public final class Change {
       batch.succeeded(applied.answers());
       return;
     }
-    batch.onProposing();
     context.counters.add(Count.PROPOSALS);
     var request = new Request.Change(0, key, coordinator, number, mark.version(), era, commands, 0);
-    Step<Seen> answer =
-        new Step<>() {
-          @Override
-          public void succeeded(Seen seen) {
-            replay(commands, seen.recall(commands, mark.value()), seen.nowMillis());
-          }
-        };
-    new HandOver(context, request, mark.value(), background, deadlineNanos, answer)
+    var proposal = new Proposal(commands, mark);
+    new HandOver(context, request, mark.value(), background, beganNanos, deadlineNanos, proposal)
         .start(context.loop.nowNanos());
   }
 
@@ -155,6 +158,44 @@ public final class Change {
     @Override
     public void failed(Failure failure, String reason) {
       batch.failed(failure, reason);
+    }
+  }
+
+  private final class Proposal implements HandOver.Listener {
+    private final List<Command> commands;
+    private final Held mark;
+    private final List<byte[]> shown = new ArrayList<>();
+
+    Proposal(List<Command> commands, Held mark) {
+      this.commands = commands;
+      this.mark = mark;
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return batch.isAwaited();
+    }
+
+    @Override
+    public void onConfirming(byte @Nullable [] found) {
+      if (found != null) {
+        shown.add(found);
+      }
+      batch.onProposing();
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      if (failure == Failure.REFUSED && reason.equals(Operation.GONE)) {
+        batch.onVoided();
+      } else {
+        batch.failed(failure, reason);
+      }
+    }
+
+    @Override
+    public void succeeded(Seen seen) {
+      replay(commands, seen.recall(commands, mark.value(), shown), seen.nowMillis());
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.steadytail.client.quorum;
 
 import io.steadytail.client.Count;
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Condition;
 import io.steadytail.client.tail.ReplicaChoice;
@@ -11,35 +13,58 @@ import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one replica to propose a conditional request (C3). Sending it to several is safe, since its
  * number is applied once (C6). It is only slow, because rival proposers outbid each other. So all
- * coordinators try a key's replicas in one order, and are slow to leave one that is alive.
+ * coordinators try a key's replicas in one order, and stay with one that reports progress.
+ *
+ * <p>Invariant: no round proposes the request unless this confirmed it, for that round, while all
+ * its callers waited. So a failure before the first confirmation is a refusal.
  */
 final class HandOver extends Operation<Seen> {
   private static final int BULKY_BYTES = 64 << 10;
+  private static final String CROWDED =
+      "the replicas are overloaded: too many conditional writes wait for their rounds";
+
+  /** Hears the outcome, and before that of each confirmation. */
+  interface Listener extends Outcome<Seen> {
+    /** The request may now be applied. {@code found} is what it would find, if that is given. */
+    void onConfirming(byte @Nullable [] found);
+  }
 
   private final Request.Change request;
+  private final Listener listener;
+  private final long halfwayNanos;
   private final int bytes;
   private final int readBytes;
   private final Votes<Reply.Stored> none = new Votes<>();
 
   private @Nullable Seat proposer;
   private int sends;
-  private long sentNanos;
   private long probedNanos;
 
+  /** The proposer's last word, if it has said any. */
+  private Reply.@Nullable Pending note;
+
+  private Reply.@Nullable Pending confirmed;
+  private boolean hasQueued;
+
+  /** {@code beganNanos} is when the request's read began. */
   HandOver(
       Context context,
       Request.Change request,
       byte @Nullable [] valueRead,
       boolean background,
+      long beganNanos,
       long deadlineNanos,
-      Outcome<Seen> outcome) {
-    super(context, Slots.of(request.key()), background, deadlineNanos, outcome);
+      Listener listener) {
+    super(context, Slots.of(request.key()), background, deadlineNanos, listener);
+    this.listener = listener;
+    halfwayNanos = beganNanos + (deadlineNanos - beganNanos) / 2;
     this.request = request;
     bytes = (int) Commands.bytes(request.commands());
     readBytes = valueRead == null ? 0 : valueRead.length;
@@ -48,19 +73,24 @@ final class HandOver extends Operation<Seen> {
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
     if (reply instanceof Reply.Changed changed) {
+      note = seat == proposer ? null : note;
       succeed(changed.seen());
     }
   }
 
   @Override
   void plan(Seats seats, long now) {
-    if (proposer != null && proposer.call != null && now - sentNanos < patienceNanos()) {
+    if (isTooLateToBegin(now)) {
+      fail(Failure.REFUSED, CROWDED);
+      return;
+    }
+    if (proposer != null && isAtWork(proposer, now)) {
       probe(proposer, now);
     } else {
       Seat next = next(seats, now);
       if (next != null && askToVote(seats, next, sends == 0 ? Count.FIRST_REQUESTS : cause, now)) {
         proposer = next;
-        sentNanos = now;
+        note = null;
         probedNanos = now;
         sends++;
       }
@@ -68,9 +98,60 @@ final class HandOver extends Operation<Seen> {
     seats.probeSilent(request.key(), now);
   }
 
-  /** A few rounds, and longer each time, in case it is the disks that are slow. */
-  private long patienceNanos() {
-    return context.patience.lostNanos() << Math.min(sends - 1, 3);
+  /** Returns whether that replica should keep the request. */
+  boolean onPending(Seat seat, Call call, Reply.Pending heard, long now) {
+    boolean asks = heard.stage() == Stage.ASKING;
+    if (seat != proposer) {
+      // One that was left has spoken after all. It is ahead if it has promises, or the other is
+      // mute.
+      if (!asks && proposer != null && note != null && isAtWork(proposer, now)) {
+        return false;
+      }
+      withdraw();
+      proposer = seat;
+    }
+    seat.call = seat.call == null ? call : seat.call;
+    note = heard;
+    hasQueued |= heard.stage() == Stage.QUEUED;
+    if (asks) {
+      answer(seat, heard, now);
+    }
+    return true;
+  }
+
+  private void answer(Seat seat, Reply.Pending asked, long now) {
+    boolean repeated =
+        confirmed != null
+            && confirmed.ticket() == asked.ticket()
+            && confirmed.question() == asked.question();
+    if (repeated) {
+      seat.peer.confirm(asked.ticket(), asked.question());
+    } else if (leftNanos(now) <= 0 || isTooLateToBegin(now)) {
+      fail(Failure.REFUSED, hasQueued ? CROWDED : "the deadline passed before its round began");
+    } else if (!isAwaited()) {
+      fail(Failure.REFUSED, GONE);
+    } else {
+      confirmed = asked;
+      listener.onConfirming(asked.value());
+      seat.peer.confirm(asked.ticket(), asked.question());
+    }
+  }
+
+  /** Rounds are slow where they queue, and one that ends after the deadline answers nobody. */
+  private boolean isTooLateToBegin(long now) {
+    return hasQueued && confirmed == null && now - halfwayNanos >= 0;
+  }
+
+  private void withdraw() {
+    if (proposer != null && note != null) {
+      proposer.peer.confirm(note.ticket(), Request.Confirm.WITHDRAWN);
+    }
+  }
+
+  /** The wait grows with each send, in case the network is slow. */
+  private boolean isAtWork(Seat seat, long now) {
+    long patienceNanos = context.patience.lostNanos() << Math.min(sends - 1, 3);
+    return seat.call != null && now - seat.call.notedNanos() < patienceNanos;
   }
 
   /** A round's silence says nothing of the proposer. Silence to this makes it count as dead. */
@@ -127,9 +208,12 @@ final class HandOver extends Operation<Seen> {
     return none;
   }
 
+  /** A failure comes here too, so that no round is spent on a request that has ended. */
   @Override
   void forgetVotes() {
+    withdraw();
     proposer = null;
+    note = null;
   }
 
   @Override
@@ -149,7 +233,7 @@ final class HandOver extends Operation<Seen> {
 
   @Override
   boolean mayHaveApplied() {
-    return sends > 0;
+    return confirmed != null;
   }
 
   /** Its read was admitted a moment ago. */

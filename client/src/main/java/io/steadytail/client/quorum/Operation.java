@@ -235,6 +235,11 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return seats.send(seat, request, voteKind(), why, now);
   }
 
+  /** Whether these are the seats of the step that it is taking. */
+  final boolean isCurrent(Seats seats) {
+    return seats == current;
+  }
+
   final boolean isDone() {
     return done;
   }

@@ -67,7 +67,7 @@ final class Overdue {
     if (call == null) {
       return;
     }
-    long waited = now - call.sentNanos();
+    long waited = now - call.notedNanos();
     if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.condition.isDead(now))) {
       giveUp(seats, seat, Count.REPLACEMENTS);
       seat.restUntilNanos =

@@ -80,6 +80,13 @@ final class Seat implements Call.Caller {
   }
 
   @Override
+  public boolean pending(Call pending, Reply.Pending note, long now) {
+    return seats.operation instanceof HandOver handOver
+        && handOver.isCurrent(seats)
+        && handOver.onPending(this, pending, note, now);
+  }
+
+  @Override
   public void dropped(Call dropped, long now) {
     if (dropped == call) {
       call = null;

@@ -19,6 +19,11 @@ public final class Call {
   public interface Caller {
     void answered(Call call, Reply reply, long now);
 
+    /** The replica has the request, and the call stays open. Returns whether it is still wanted. */
+    default boolean pending(Call call, Reply.Pending note, long now) {
+      return false;
+    }
+
     /** It is certain that no reply will come. */
     void dropped(Call call, long now);
   }
@@ -31,6 +36,7 @@ public final class Call {
 
   @Nullable Caller caller;
 
+  long notedNanos;
   long tookNanos;
   boolean open = true;
   boolean hedge;
@@ -38,6 +44,7 @@ public final class Call {
   Call(Kind kind, long sentNanos, long graceNanos, @Nullable Caller caller) {
     this.kind = kind;
     this.sentNanos = sentNanos;
+    this.notedNanos = sentNanos;
     this.graceNanos = graceNanos;
     this.caller = caller;
   }
@@ -48,6 +55,11 @@ public final class Call {
 
   public long sentNanos() {
     return sentNanos;
+  }
+
+  /** When it was sent, or the replica last said that it is pending. */
+  public long notedNanos() {
+    return notedNanos;
   }
 
   /** Whether a reply would still be heard. */

@@ -52,8 +52,13 @@ final class OpenCalls {
   }
 
   /** Null for a repeated, forgotten or unknown id. */
+  @Nullable Call get(long id) {
+    return isInRing(id) ? ring[indexOf(id)] : null;
+  }
+
+  /** Like {@link #get}. */
   @Nullable Call remove(long id) {
-    if (Long.compareUnsigned(id - oldestId, nextId - oldestId) >= 0) {
+    if (!isInRing(id)) {
       return null;
     }
     if (Long.compareUnsigned(id - touchedId, TOUCHED_AT_ONCE) >= 0) {
@@ -127,6 +132,10 @@ final class OpenCalls {
     for (long id = oldestId; id != nextId; id++) {
       ring[indexOf(id)] = old[(int) id & (old.length - 1)];
     }
+  }
+
+  private boolean isInRing(long id) {
+    return Long.compareUnsigned(id - oldestId, nextId - oldestId) < 0;
   }
 
   private int indexOf(long id) {

@@ -120,6 +120,11 @@ public final class Peer {
     }
   }
 
+  /** See {@link Request.Confirm}. */
+  public void confirm(long ticket, int question) {
+    link.send(new Request.Confirm(ticket, question));
+  }
+
   /** See {@link Backlog#waitNanos}. */
   public long backlogNanos(long now) {
     return backlog.waitNanos(calls.reads(), now);
@@ -159,6 +164,10 @@ public final class Peer {
 
   private void hear(Reply reply, long now) {
     condition.heard(now);
+    if (reply instanceof Reply.Pending note) {
+      hearPending(note, now);
+      return;
+    }
     Call call = calls.remove(reply.id());
     if (call == null) {
       return;
@@ -170,6 +179,16 @@ public final class Peer {
     }
     if (call.caller != null) {
       call.caller.answered(call, reply, now);
+    }
+  }
+
+  private void hearPending(Reply.Pending note, long now) {
+    Call call = calls.get(note.id());
+    if (call != null) {
+      call.notedNanos = now;
+    }
+    if (call == null || call.caller == null || !call.caller.pending(call, note, now)) {
+      confirm(note.ticket(), Request.Confirm.WITHDRAWN);
     }
   }
 

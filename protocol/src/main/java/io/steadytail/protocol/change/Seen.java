@@ -34,15 +34,11 @@ public record Seen(Content content, long nowMillis, boolean asRead, byte @Nullab
         : new Seen(content.withValue(null), nowMillis, asRead, digestOf(value));
   }
 
-  /** The same, but a value stays if its digest would not give these commands' answers. */
-  public Seen forReceiptOf(List<Command> commands) {
-    return commands.stream().allMatch(Seen::atMostCompares) ? forReceipt() : this;
-  }
-
-  /** The size of a value that {@link #forReceipt} would leave out, or zero. */
-  public int largeBytes() {
+  /** The value, if these commands' answers need more of it than {@link #forReceipt} keeps. */
+  public byte @Nullable [] neededBesideReceipt(List<Command> commands) {
     byte[] value = content.value();
-    return value == null || value.length <= RECEIPT_VALUE_BYTES ? 0 : value.length;
+    boolean isLarge = value != null && value.length > RECEIPT_VALUE_BYTES;
+    return isLarge && !commands.stream().allMatch(Seen::atMostCompares) ? value : null;
   }
 
   public Seen withValue(byte[] value) {
@@ -53,13 +49,15 @@ public record Seen(Content content, long nowMillis, boolean asRead, byte @Nullab
    * The content on which the commands give the answers that they gave the proposer.
    *
    * @param read the value that the coordinator read before it sent them
+   * @param shown the values that proposers showed it when they asked for a confirmation
    * @return null if they need a value that only the receipt's digest is left of
    */
-  public @Nullable Content recall(List<Command> commands, byte @Nullable [] read) {
+  public @Nullable Content recall(
+      List<Command> commands, byte @Nullable [] read, List<byte[]> shown) {
     if (asRead || digest == null) {
       return asRead ? content.withValue(read) : content;
     }
-    List<byte @Nullable []> known = new ArrayList<>();
+    List<byte @Nullable []> known = new ArrayList<>(shown);
     known.add(read);
     commands.forEach(command -> known.add(command.expected()));
     for (byte[] value : known) {

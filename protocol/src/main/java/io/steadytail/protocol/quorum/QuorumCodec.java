@@ -11,10 +11,12 @@ import io.steadytail.protocol.quorum.Reply.Declined;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Reply.Keys;
 import io.steadytail.protocol.quorum.Reply.Listed;
+import io.steadytail.protocol.quorum.Reply.Pending;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Reply.Reserved;
 import io.steadytail.protocol.quorum.Reply.Stored;
 import io.steadytail.protocol.quorum.Request.Change;
+import io.steadytail.protocol.quorum.Request.Confirm;
 import io.steadytail.protocol.quorum.Request.Latency;
 import io.steadytail.protocol.quorum.Request.Read;
 import io.steadytail.protocol.quorum.Request.Reserve;
@@ -34,12 +36,14 @@ public final class QuorumCodec implements Codec {
   private static final int LATENCY = 5;
   private static final int CHANGE = 6;
   private static final int RESERVE = 7;
+  private static final int CONFIRM = 8;
   private static final int HELD = 16;
   private static final int STORED = 17;
   private static final int KEYS = 18;
   private static final int DECLINED = 19;
   private static final int CHANGED = 20;
   private static final int RESERVED = 21;
+  private static final int PENDING = 22;
 
   // A read's want, hedge and background share one byte.
   private static final int WANT_MASK = 0x3f;
@@ -53,6 +57,7 @@ public final class QuorumCodec implements Codec {
   private static final int HAS_RESERVED = 8;
 
   private static final Want[] WANTS = Want.values();
+  private static final Pending.Stage[] STAGES = Pending.Stage.values();
   private static final Reason[] REASONS = Reason.values();
 
   @Override
@@ -62,7 +67,7 @@ public final class QuorumCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return (type >= READ && type <= RESERVE) || (type >= HELD && type <= RESERVED);
+    return (type >= READ && type <= CONFIRM) || (type >= HELD && type <= PENDING);
   }
 
   @Override
@@ -92,6 +97,13 @@ public final class QuorumCodec implements Codec {
       case Change change -> writeChange(out.writeByte(CHANGE), change);
       case Changed changed ->
           ChangeWire.writeSeen(out.writeByte(CHANGED).writeLong(changed.id()), changed.seen());
+      case Pending pending -> {
+        out.writeByte(PENDING).writeLong(pending.id()).writeLong(pending.ticket());
+        out.writeByte(pending.stage().ordinal()).writeInt(pending.question());
+        Wire.writeValue(out, pending.value());
+      }
+      case Confirm confirm ->
+          out.writeByte(CONFIRM).writeLong(confirm.ticket()).writeInt(confirm.question());
       case Scan scan -> {
         out.writeByte(SCAN).writeLong(scan.id()).writeInt(scan.partition());
         out.writeLong(scan.fromPlace()).writeInt(scan.limit());
@@ -126,6 +138,8 @@ public final class QuorumCodec implements Codec {
       case RESERVED -> new Reserved(in.readLong(), readStamp(in));
       case CHANGE -> readChange(in);
       case CHANGED -> new Changed(in.readLong(), ChangeWire.readSeen(in));
+      case PENDING -> readPending(in);
+      case CONFIRM -> new Confirm(in.readLong(), in.readInt());
       case SCAN -> readScan(in);
       case LATENCY -> new Latency(notNegative(in.readInt(), "latency"));
       case HELD -> readHeld(in);
@@ -181,6 +195,16 @@ public final class QuorumCodec implements Codec {
         in.readInt(),
         ChangeWire.readCommands(in),
         notNegative(in.readInt(), "budget"));
+  }
+
+  private static Pending readPending(ByteBuf in) {
+    long id = in.readLong();
+    long ticket = in.readLong();
+    int stage = in.readUnsignedByte();
+    if (stage >= STAGES.length) {
+      throw new IllegalArgumentException("unknown stage " + stage);
+    }
+    return new Pending(id, ticket, STAGES[stage], in.readInt(), Wire.readValue(in));
   }
 
   private static Scan readScan(ByteBuf in) {

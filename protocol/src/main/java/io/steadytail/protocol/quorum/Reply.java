@@ -72,6 +72,33 @@ public sealed interface Reply extends Message {
     }
   }
 
+  /**
+   * A replica holds a {@link Request.Change}, whose final reply is still to come.
+   *
+   * @param ticket names the request in a {@link Request.Confirm}
+   * @param question rises with each round that asks; zero unless it is {@link Stage#ASKING}
+   * @param value what the request will find in that round, if a receipt could not answer it
+   */
+  record Pending(long id, long ticket, Stage stage, int question, byte @Nullable [] value)
+      implements Reply, Bulky {
+    /** They come this often while the replica gets on with the request. */
+    public static final long GAP_NANOS = 20_000_000;
+
+    /** What the request waits for. */
+    public enum Stage {
+      /** Other keys' rounds fill the shard. */
+      QUEUED,
+      WORKING,
+      /** A round has its promises, and proposes the request only if it is confirmed now (C3). */
+      ASKING
+    }
+
+    @Override
+    public Pending withValue(byte[] whole) {
+      return new Pending(id, ticket, stage, question, whole);
+    }
+  }
+
   /** Every key, tombstones included, from the place asked for up to {@code nextPlace}. */
   record Keys(long id, Stamp stamp, List<Listed> keys, long nextPlace) implements Reply, Stamped {
     public static final long END = 1L << 48;

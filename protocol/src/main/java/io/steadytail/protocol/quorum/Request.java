@@ -121,6 +121,16 @@ public sealed interface Request extends Message {
     }
   }
 
+  /**
+   * Answers a {@link Reply.Pending}. Not answered.
+   *
+   * @param question the one that is answered with "my callers still wait", or {@link #WITHDRAWN}
+   */
+  record Confirm(long ticket, int question) implements Request {
+    /** The request needs no further round. */
+    public static final int WITHDRAWN = 0;
+  }
+
   /** Answered by {@link Reply.Keys}. Places run from 0 to {@link Reply.Keys#END}. */
   record Scan(long id, int partition, long fromPlace, int limit) implements Request {}
 

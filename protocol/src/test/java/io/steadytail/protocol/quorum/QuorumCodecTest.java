@@ -58,6 +58,9 @@ class QuorumCodecTest {
                 new Request.Change(1, KEY, -2, 3, VERSION, 4, COMMANDS, 5),
                 new Reply.Changed(1, new Seen(Content.of(KEY, 2), 3, false, null)),
                 new Reply.Changed(1, new Seen(Content.ABSENT, 3, true, KEY)),
+                new Reply.Pending(1, -2, Reply.Pending.Stage.QUEUED, 0, null),
+                new Reply.Pending(1, -2, Reply.Pending.Stage.ASKING, 3, KEY),
+                new Request.Confirm(-2, 3),
                 held,
                 read,
                 new Reply.Held(

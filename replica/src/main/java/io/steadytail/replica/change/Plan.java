@@ -3,17 +3,37 @@ package io.steadytail.replica.change;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Seen;
 import io.steadytail.replica.peer.Body;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What a round does once it has two promises. */
 sealed interface Plan {
   /**
    * Takes each step in turn, and only then answers.
    *
-   * @param answers one for each request of the batch; empty for one that is refused
+   * @param answers by place in the batch; empty for a request that is refused. One that is left out
+   *     waits for the next round
    */
-  record Steps(List<Body.Step> steps, List<Optional<Seen>> answers) implements Plan {}
+  record Steps(List<Body.Step> steps, SortedMap<Integer, Optional<Seen>> answers) implements Plan {}
+
+  /**
+   * Some requests would be applied, which their coordinators must confirm first (C3).
+   *
+   * @param then takes the places of those that were confirmed
+   */
+  record Ask(List<Question> questions, Function<BitSet, Steps> then) implements Plan {}
+
+  /**
+   * What the coordinator of one request is asked.
+   *
+   * @param found the value that the request will find, if its answers need that and its receipt
+   *     will have only a digest (C6)
+   */
+  record Question(int place, byte @Nullable [] found) {}
 
   /** The base is an expiry tombstone that was not known before the prepare (C8). */
   record PrepareAgain(Version tombstone) implements Plan {}

@@ -15,8 +15,11 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.KeyCopy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that turn two promises and a batch into a {@link Plan}. It has no side effects. */
@@ -25,6 +28,7 @@ final class Planner {
   private static final long LOWEST_WRITER = Long.MIN_VALUE;
 
   private final Opening opening;
+  private final int mostReceipts;
   private final Eras eras;
   private final int era;
   private final long nowMillis;
@@ -32,21 +36,16 @@ final class Planner {
   private final Item item;
 
   /**
-   * What a round knew before its prepare. Only that may make a base expired (C8), and only requests
-   * from before it are sure to find every write that preceded them (C4).
+   * What a round knew before its prepare. Only that may make a base expired (C8).
    *
    * @param knownExpiry the newest expiry tombstone, or {@link Version#ABSENT}
    */
-  record Opening(
-      byte[] key,
-      Ballot ballot,
-      List<Request.Change> batch,
-      long agreedMillis,
-      Version knownExpiry) {}
+  record Opening(byte[] key, Ballot ballot, long agreedMillis, Version knownExpiry) {}
 
-  Planner(Opening opening, Body.Promise one, Body.Promise other) {
+  Planner(Opening opening, Body.Promise one, Body.Promise other, int mostReceipts) {
     Invariant.check(one.stamp().combinesWith(other.stamp()), "promises combine");
     this.opening = opening;
+    this.mostReceipts = mostReceipts;
     this.eras = one.eras().inheriting(other.eras());
     this.era = Math.min(one.stamp().era(), other.stamp().era());
     this.nowMillis = Math.max(one.nowMillis(), other.nowMillis());
@@ -61,13 +60,13 @@ final class Planner {
         "a promise is for a ballot above the record's");
   }
 
-  Plan plan(int mostReceipts) {
-    if (opening.batch().isEmpty() && record == null) {
+  Plan plan(List<Request.Change> requests) {
+    if (requests.isEmpty() && record == null) {
       return new Plan.Refuse();
     }
-    if (opening.batch().isEmpty() && record != null && record.bounds().isClosedBy(item.version())) {
+    if (requests.isEmpty() && record != null && record.bounds().isClosedBy(item.version())) {
       // Nothing is left to decide, so this only copies what the promises showed.
-      return new Plan.Steps(List.of(commit(item, record)), List.of());
+      return new Plan.Steps(List.of(commit(item, record)), new TreeMap<>());
     }
     Item base = base();
     Version version = base.version();
@@ -81,7 +80,23 @@ final class Planner {
     if (isTooLarge(found) || (version.equals(Version.ABSENT) && !eras.hasSettledItsPurges())) {
       return new Plan.Refuse();
     }
-    return propose(base, found, mostReceipts);
+    Batch draft = new Batch(version, found);
+    draft.apply(requests, (_, _) -> true);
+    if (draft.questions.isEmpty()) {
+      return propose(base, found, draft);
+    }
+    return new Plan.Ask(
+        List.copyOf(draft.questions.values()),
+        confirmed -> {
+          if (confirmed.cardinality() == draft.questions.size()) {
+            return propose(base, found, draft);
+          }
+          // Without those that are left out, a request may find a value that it was not shown.
+          Batch rest = new Batch(version, found);
+          rest.apply(
+              requests, (place, needed) -> confirmed.get(place) && draft.shows(place, needed));
+          return propose(base, found, rest);
+        });
   }
 
   private Item base() {
@@ -92,25 +107,25 @@ final class Planner {
     return record.item();
   }
 
-  private Plan propose(Item base, Content found, int mostReceipts) {
+  private Plan.Steps propose(Item base, Content found, Batch batch) {
     List<Body.Step> steps = new ArrayList<>();
-    Receipts earlier = record == null ? new Receipts() : record.receipts();
     Version pin = record == null ? Version.ABSENT : record.pin();
     if (found.expires()) {
       pin = base.version();
-      steps.add(accept(new KeyRecord(opening.ballot(), Stage.PIN, base, pin, earlier)));
+      steps.add(accept(new KeyRecord(opening.ballot(), Stage.PIN, base, pin, earlier())));
     }
-    Batch batch = new Batch(base.version(), found, earlier.copy());
-    List<Optional<Seen>> answers = opening.batch().stream().map(batch::apply).toList();
     batch.receipts.trim(mostReceipts, batch.result);
-    batch.receipts.shedValues(batch.result, nowMillis);
     Item result =
         new Item(
             opening.key(), batch.result, batch.content.expiresAtMillis(), batch.content.value());
     var proposal = new KeyRecord(opening.ballot(), Stage.PROPOSAL, result, pin, batch.receipts);
     steps.add(accept(proposal));
     steps.add(commit(result, proposal));
-    return new Plan.Steps(steps, answers);
+    return new Plan.Steps(steps, batch.answers);
+  }
+
+  private Receipts earlier() {
+    return record == null ? new Receipts() : record.receipts();
   }
 
   private Body.Step accept(KeyRecord proposed) {
@@ -135,39 +150,65 @@ final class Planner {
     return content.valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
+  /** Whether the request at a place may be applied, if its coordinator will need that value. */
+  private interface Permit {
+    boolean allows(int place, byte @Nullable [] needed);
+  }
+
   /** Applies requests one after another. */
   private final class Batch {
     private final Version base;
     private final Version result;
-    private final Receipts receipts;
+    private final Receipts receipts = earlier().copy();
+    private final SortedMap<Integer, Optional<Seen>> answers = new TreeMap<>();
+
+    /** One for each request that was applied. */
+    private final SortedMap<Integer, Plan.Question> questions = new TreeMap<>();
+
     private Content content;
     private boolean changed;
 
-    Batch(Version base, Content found, Receipts receipts) {
+    Batch(Version base, Content found) {
       this.base = base;
       this.result = after(base, found);
-      this.receipts = receipts;
       this.content = found;
     }
 
-    Optional<Seen> apply(Request.Change request) {
-      Receipt last = receipts.of(request.coordinator());
-      if (last != null && last.number() >= request.number()) {
-        return last.number() == request.number() ? Optional.of(last.seen()) : Optional.empty();
+    void apply(List<Request.Change> requests, Permit permit) {
+      for (int place = 0; place < requests.size(); place++) {
+        Request.Change request = requests.get(place);
+        Receipt last = receipts.of(request.coordinator());
+        if (last != null && last.number() >= request.number()) {
+          answers.put(
+              place, Optional.of(last.seen()).filter(_ -> last.number() == request.number()));
+        } else if (receipts.mayHaveForgotten(request.mark()) || !eras.admits(request.era())) {
+          answers.put(place, Optional.empty());
+        } else {
+          applyNew(place, request, permit);
+        }
       }
-      if (receipts.mayHaveForgotten(request.mark()) || !eras.admits(request.era())) {
-        return Optional.empty();
+    }
+
+    boolean shows(int place, byte @Nullable [] needed) {
+      Plan.Question asked = questions.get(place);
+      return needed == null || (asked != null && Arrays.equals(asked.found(), needed));
+    }
+
+    private void applyNew(int place, Request.Change request, Permit permit) {
+      boolean isMark = !changed && content.exists() && base.equals(request.mark());
+      Seen seen = Seen.of(request.commands(), content, nowMillis, isMark);
+      byte[] needed = seen.neededBesideReceipt(request.commands());
+      if (!permit.allows(place, needed)) {
+        return;
       }
       Content next = Commands.apply(request.commands(), content, nowMillis).result();
       Invariant.check(!isTooLarge(next), "commands keep a value within the limit");
-      boolean isMark = !changed && content.exists() && base.equals(request.mark());
-      Seen seen = Seen.of(request.commands(), content, nowMillis, isMark);
-      receipts.add(
-          request.coordinator(),
-          new Receipt(request.number(), result, seen.forReceiptOf(request.commands())));
+      Seen brief = seen.forReceipt();
+      receipts.add(request.coordinator(), new Receipt(request.number(), result, brief));
+      questions.put(place, new Plan.Question(place, needed));
+      answers.put(place, Optional.of(needed == null ? seen : brief));
       changed |= !next.equals(content);
       content = next;
-      return Optional.of(seen);
     }
   }
 }

@@ -7,6 +7,8 @@ import io.steadytail.replica.peer.Body;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class Poll {
   private static final int MOST_SENDS = 4;
 
-  /** With a rival about, or a fence moving, a new round is quicker than waiting for the rest. */
-  private static final int PATIENCE_PER_GRACE = 20;
+  /**
+   * @param graceNanos how long the other votes are awaited once one replica has shown trouble
+   * @param timing hears how long a synced step took to get two votes, even if they came too late
+   */
+  record Waits(long patienceNanos, long graceNanos, LongConsumer timing) {}
 
   private final Acceptor own;
   private final Partition partition;
@@ -25,9 +30,13 @@ final class Poll {
   private final Body.Step step;
   private final Ballot reign;
   private final BiConsumer<Body.Vote, Body.Vote> carried;
-  private final Runnable failed;
+  private final Consumer<Poll> failed;
   private final Map<Integer, Body.Vote> votes = new LinkedHashMap<>();
+  private final Waits waits;
+  private final long startNanos;
   private long patienceNanos;
+  private int synced;
+  private long highestBid;
   private Loop.@Nullable Timer timer;
   private int sends;
   private int unanswered;
@@ -39,15 +48,17 @@ final class Poll {
   Poll(
       Acceptor own,
       Body.Step step,
-      long patienceNanos,
+      Waits waits,
       BiConsumer<Body.Vote, Body.Vote> carried,
-      Runnable failed) {
+      Consumer<Poll> failed) {
     this.own = own;
     this.partition = own.partition;
     this.loop = partition.shard.loop();
     this.step = step;
     this.reign = own.reign();
-    this.patienceNanos = patienceNanos;
+    this.waits = waits;
+    this.patienceNanos = waits.patienceNanos();
+    this.startNanos = loop.nowNanos();
     this.carried = carried;
     this.failed = failed;
   }
@@ -64,7 +75,19 @@ final class Poll {
     own.serve(step, answer -> loop.execute(() -> hear(self, mine, answer)));
   }
 
+  boolean hasMetSilence() {
+    return sends > 1;
+  }
+
+  /** The highest ballot number that a refusal has named, or zero. */
+  long highestBid() {
+    return highestBid;
+  }
+
   private void hear(int node, int send, @Nullable Body answer) {
+    if (send == 1 && answer instanceof Body.Voted && ++synced == 2) {
+      waits.timing().accept(loop.nowNanos() - startNanos);
+    }
     if (over) {
       return;
     }
@@ -83,6 +106,7 @@ final class Poll {
       refusals += send == sends ? 1 : 0;
       if (answer instanceof Body.Outbid outbid) {
         own.promises.see(outbid.number());
+        highestBid = Math.max(highestBid, outbid.number());
         trouble();
       } else if (!(step instanceof Body.Commit) && !reign.equals(own.reign())) {
         // A member that has just returned moved the fence, and may be slow to say no as well.
@@ -101,7 +125,7 @@ final class Poll {
   private void trouble() {
     if (!troubled) {
       troubled = true;
-      wakeIn(patienceNanos / PATIENCE_PER_GRACE);
+      wakeIn(waits.graceNanos() << (sends - 1));
     }
   }
 
@@ -122,7 +146,7 @@ final class Poll {
 
   private void fail() {
     end();
-    failed.run();
+    failed.accept(this);
   }
 
   private void end() {

@@ -7,6 +7,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters.Event;
@@ -15,13 +16,14 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one key's rounds, one at a time, for as long as requests wait (C4). */
@@ -34,36 +36,30 @@ final class Proposer {
 
   private static final int LEAST_BYTES_A_COMMAND = 1024;
 
-  /** Waits start at these shares of the retry interval, and double with each failed round. */
-  private static final int RETRY_PER_PATIENCE = 10;
-
-  private static final int RETRY_PER_BACK_OFF = 500;
-  private static final int MOST_DOUBLINGS = 9;
-
   private final Acceptor own;
   private final Partition partition;
   private final ShardContext shard;
+  private final Lanes lanes;
+  private final Retries retries;
   private final byte[] key;
   private final Runnable idle;
-  private final Queue<Waiting> queue = new ArrayDeque<>();
+  private final SequencedSet<Waiting> queue = new LinkedHashSet<>();
   private boolean closing;
-  private int failures;
+  private boolean readWaits;
   private Version knownExpiry = Version.ABSENT;
-
-  /** A request, and where its one reply goes. */
-  record Waiting(Request.Change request, long deadlineNanos, Consumer<Reply> reply) {
-    void decline(Reason reason) {
-      reply.accept(new Reply.Declined(request.id(), reason));
-    }
-  }
+  private Lane.@Nullable Turn turn;
+  private @Nullable RollCall rollCall;
+  private @Nullable Poll poll;
 
   /**
    * @param idle runs once nothing is left to do, after which this object is not used
    */
-  Proposer(Acceptor own, byte[] key, Runnable idle) {
+  Proposer(Acceptor own, Lanes lanes, byte[] key, Runnable idle) {
     this.own = own;
     this.partition = own.partition;
     this.shard = partition.shard;
+    this.lanes = lanes;
+    this.retries = new Retries(shard);
     this.key = key;
     this.idle = idle;
     // Deferred, so that the first round takes all the requests that are at hand.
@@ -72,31 +68,88 @@ final class Proposer {
 
   void add(Waiting waiting) {
     queue.add(waiting);
+    waiting.report(this::stage);
+    hurry();
   }
 
   /** Asks for a round, an empty one if need be, while the key's record is open. */
-  void close() {
+  void close(boolean forRead) {
     closing = true;
+    if (forRead) {
+      readWaits = true;
+      hurry();
+    }
+  }
+
+  private void hurry() {
+    if (rollCall != null) {
+      rollCall.hurry();
+    } else if (turn != null && turn.isQueued() && lanes.isUpkeep(turn)) {
+      next();
+    }
+  }
+
+  /** Null if its coordinators had better try another replica. */
+  private @Nullable Stage stage() {
+    if (retries.isStuck() || (poll != null && poll.hasMetSilence())) {
+      return null;
+    }
+    return turn != null && turn.isQueued() ? Stage.QUEUED : Stage.WORKING;
   }
 
   private void next() {
+    endTurn();
+    if (!hasWork()) {
+      idle.run();
+    } else if (readWaits || !queue.isEmpty()) {
+      turn = lanes.take(valueBytes(), retries.hasFailed(), this::onTurn);
+    } else {
+      turn = lanes.takeForUpkeep(valueBytes(), this::onTurn);
+    }
+  }
+
+  private void onTurn() {
+    if (hasWork()) {
+      prepare();
+    } else {
+      next();
+    }
+  }
+
+  private void endTurn() {
+    poll = null;
+    if (turn != null) {
+      turn.end();
+      turn = null;
+    }
+  }
+
+  /** Drops what is no longer worth a round. */
+  private boolean hasWork() {
     boolean votes = partition.votes();
     long now = shard.now();
-    for (int left = queue.size(); left > 0; left--) {
-      Waiting waiting = queue.remove();
-      if (votes && now - waiting.deadlineNanos() < 0) {
-        queue.add(waiting);
-      } else {
+    for (Iterator<Waiting> all = queue.iterator(); all.hasNext(); ) {
+      Waiting waiting = all.next();
+      if (!votes || !waiting.isAwaited(now)) {
+        all.remove();
         waiting.decline(votes ? Reason.BUSY : Reason.CATCHING_UP);
       }
     }
-    closing &=
-        votes && failures <= MOST_DOUBLINGS && HeldRecords.isOpen(partition.records.get(key));
-    if (queue.isEmpty() && !closing) {
-      idle.run();
-    } else {
-      prepare();
-    }
+    closing &= votes && !retries.isHopeless() && HeldRecords.isOpen(partition.records.get(key));
+    readWaits &= closing;
+    return closing || !queue.isEmpty();
+  }
+
+  /** About what each step of the next round will carry. */
+  private long valueBytes() {
+    long operands = queue.stream().mapToLong(each -> Commands.bytes(each.request.commands())).sum();
+    long item = bytesOf(shard.store().get(partition.id, key));
+    return Math.max(item, Math.min(item + operands, Limits.MAX_CHANGED_VALUE_BYTES))
+        + bytesOf(partition.records.get(key));
+  }
+
+  private static long bytesOf(@Nullable Entry entry) {
+    return entry == null ? 0 : Math.max(0, entry.valueBytes());
   }
 
   private void prepare() {
@@ -106,80 +159,112 @@ final class Proposer {
     }
     own.promises.see(Ballot.of(partition.records.newestRank(key)).number());
     Ballot ballot = own.reign().withNumber(own.promises.nextNumber(partition.place()));
-    var opening =
-        new Planner.Opening(key, ballot, batch(held), partition.time.agreedMillis(), knownExpiry);
+    List<Waiting> batch = batch(held);
+    var opening = new Planner.Opening(key, ballot, partition.time.agreedMillis(), knownExpiry);
     poll(
+        ballot,
         new Body.Prepare(key, ballot),
-        (one, other) -> follow(opening, (Body.Promise) one, (Body.Promise) other));
+        (one, other) -> follow(opening, batch, (Body.Promise) one, (Body.Promise) other));
   }
 
-  private List<Request.Change> batch(@Nullable Entry held) {
-    long valueBytes = Math.max(LEAST_BYTES_A_COMMAND, held == null ? 0 : held.valueBytes());
+  /** Only requests from before the prepare are sure to find every write that preceded them (C4). */
+  private List<Waiting> batch(@Nullable Entry held) {
+    long valueBytes = Math.max(LEAST_BYTES_A_COMMAND, bytesOf(held));
     long copiedBytes = 0;
-    List<Request.Change> batch = new ArrayList<>();
+    List<Waiting> batch = new ArrayList<>();
     for (Waiting waiting : queue) {
       if (batch.size() == MOST_IN_A_BATCH || copiedBytes >= MOST_BYTES_COPIED) {
         break;
       }
-      List<Command> commands = waiting.request().commands();
+      List<Command> commands = waiting.request.commands();
       valueBytes = Math.min(valueBytes + Commands.bytes(commands), Limits.MAX_CHANGED_VALUE_BYTES);
       copiedBytes += commands.size() * valueBytes;
-      batch.add(waiting.request());
+      batch.add(waiting);
     }
     return batch;
   }
 
-  private void follow(Planner.Opening opening, Body.Promise one, Body.Promise other) {
-    switch (new Planner(opening, one, other).plan(shard.settings().receipts())) {
-      case Plan.Steps plan -> take(plan, 0);
+  private void follow(
+      Planner.Opening opening, List<Waiting> batch, Body.Promise one, Body.Promise other) {
+    List<Request.Change> requests = batch.stream().map(waiting -> waiting.request).toList();
+    var planner = new Planner(opening, one, other, shard.settings().receipts());
+    switch (planner.plan(requests)) {
+      case Plan.Steps plan -> take(opening.ballot(), batch, plan, 0);
+      case Plan.Ask ask -> callRoll(opening.ballot(), batch, ask);
       case Plan.PrepareAgain(Version tombstone) -> {
         knownExpiry = tombstone;
-        next();
+        onTurn();
       }
       case Plan.Refuse _ -> {
-        opening.batch().forEach(_ -> answer(Optional.empty()));
-        backOff();
+        batch.forEach(waiting -> answer(waiting, Optional.empty()));
+        backOff(false, 0);
       }
     }
   }
 
-  private void take(Plan.Steps plan, int step) {
+  private void callRoll(Ballot ballot, List<Waiting> batch, Plan.Ask ask) {
+    poll = null;
+    rollCall =
+        new RollCall(
+            shard.loop(),
+            batch,
+            confirmed -> {
+              rollCall = null;
+              // What the others find must not depend on a coordinator that may miss again.
+              batch.stream().filter(waiting -> waiting.misses > 0).forEach(queue::addLast);
+              Plan.Steps plan = ask.then().apply(confirmed);
+              if (plan.answers().isEmpty() && !closing) {
+                next();
+              } else {
+                take(ballot, batch, plan, 0);
+              }
+            });
+    rollCall.start(ask.questions());
+    if (readWaits || queue.size() > batch.size()) {
+      hurry();
+    }
+  }
+
+  private void take(Ballot ballot, List<Waiting> batch, Plan.Steps plan, int step) {
     if (step < plan.steps().size()) {
-      poll(plan.steps().get(step), (_, _) -> take(plan, step + 1));
+      poll(ballot, plan.steps().get(step), (_, _) -> take(ballot, batch, plan, step + 1));
       return;
     }
     shard.counters().add(Event.ROUNDS, 1);
-    plan.answers().forEach(this::answer);
-    failures = 0;
+    plan.answers().forEach((place, seen) -> answer(batch.get(place), seen));
+    retries.onSuccess();
     closing = false;
     next();
   }
 
-  /** The batch is the head of the queue, which only grows during a round. */
-  private void answer(Optional<Seen> seen) {
-    Waiting waiting = queue.remove();
+  private void answer(Waiting waiting, Optional<Seen> seen) {
+    queue.remove(waiting);
     shard.counters().add(seen.isPresent() ? Event.CHANGES : Event.CHANGES_REFUSED, 1);
     if (seen.isPresent()) {
-      waiting.reply().accept(new Reply.Changed(waiting.request().id(), seen.get()));
+      waiting.end(new Reply.Changed(waiting.request.id(), seen.get()));
     } else {
       waiting.decline(Reason.OLD_ERA);
     }
   }
 
-  private void poll(Body.Step step, BiConsumer<Body.Vote, Body.Vote> carried) {
-    new Poll(own, step, doubled(RETRY_PER_PATIENCE), carried, this::backOff).send();
+  private void poll(Ballot ballot, Body.Step step, BiConsumer<Body.Vote, Body.Vote> carried) {
+    Lane lane = Objects.requireNonNull(turn).lane();
+    poll =
+        new Poll(
+            own,
+            step,
+            retries.waits(lane),
+            carried,
+            failed -> {
+              boolean cutIn = step instanceof Body.Accept && failed.highestBid() > ballot.number();
+              backOff(failed.highestBid() > 0, cutIn ? lane.stepNanos() : 0);
+            });
+    poll.send();
   }
 
-  private void backOff() {
-    long nanos = doubled(RETRY_PER_BACK_OFF);
-    failures++;
+  private void backOff(boolean outbid, long rivalStepNanos) {
+    endTurn();
     shard.counters().add(Event.ROUNDS_FAILED, 1);
-    shard.loop().schedule(nanos / 2 + shard.loop().random().nextLong(nanos), this::next);
-  }
-
-  private long doubled(int sharesOfRetry) {
-    long retryNanos = shard.settings().retryInterval().toNanos();
-    return Math.min(
-        (retryNanos / sharesOfRetry) << Math.min(failures, MOST_DOUBLINGS), 4 * retryNanos);
+    shard.loop().schedule(retries.onFailure(outbid, rivalStepNanos), this::next);
   }
 }

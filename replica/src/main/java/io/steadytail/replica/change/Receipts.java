@@ -1,7 +1,6 @@
 package io.steadytail.replica.change;
 
 import io.netty.buffer.ByteBuf;
-import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
 import io.steadytail.protocol.change.Seen;
@@ -17,12 +16,6 @@ import org.jspecify.annotations.Nullable;
  * result is at or below {@code forgotten}. Its mark is always below its result.
  */
 final class Receipts {
-  /** Receipts are written again with every round, so earlier rounds' values get little room. */
-  private static final int EARLIER_VALUE_BYTES = 256 << 10;
-
-  /** Longer than requests usually wait. A wrong clock costs only room, or an uncertain answer. */
-  private static final long VALUE_MILLIS = 10_000;
-
   /** Oldest first. */
   private final SequencedMap<Long, Receipt> byCoordinator = new LinkedHashMap<>();
 
@@ -51,23 +44,6 @@ final class Receipts {
     }
   }
 
-  /** Keeps the newest large values that repeats may need, and only a digest of the others. */
-  void shedValues(Version result, long nowMillis) {
-    long keptBytes = 0;
-    for (var each : byCoordinator.reversed().entrySet()) {
-      Receipt receipt = each.getValue();
-      Seen seen = receipt.seen();
-      int room =
-          receipt.result().equals(result) ? Limits.MAX_CHANGED_VALUE_BYTES : EARLIER_VALUE_BYTES;
-      if ((keptBytes == 0 || keptBytes + seen.largeBytes() <= room)
-          && nowMillis - seen.nowMillis() < VALUE_MILLIS) {
-        keptBytes += seen.largeBytes();
-      } else if (seen.largeBytes() > 0) {
-        each.setValue(new Receipt(receipt.number(), receipt.result(), seen.forReceipt()));
-      }
-    }
-  }
-
   Receipts copy() {
     Receipts copy = new Receipts();
     copy.byCoordinator.putAll(byCoordinator);
@@ -90,8 +66,10 @@ final class Receipts {
     Receipts receipts = new Receipts();
     receipts.forgotten = Wire.readVersion(in);
     for (int left = in.readInt(); left > 0; left--) {
+      // Data format 3 kept some large values whole.
       receipts.add(
-          in.readLong(), new Receipt(in.readLong(), Wire.readVersion(in), ChangeWire.readSeen(in)));
+          in.readLong(),
+          new Receipt(in.readLong(), Wire.readVersion(in), ChangeWire.readSeen(in).forReceipt()));
     }
     return receipts;
   }

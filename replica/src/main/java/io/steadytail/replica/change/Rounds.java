@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's conditional writes: it hands each message to its key's proposer or acceptor. */
@@ -26,10 +27,13 @@ public final class Rounds {
 
   private final ShardContext shard;
   private final Int2ObjectHashMap<Chamber> chambers = new Int2ObjectHashMap<>();
+  private final Lanes lanes;
+  private final Long2ObjectHashMap<Waiting> byTicket = new Long2ObjectHashMap<>();
+  private long lastTicket;
   private long waitingBytes;
 
   /** What one replica keeps in memory for rounds. Most partitions never need one. */
-  private static final class Chamber {
+  private final class Chamber {
     final Acceptor acceptor;
     final Map<ByteBuffer, Proposer> proposers = new HashMap<>();
     Map<ByteBuffer, Version> openAtLastLook = Map.of();
@@ -42,12 +46,14 @@ public final class Rounds {
 
     Proposer proposerOf(byte[] key) {
       return proposers.computeIfAbsent(
-          ByteBuffer.wrap(key), name -> new Proposer(acceptor, key, () -> proposers.remove(name)));
+          ByteBuffer.wrap(key),
+          name -> new Proposer(acceptor, lanes, key, () -> proposers.remove(name)));
     }
   }
 
   public Rounds(ShardContext shard) {
     this.shard = shard;
+    lanes = new Lanes(shard.loop());
   }
 
   /** Takes a coordinator's request. */
@@ -58,17 +64,31 @@ public final class Rounds {
       link.send(new Reply.Declined(request.id(), refusal));
       return;
     }
+    // From a random start, so that a confirmation for an earlier process matches no request.
+    lastTicket = lastTicket == 0 ? shard.loop().random().nextLong() : lastTicket + 1;
+    long ticket = lastTicket;
+    Runnable forget =
+        () -> {
+          waitingBytes -= bytes;
+          byTicket.remove(ticket);
+        };
+    var waiting = new Waiting(shard.loop(), link, request, ticket, forget);
     waitingBytes += bytes;
-    chamberOf(partition)
-        .proposerOf(request.key())
-        .add(
-            new Proposer.Waiting(
-                request,
-                shard.now() + request.budgetMicros() * 1000L,
-                reply -> {
-                  waitingBytes -= bytes;
-                  link.send(reply);
-                }));
+    byTicket.put(ticket, waiting);
+    chamberOf(partition).proposerOf(request.key()).add(waiting);
+  }
+
+  /** Takes a coordinator's word on a request that waits here. */
+  public void hear(Link link, Request.Confirm word) {
+    Waiting waiting = byTicket.get(word.ticket());
+    if (waiting == null || !link.rights().include(Rights.WRITE)) {
+      return;
+    }
+    if (word.question() == Request.Confirm.WITHDRAWN) {
+      waiting.withdraw();
+    } else {
+      waiting.confirm(word.question());
+    }
   }
 
   /** Takes a step of a peer's round. */
@@ -82,9 +102,9 @@ public final class Rounds {
                     () -> link.send(partition.exchange(call.from(), call.call(), answer))));
   }
 
-  /** Finishes whatever round has left a key's record open. */
+  /** Finishes whatever round has left a key's record open, for a read that waits. */
   public void close(Partition partition, byte[] key) {
-    chamberOf(partition).proposerOf(key).close();
+    chamberOf(partition).proposerOf(key).close(true);
   }
 
   /** Once in a retry interval, it evicts old promises and closes the records that stay open. */
@@ -103,7 +123,7 @@ public final class Rounds {
       ByteBuffer name = ByteBuffer.wrap(record.key());
       open.put(name, record.version());
       if (record.version().equals(chamber.openAtLastLook.get(name))) {
-        close(partition, record.key());
+        chamber.proposerOf(record.key()).close(false);
       }
     }
     chamber.openAtLastLook = open;

@@ -63,6 +63,7 @@ public final class Desk implements Inbox.Server {
           Request.Scan _,
           Request.Change _ ->
           inbox.add(link, request);
+      case Request.Confirm word -> rounds.hear(link, word);
       case Request.Latency latency -> shard.pacer().reportClientLatency(latency.micros());
     }
   }

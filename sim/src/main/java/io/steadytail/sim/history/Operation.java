@@ -138,10 +138,7 @@ public final class Operation {
 
   /** Whether it is a write that the failed one must not take effect after. */
   boolean overrules(Operation failed) {
-    return failed.kind != Kind.CHANGE
-        && failed.result == Result.UNCERTAIN
-        && startNanos > failed.endNanos
-        && hasWritten();
+    return failed.result == Result.UNCERTAIN && startNanos > failed.endNanos && hasWritten();
   }
 
   /** The latest time at which it can take effect. */

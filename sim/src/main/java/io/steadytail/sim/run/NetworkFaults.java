@@ -43,6 +43,8 @@ final class NetworkFaults {
   private static final List<Kind> ROUND_KINDS =
       List.of(
           kind(Request.Change.class),
+          kind(Reply.Pending.class),
+          kind(Request.Confirm.class),
           kind(Reply.Changed.class),
           body(Body.Prepare.class),
           body(Body.Promise.class),

@@ -43,12 +43,22 @@ class MixedOrderTest {
 
   @Test
   void anUncertainWriteMayLandLateButOnlyOnce() {
-    history.end(begin(append("a")), UNCERTAIN);
-    found(begin(append("b")), null, 0);
+    Operation failed = begin(append("a"));
+    Operation beside = begin(append("b"));
+    history.end(failed, UNCERTAIN);
+    found(beside, null, 0);
     look("b", 0);
     look("ba", 0);
     history.check();
     look("baa", 0);
+    assertBroken();
+  }
+
+  @Test
+  void anUncertainConditionalWriteMustNotLandAfterALaterWrite() {
+    history.end(begin(append("a")), UNCERTAIN);
+    found(begin(append("b")), null, 0);
+    look("ba", 0);
     assertBroken();
   }
 

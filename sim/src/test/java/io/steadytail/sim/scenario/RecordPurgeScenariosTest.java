@@ -12,7 +12,6 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
-import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -219,7 +218,7 @@ class RecordPurgeScenariosTest extends RoundScene {
     cluster.members().forEach(SimNode::start);
     awaitWhole(a, b, c);
 
-    assertThat(finish(startAppend(a).operation()).result()).isEqualTo(Result.UNCERTAIN);
+    assertRefused(finish(startAppend(a).operation()));
     assertThat(entryOn(a, KEY)).isNull();
     repair.lift();
     pass(2000);

@@ -1,0 +1,78 @@
+package io.steadytail.replica.change;
+
+import io.steadytail.replica.partition.ShardContext;
+
+/**
+ * How long one key's rounds wait for votes, and after a failure. Both follow what steps have lately
+ * taken, and double with each failed round.
+ */
+final class Retries {
+  /** Waits start at these shares of the retry interval. */
+  private static final int RETRY_PER_PATIENCE = 10;
+
+  private static final int RETRY_PER_BACK_OFF = 500;
+
+  /** With a rival about, or a fence moving, a new round is quicker than waiting for the rest. */
+  private static final int PATIENCE_PER_GRACE = 20;
+
+  private static final int MOST_DOUBLINGS = 9;
+
+  /** Pin, proposal and commit. */
+  private static final int SYNCED_STEPS = 3;
+
+  private static final int DUELS_BEFORE_GIVING_WAY = 3;
+
+  private final ShardContext shard;
+  private final long retryNanos;
+  private int failures;
+  private boolean outbid;
+
+  Retries(ShardContext shard) {
+    this.shard = shard;
+    retryNanos = shard.settings().retryInterval().toNanos();
+  }
+
+  Poll.Waits waits(Lane lane) {
+    long leastNanos = doubled(retryNanos / RETRY_PER_PATIENCE);
+    return new Poll.Waits(
+        Math.max(leastNanos, 3 * lane.stepNanos()) + lane.transferNanos(),
+        Math.max(leastNanos / PATIENCE_PER_GRACE, 2 * lane.stepNanos()),
+        // One stall says little about the next step.
+        nanos -> lane.recordStep(Math.min(nanos, retryNanos / 2)));
+  }
+
+  void onSuccess() {
+    failures = 0;
+  }
+
+  /**
+   * Returns how long to back off.
+   *
+   * @param rivalStepNanos what a step takes, if a rival cut in after this round's prepare, or zero.
+   *     The rival's round is then under way, and a new prepare would void it in turn
+   */
+  long onFailure(boolean wasOutbid, long rivalStepNanos) {
+    long nanos = doubled(retryNanos / RETRY_PER_BACK_OFF);
+    long rivalNanos = Math.min(SYNCED_STEPS * rivalStepNanos, retryNanos);
+    failures++;
+    outbid = wasOutbid;
+    return rivalNanos + nanos / 2 + shard.loop().random().nextLong(nanos + rivalNanos / 2);
+  }
+
+  boolean hasFailed() {
+    return failures > 0;
+  }
+
+  /** Whether another replica might do better. */
+  boolean isStuck() {
+    return failures >= (outbid ? DUELS_BEFORE_GIVING_WAY : 1);
+  }
+
+  boolean isHopeless() {
+    return failures > MOST_DOUBLINGS;
+  }
+
+  private long doubled(long nanos) {
+    return Math.min(nanos << Math.min(failures, MOST_DOUBLINGS), 4 * retryNanos);
+  }
+}

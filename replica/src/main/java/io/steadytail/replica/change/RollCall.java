@@ -1,0 +1,101 @@
+package io.steadytail.replica.change;
+
+import io.steadytail.core.Loop;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a batch's coordinators whether they still wait, once the round has its promises (C3). A
+ * write that begins after a coordinator has given up then outranks the round's base or its ballot.
+ *
+ * <p>A slow coordinator delays the others only briefly. Its request is left for the next round,
+ * which waits twice as long, so that a distant one is not left out for ever.
+ */
+final class RollCall {
+  private static final long GRACE_NANOS = 5_000_000;
+  private static final int MOST_MISSES = 6;
+
+  /** With nobody else to hold up. */
+  private static final long ALONE_NANOS = 500_000_000;
+
+  private static final long NANOS_PER_BYTE = 50;
+
+  private final Loop loop;
+  private final List<Waiting> batch;
+  private final Consumer<BitSet> done;
+  private final BitSet confirmed = new BitSet();
+  private final BitSet silent = new BitSet();
+  private long shownBytes;
+  private Loop.@Nullable Timer timer;
+  private boolean hurried;
+  private boolean over;
+
+  /** {@code done} runs later, once, with the places in the batch that were confirmed. */
+  RollCall(Loop loop, List<Waiting> batch, Consumer<BitSet> done) {
+    this.loop = loop;
+    this.batch = batch;
+    this.done = done;
+  }
+
+  void start(List<Plan.Question> questions) {
+    for (Plan.Question question : questions) {
+      Waiting waiting = batch.get(question.place());
+      if (waiting.isAwaited(loop.nowNanos())) {
+        silent.set(question.place());
+        shownBytes += question.found() == null ? 0 : question.found().length;
+        waiting.ask(question.found(), yes -> hear(question.place(), yes));
+      }
+    }
+    if (silent.isEmpty()) {
+      over = true;
+      loop.execute(() -> done.accept(confirmed));
+    } else if (questions.size() < batch.size()) {
+      hurry();
+    } else {
+      endIn(ALONE_NANOS);
+    }
+  }
+
+  /** Someone waits for the round who needs none of the missing confirmations. */
+  void hurry() {
+    if (!hurried && !over) {
+      hurried = true;
+      endIn(GRACE_NANOS << silent.stream().map(i -> batch.get(i).misses).max().orElse(0));
+    }
+  }
+
+  private void hear(int place, boolean yes) {
+    silent.clear(place);
+    confirmed.set(place, yes);
+    if (silent.isEmpty()) {
+      end();
+    } else if (yes) {
+      hurry();
+    }
+  }
+
+  private void endIn(long nanos) {
+    cancelTimer();
+    timer = loop.schedule(nanos + NANOS_PER_BYTE * shownBytes, this::end);
+  }
+
+  private void end() {
+    over = true;
+    cancelTimer();
+    for (Waiting waiting : silent.stream().mapToObj(batch::get).toList()) {
+      waiting.stopAsking();
+      if (!hurried || ++waiting.misses == MOST_MISSES) {
+        waiting.withdraw();
+      }
+    }
+    done.accept(confirmed);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}
