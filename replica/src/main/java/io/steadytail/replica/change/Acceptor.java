@@ -34,6 +34,7 @@ final class Acceptor {
     this.partition = partition;
     this.store = partition.shard.store();
     this.records = partition.records;
+    partition.watchExpiries(promises::noteExpiry);
   }
 
   /** Only ballots that differ from this one in their number alone are served (C5). */
@@ -80,12 +81,34 @@ final class Acceptor {
       answer.accept(new Body.Outbid(bar.number()));
       return;
     }
-    Version shown = heldVersion(key);
-    boolean steady = shown.equals(store.newestAccepted(partition.id, key));
-    promises.add(
-        key,
-        new Promises.Promise(
-            ballot.number(), steady ? shown : null, partition.expiries(), partition.shard.now()));
+    var promise = new Promises.Promise(ballot.number(), partition.shard.now());
+    promises.add(key, promise);
+    Entry held = store.get(partition.id, key);
+    boolean steady = heldVersion(key).equals(store.newestAccepted(partition.id, key));
+    if (steady || held == null || !held.hasExpiry()) {
+      promise.shown = steady ? heldVersion(key) : null;
+      show(key, answer);
+    } else {
+      // What is on its way may be an expiry tombstone. Unless that is known, no pin could follow.
+      store.commitSoon();
+      store.whenDurable(() -> partition.whenSaved(() -> showLater(key, ballot, promise, answer)));
+    }
+  }
+
+  private void showLater(
+      byte[] key, Ballot ballot, Promises.Promise promise, Consumer<Body.Answer> answer) {
+    if (!serves(key, ballot)) {
+      answer.accept(ABSTAINS);
+    } else if (!promise.equals(promises.of(key))
+        || Ballot.of(records.newestRank(key)).isAtLeast(ballot)) {
+      answer.accept(new Body.Outbid(bar(key).number()));
+    } else {
+      promise.shown = heldVersion(key);
+      show(key, answer);
+    }
+  }
+
+  private void show(byte[] key, Consumer<Body.Answer> answer) {
     // The vote is cast now. The disk only delays it, as the network might.
     Stamp stamp = partition.stamp();
     Eras eras = partition.state.eras;
@@ -153,10 +176,10 @@ final class Acceptor {
     Promises.Promise promise = promises.of(key);
     return base.isAtLeast(heldVersion(key))
         || (promise != null
-            && promise.number() == ballot.number()
-            && promise.shown() != null
-            && base.isAtLeast(promise.shown())
-            && promise.expiries() == partition.expiries());
+            && promise.number == ballot.number()
+            && promise.shown != null
+            && base.isAtLeast(promise.shown)
+            && !promise.expiries.contains(base.expired()));
   }
 
   private boolean serves(byte[] key, Ballot ballot) {

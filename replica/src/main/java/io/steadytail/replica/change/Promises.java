@@ -1,9 +1,12 @@
 package io.steadytail.replica.change;
 
+import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +22,23 @@ final class Promises {
   private long least;
   private long highest;
 
-  /**
-   * @param shown the item's version, or null if a newer one was on its way to the disk
-   * @param expiries how many expiry tombstones the partition had stored
-   */
-  record Promise(long number, @Nullable Version shown, long expiries, long madeNanos) {}
+  /** One promise, and what a pin of its round is judged by (C8). */
+  static final class Promise {
+    final long number;
+
+    /** The key's expiry tombstones that the replica has been given since. */
+    final Set<Version> expiries = new HashSet<>();
+
+    /** The item's version. Null if an earlier write may have been on its way to the disk. */
+    @Nullable Version shown;
+
+    private final long madeNanos;
+
+    Promise(long number, long madeNanos) {
+      this.number = number;
+      this.madeNanos = madeNanos;
+    }
+  }
 
   @Nullable Promise of(byte[] key) {
     return byKey.get(ByteBuffer.wrap(key));
@@ -32,12 +47,19 @@ final class Promises {
   /** Nothing below this number is accepted, and only numbers above it are promised. */
   long bar(byte[] key) {
     Promise promise = of(key);
-    return promise == null ? least : promise.number();
+    return promise == null ? least : promise.number;
   }
 
   void add(byte[] key, Promise promise) {
     byKey.putLast(ByteBuffer.wrap(key), promise);
-    see(promise.number());
+    see(promise.number);
+  }
+
+  void noteExpiry(Item tombstone) {
+    Promise promise = of(tombstone.key());
+    if (promise != null) {
+      promise.expiries.add(tombstone.version());
+    }
   }
 
   void see(long number) {
@@ -52,8 +74,8 @@ final class Promises {
 
   /** An evicted promise binds every key that has none. */
   void evictBefore(long nanos) {
-    while (!byKey.isEmpty() && byKey.firstEntry().getValue().madeNanos() - nanos < 0) {
-      least = Math.max(least, byKey.pollFirstEntry().getValue().number());
+    while (!byKey.isEmpty() && byKey.firstEntry().getValue().madeNanos - nanos < 0) {
+      least = Math.max(least, byKey.pollFirstEntry().getValue().number);
     }
   }
 }

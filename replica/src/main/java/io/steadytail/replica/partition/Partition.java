@@ -68,7 +68,7 @@ public final class Partition {
   /** Its place among the members. A newcomer stands in its leaver's. */
   private int place;
 
-  private long expiries;
+  private Consumer<Item> onExpiry = _ -> {};
   private int savesInFlight;
   private boolean closed;
 
@@ -151,8 +151,8 @@ public final class Partition {
   public boolean expire(Entry entry, Work work) {
     Invariant.check(!records.pins(entry.key()), "a pinned key is not expired");
     shard.counters().add(Event.KEYS_EXPIRED, 1);
-    expiries++;
     Item tombstone = Item.tombstone(entry.key(), entry.version().expired());
+    onExpiry.accept(tombstone);
     return shard.store().put(id, tombstone, work) == Store.Put.ACCEPTED;
   }
 
@@ -161,15 +161,17 @@ public final class Partition {
   }
 
   public Store.Put put(Item item, Work work) {
-    expiries += item.version().isExpiry() ? 1 : 0;
+    if (item.version().isExpiry()) {
+      onExpiry.accept(item);
+    }
     Store store = shard.store();
     boolean isReadFirst = Placement.firstToRead(Slots.of(item.key()), MEMBERS) == place;
     return isReadFirst ? store.put(id, item, work) : store.putStandby(id, item, work);
   }
 
-  /** Rises whenever an expiry tombstone is put, for any key. */
-  public long expiries() {
-    return expiries;
+  /** The one watcher hears of each expiry tombstone before it is put. */
+  public void watchExpiries(Consumer<Item> watcher) {
+    onExpiry = watcher;
   }
 
   public int place() {

@@ -100,6 +100,73 @@ class PinScenariosTest extends RoundScene {
     assertEveryPairReads(KEY, newer);
   }
 
+  @Scenario
+  void plainWritesThatAreOnTheirWayToTheDiskDoNotFailThePin() {
+    Expiry distant = new Expiry.After(30_000);
+    saved(client.put(KEY, 20, distant, PATIENT, NOTHING));
+    Write persist = hold(a, _ -> PERSIST);
+    Gate slow = stop(PIN).from(a);
+    cluster.members().forEach(node -> dataOf(node).hang(true));
+    Operation early = client.put(KEY, 20, distant, PATIENT, NOTHING);
+    pass(3);
+    persist.release();
+    pass(3);
+    cluster.members().forEach(node -> dataOf(node).hang(false));
+    slow.awaitCatch();
+    saved(early);
+    put(KEY);
+    stop(PREPARE);
+    slow.deliver();
+
+    saved(persist.operation());
+  }
+
+  @Scenario
+  void theExpiryOfAnotherKeyDoesNotFailThePin() {
+    saved(client.put(KEY, 20, new Expiry.After(30_000), PATIENT, NOTHING));
+    Gate slow = stop(PIN).from(a);
+    Write persist = hold(a, _ -> PERSIST).release();
+    slow.awaitCatch();
+    saved(client.put("other", 20, new Expiry.After(1), PATIENT, NOTHING));
+    put(KEY);
+    pass(10);
+    assertThat(read(b, c, "other")).isNull();
+    stop(PREPARE);
+    slow.deliver();
+
+    saved(persist.operation());
+  }
+
+  @Scenario
+  void aTombstoneThatWasOnItsWayToTheDiskAtThePromiseStopsThePin() {
+    putShortLived();
+    stopRepair();
+    Write persist = hold(a, _ -> PERSIST);
+    Gate prepare = stop(PREPARE).from(a);
+    Gate slow = stop(PIN).from(a);
+    justInTime(persist);
+    prepare.awaitCatch();
+    dataOf(b).hang(true);
+    dataOf(c).hang(true);
+    passDeadline();
+    Operation read = client.get(KEY, true, PATIENT, NOTHING);
+    pass(5);
+    prepare.deliver();
+    stop(PREPARE);
+    pass(3);
+    dataOf(b).hang(false);
+    dataOf(c).hang(false);
+    pass(5);
+    putMissing(a, KEY);
+    AtomicInteger fromB = count(VOTED, b, a);
+    AtomicInteger fromC = count(VOTED, c, a);
+    slow.deliver();
+    pass(10);
+
+    assertThat(fromB.get() + fromC.get()).isZero();
+    finish(read);
+  }
+
   @Scenario("model: ttl,show_pinned")
   void aTombstoneFromAReplicaThatMissedThePinIsNotShown() {
     String value = putShortLived();
