@@ -47,7 +47,7 @@ public final class Replication {
 
   /** The end of durable history. */
   public Position head() {
-    return new Position(parts.catalog.opening(), parts.memtable.sequence());
+    return parts.catalog.positionAt(parts.memtable.sequence());
   }
 
   /** Whether this store's history passed through a position. */
@@ -70,8 +70,7 @@ public final class Replication {
               reached[0] = entries.sequence(ref);
               return found.add(entries.entry(ref, entries.key(ref)));
             });
-    return new Changes(
-        found, last ? head() : new Position(parts.catalog.opening(), reached[0]), last);
+    return new Changes(found, last ? head() : parts.catalog.positionAt(reached[0]), last);
   }
 
   /**

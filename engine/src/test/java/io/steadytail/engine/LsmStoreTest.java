@@ -10,6 +10,7 @@ import io.steadytail.core.Limits;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
 import io.steadytail.testkit.SimDisk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -134,6 +135,24 @@ class LsmStoreTest {
     assertThat(rig.store.replication().hasReached(kept)).isTrue();
     assertThat(rig.store.replication().hasReached(Position.START)).isTrue();
     assertThat(rig.store.replication().hasReached(lost)).isFalse();
+  }
+
+  @Test
+  void aCrashLoopDoesNotMakeAStoreForgetWhatOthersHaveSeen() {
+    Position seen = Position.START;
+    for (int i = 0; i < 70; i++) {
+      seen = rig.open().store.replication().head();
+      rig.world.runFor(Duration.ofMillis(50));
+      rig.kill();
+    }
+
+    for (int i = 0; i < 150; i++) {
+      rig.open().put(0, "a", bytes("1"));
+      rig.sync();
+      rig.kill();
+    }
+
+    assertThat(rig.open().store.replication().hasReached(seen)).isTrue();
   }
 
   @Test

@@ -7,7 +7,9 @@ import io.steadytail.engine.format.Manifest.Run;
 import io.steadytail.engine.format.Manifest.SegmentInfo;
 import io.steadytail.engine.io.Device;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -22,6 +24,10 @@ public final class Catalog {
   public boolean lostKeys;
 
   private final List<Position> openings = new ArrayList<>();
+
+  /** The openings that no position names. The manifest has their ids, which are odd, less one. */
+  private final Set<Long> unnamed = new HashSet<>();
+
   private Supplier<List<SegmentInfo>> segments = List::of;
   private IntSupplier keysPerPartition = () -> 0;
   private Label label;
@@ -49,7 +55,13 @@ public final class Catalog {
     nextNumber = manifest.nextNumber();
     lostKeys = manifest.lostKeys();
     checkpoint = manifest.checkpoint();
-    openings.addAll(manifest.openings());
+    for (Position saved : manifest.openings()) {
+      long id = saved.opening() | 1;
+      openings.add(new Position(id, saved.sequence()));
+      if (id != saved.opening()) {
+        unnamed.add(id);
+      }
+    }
     runs.addAll(manifest.runs());
   }
 
@@ -68,6 +80,7 @@ public final class Catalog {
 
   public void forgetOpenings() {
     openings.clear();
+    unnamed.clear();
   }
 
   /** Ends the last opening at the sequence number that recovery reached, and starts another. */
@@ -76,13 +89,18 @@ public final class Catalog {
       openings.add(new Position(openings.removeLast().opening(), sequence));
     }
     if (openings.size() >= OPENINGS_KEPT) {
-      openings.removeFirst();
+      forgetAnOpening();
     }
+    unnamed.add(opening);
     openings.add(new Position(opening, sequence));
   }
 
-  public long opening() {
-    return openings.getLast().opening();
+  /** A position in the present opening, which others may keep. */
+  public Position positionAt(long sequence) {
+    if (unnamed.remove(opening())) {
+      save(() -> {});
+    }
+    return new Position(opening(), sequence);
   }
 
   public boolean hasReached(Position position, long headSequence) {
@@ -101,6 +119,28 @@ public final class Catalog {
     files.save(done);
   }
 
+  private long opening() {
+    return openings.getLast().opening();
+  }
+
+  /**
+   * A crash loop must not push out the openings that peers' cursors name, or this disk would seem
+   * to be an old copy. Recent ones stay too, since a crash may have beaten the saving of a name.
+   */
+  private void forgetAnOpening() {
+    Position forgotten =
+        openings.stream()
+            .filter(each -> 2 * unnamed.size() < OPENINGS_KEPT || unnamed.contains(each.opening()))
+            .findFirst()
+            .orElseThrow();
+    openings.remove(forgotten);
+    unnamed.remove(forgotten.opening());
+  }
+
+  private Position asSaved(Position end) {
+    return unnamed.contains(end.opening()) ? new Position(end.opening() - 1, end.sequence()) : end;
+  }
+
   private Manifest describe(long generation) {
     return new Manifest(
         label,
@@ -108,7 +148,7 @@ public final class Catalog {
         nextNumber,
         lostKeys,
         checkpoint,
-        openings,
+        openings.stream().map(this::asSaved).toList(),
         runs,
         segments.get(),
         keysPerPartition.getAsInt());
