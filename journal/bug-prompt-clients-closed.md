@@ -1,6 +1,6 @@
 # Prompt Redis clients were closed for memory that others held
 
-**Found by** independent testers (models) of the Redis clients and of the limits. The last two rows came from reading.
+**Found by** independent testers (models) of the Redis clients and of the limits. The last three rows came from reading.
 
 **How it showed.** Clients that read each reply at once were closed as having "stalled longest", some after their `GETDEL` had deleted its value.
 
@@ -10,6 +10,7 @@
 | Replies made on the spot, such as `COMMAND`'s, asked for no room | Those over 4 KiB wait in line, or are refused | `LimitsTest.aClientThatWaitsForReplicasIsNotClosedForThoseThatDoNotRead` |
 | At the hard limit, a connection that waited for replicas counted as stalled | Only one that waits for its client does, and only since then | The same |
 | `GETDEL`, `GETSET` and `GETEX` counted their values after the fact, up to 32 MiB a connection | Each keeps 1 MiB, the most that it can return, before it starts | `LimitsTest.valuesThatAreTakenHaveRoomBeforeTheyAreDeleted` |
+| One that changes nothing, such as `SET NX GET`, can return 4 MiB | It then asks for the rest, or runs again as a read does | `LimitsTest.aConditionalWriteThatShowsAValueTooLargeToChangeWaitsForRoom` |
 | Netty's TLS handler reports a write only once all of it has left, so a slow reader of a large reply seemed stalled | Replies are written in parts of 64 KiB | `StallWatchTest` |
 
 **Dropped on paper.** Guessing a taken value's size from recent ones, as reads do. A read that guessed wrong runs again, but a deleted value can't be read twice.

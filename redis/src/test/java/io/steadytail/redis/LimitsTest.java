@@ -228,6 +228,23 @@ class LimitsTest {
   }
 
   @Test
+  void aConditionalWriteThatShowsAValueTooLargeToChangeWaitsForRoom() throws Exception {
+    client.call("SET", "slow", LARGEST);
+    server.onLoop(() -> server.store.hold(true));
+    server.loop.execute(() -> server.loop.schedule(500_000_000, () -> server.store.hold(false)));
+    atOnce(
+        4,
+        each -> {
+          each.send("SET slow v NX GET\r\n".repeat(8));
+          for (int i = 0; i < 8; i++) {
+            String reply = each.reply();
+            assertThat(reply.equals(LARGEST) || reply.contains("not applied")).isTrue();
+            assertThat(server.onLoop(server.front::heldBytes)).isLessThan(64 << 20);
+          }
+        });
+  }
+
+  @Test
   void aClientThatWaitsForReplicasIsNotClosedForThoseThatDoNotRead() throws Exception {
     client.call("SET", "k", "v");
     server.onLoop(() -> server.store.hold(true));

@@ -108,6 +108,11 @@ public final class ChangeCall extends Call {
         new Step<List<Answer>>() {
           @Override
           public void succeeded(List<Answer> answers) {
+            if (answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES
+                && answers.stream().noneMatch(Answer::isDone)) {
+              endAsRead(pipeline, answers);
+              return;
+            }
             int from = atoms.size();
             for (ChangeCall rider : riders) {
               rider.foregone = rider.replyTo(pipeline, answers.subList(from, answers.size()));
@@ -126,7 +131,29 @@ public final class ChangeCall extends Call {
             pipeline.finish(ChangeCall.this, error);
           }
         };
-    pipeline.operations().change(keys[0], commands, pipeline.deadlineNanos(), outcome);
+    pipeline
+        .operations()
+        .change(
+            keys[0],
+            riders.isEmpty() ? commandsOf(atoms) : commands,
+            pipeline.deadlineNanos(),
+            outcome);
+  }
+
+  /**
+   * The key's value is too large to change, and for the room that was kept. So each rider runs by
+   * itself, and this call may run again, as a read does.
+   */
+  private void endAsRead(Pipeline pipeline, List<Answer> answers) {
+    riders.clear();
+    Resp answer = join.apply(replies(atoms, answers));
+    boolean fits = values == 0 || pipeline.hold(this, answer.maxBytes());
+    pipeline.settle(this, 0);
+    if (fits) {
+      pipeline.finish(this, answer);
+    } else {
+      pipeline.postpone(this, answer.maxBytes());
+    }
   }
 
   private Resp replyTo(Pipeline pipeline, List<Answer> answers) {
