@@ -52,6 +52,7 @@ final class DiskFaults {
       // Backups would carry damage past the wipe that the budget takes to have ended it.
       if (chaos.dice.oneIn(3)) {
         chaos.offerBlow(faults::damage);
+        FileFaults.offer(chaos, losses);
       } else {
         chaos.offerBlow(faults::rollBack);
         chaos.repeat(600, faults::backUp);

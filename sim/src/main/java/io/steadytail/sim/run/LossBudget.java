@@ -1,5 +1,6 @@
 package io.steadytail.sim.run;
 
+import io.steadytail.sim.cluster.DiskAudit;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
@@ -54,6 +55,7 @@ final class LossBudget {
       if (policy == Policy.ONE_AT_A_TIME && loser != null && !hasRecovered(loser)) {
         return false;
       }
+      checkRecovery();
       loser = node;
       mayHideDamage = false;
       forGood = false;
@@ -81,6 +83,7 @@ final class LossBudget {
                     if (loser != null && !hasRecovered(loser)) {
                       cluster.coverage().count("budget: renewed on the word of status alone");
                     }
+                    checkRecovery();
                     loser = null;
                   }
                 });
@@ -120,6 +123,13 @@ final class LossBudget {
 
   void setMayHideDamage(boolean may) {
     mayHideDamage = may;
+  }
+
+  /** The loser has been called whole, and another disk may be lost on that word. */
+  private void checkRecovery() {
+    if (policy == Policy.ONE_AT_A_TIME && loser != null && !forGood && !loser.isRetired()) {
+      DiskAudit.requireIntact(cluster, loser);
+    }
   }
 
   private boolean hasRecovered(SimNode node) {
