@@ -18,6 +18,6 @@
 - A newcomer that already held versions, from before a restart or in a kept copy, counted their lost values as copied. It was promoted, and the leaver dropped a good copy. It now reports neither "copied" nor "ready" until it is intact.
 - A peer that had not yet been checked for a rollback could say that it lacked a damaged value, and the value's version was then given up. Its answers no longer count as complete. No history was found in which this alone lost a write that could have been kept, since the old disk is found out before either votes.
 
-**Tests.** `HealthScenariosTest`; each of its scenarios fails on 0.2.0. Seeds now lose log files, and `DiskAudit` opens a copy of a node's folders and reads every value whenever the next loss is allowed on a verdict of health. The breaks are in `sim/teeth/health.txt`. On real processes the 100,000 values were fetched again before `status` was healthy, and none was lost.
+**Tests.** `HealthScenariosTest`; each of its scenarios fails on 0.2.0. Seeds now lose log files, and `DiskAudit` opens a copy of a node's folders and reads every value whenever the next loss is allowed on a verdict of health. The breaks are in `sim/teeth/health.txt`. The simulator does not notice a missing `Inspection`, since its cleaning is prompt; `DamageTest` does. On real processes the 100,000 values were fetched again before `status` was healthy, and none was lost.
 
 **Cost.** No partition of a shard is whole while one of its files is in doubt, and no move of a damaged partition begins. After a restart, the cold segments that were still growing are read once, unthrottled. Values that no copy can supply keep the cluster unhealthy until their keys are written or deleted. Damage that nothing has read stays unknown until the scrub reaches it.

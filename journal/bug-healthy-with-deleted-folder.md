@@ -13,6 +13,8 @@
 
 Exiting for any missing file would have been simpler. But someone who deletes `log-*` on all three nodes, taking them for logs, leaves the only copies in the open descriptors (R11).
 
-**Tests.** `LostFolderIT`, `FolderWatchTest`, and `HealthScenariosTest.filesThatAreDeletedUnderARunningNode…`. Seeds now delete files under running nodes.
+The first version never let go of a deleted spare segment that an idle log had yet to pass, so the shard stayed in doubt for ever. Two of 6,200 seeds found that.
+
+**Tests.** `DamageTest.anIdleStoreGetsOverTheDeletionOfAnyOneFile`, `LostFolderIT`, `FolderWatchTest`, and `HealthScenariosTest.filesThatAreDeletedUnderARunningNode…`. Seeds now delete files under running nodes.
 
 **Cost.** A listing of each shard's folder twice a second, off the loop. A loss can go unseen for half a second. A single file that is replaced by another of its name is not seen until it is next opened.

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** R9: damage is never mistaken for a torn tail or for absence. R11: it costs only what it hit. */
@@ -135,6 +136,32 @@ class DamageTest {
       assertThat(rig.open().store.integrity().hasLostKeys()).isFalse();
       assertThat(rig.store.size(0).values()).isEqualTo(i + 1);
     }
+  }
+
+  @Test
+  void everyValueOfAMissingFileIsCountedThoughCleaningIsHeldBack() {
+    for (int i = 0; i < 60; i++) {
+      rig.put(0, "key" + i, value(i, 900));
+      rig.sync();
+    }
+    rig.rest(20);
+    rig.kill();
+    rig.disk.remove(
+        rig.disk.snapshot().files().entrySet().stream()
+            .filter(file -> file.getKey().startsWith("log-"))
+            .filter(file -> new String(file.getValue(), ISO_8859_1).contains("key20"))
+            .findFirst()
+            .orElseThrow()
+            .getKey());
+    rig.sliceDelayNanos = work -> work == Work.FOREGROUND ? 0 : Duration.ofHours(1).toNanos();
+    Integrity integrity = rig.open().store.integrity();
+
+    assertThat(integrity.isInDoubt()).isTrue();
+    rig.await(() -> !integrity.isInDoubt());
+    int counted = integrity.damagedValues(0);
+    assertThat(IntStream.range(0, 60).filter(i -> rig.read(0, "key" + i) == null))
+        .isNotEmpty()
+        .hasSize(counted);
   }
 
   @Test

@@ -104,12 +104,10 @@ class HealthScenariosTest extends Scene {
     assertEveryPairReads(EARLY, value);
   }
 
-  /** Cleaning would find the others too, but on a full disk it waits. */
   @Scenario
   void oneDamagedValueHasItsNeighboursChecked() {
     putEarlyValues();
     Gate fetches = stop(Gate.body(Body.Fetch.class)).from(a);
-    dataOf(a).capacity(dataOf(a).usedBytes());
     filesWithEarlyValues(a).forEach(name -> dataOf(a).truncate(name, 4096));
     readOn(a, EARLY + 20, _ -> {});
     await(() -> !a.behind().isEmpty() && a.behind().getFirst().missingKeys() > 1);
