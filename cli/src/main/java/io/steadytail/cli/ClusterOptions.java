@@ -44,6 +44,14 @@ public final class ClusterOptions {
     return folder == null ? Values.seeds(String.valueOf(seeds)) : LocalCluster.at(folder).seeds();
   }
 
+  /**
+   * A folder names one cluster, whatever runs on its ports. Seeds name the one that they are in.
+   */
+  public ClusterId id() {
+    Path folder = dir();
+    return folder == null ? ClusterId.unknown() : LocalCluster.at(folder).idToReach();
+  }
+
   /** A local cluster that is secured is used as its admin, unless the options say otherwise. */
   public Access access() {
     Path folder = dir();
@@ -59,7 +67,8 @@ public final class ClusterOptions {
   /** A client's network on a new loop, {@code network.loop()}, which the caller may close. */
   public NettyNetwork connect(List<Codec> codecs) {
     Access access = access();
+    ClusterId id = id();
     var loop = new NettyLoop("command", Steadytail::halt);
-    return new NettyNetwork(loop, codecs, ClusterId.unknown(), access).forOperator();
+    return new NettyNetwork(loop, codecs, id, access).forOperator();
   }
 }

@@ -33,6 +33,7 @@ class TrueReportsIT {
       assertThat(copy.run("down").succeeded()).contains("Stopped 0 of 3");
       assertThat(cluster.redis(0, "get", "fare")).isEqualTo("12.50");
 
+      aFolderNeverStandsForAnotherClusterOnItsPorts(copy);
       aDrainThatLapsesIsRenewedWhileItsCommandWaits(cluster);
 
       long[] pids = {cluster.pid(0), cluster.pid(1)};
@@ -42,6 +43,20 @@ class TrueReportsIT {
         assertThat(ProcessHandle.of(pid).flatMap(node -> node.info().commandLine())).isEmpty();
       }
     }
+  }
+
+  private void aFolderNeverStandsForAnotherClusterOnItsPorts(TestCluster stopped) throws Exception {
+    Path backup = scratch.resolve("backup");
+    assertThat(stopped.run("backup", backup).failed()).contains("is not running");
+
+    try (var other = new TestCluster(scratch.resolve("other"))) {
+      other.up("--set", "partitions=16");
+      Path control = Files.createDirectories(stopped.folder(0).resolve("control"));
+      Files.copy(other.folder(0).resolve("control/node"), control.resolve("node"));
+      other.kill(0, 1, 2);
+    }
+    assertThat(stopped.run("backup", backup).failed()).contains("different cluster");
+    assertThat(stopped.run("status", "--check").failed()).contains("different cluster");
   }
 
   private static void aDrainThatLapsesIsRenewedWhileItsCommandWaits(TestCluster cluster)

@@ -43,10 +43,17 @@ final class DrainCommand implements Callable<Integer> {
     }
     long deadlineNanos = System.nanoTime() + waitSeconds * 1_000_000_000L;
     List<String> shown = List.of();
+    boolean marked = true;
     while (true) {
       // The leader may have begun a handover just before it heard of the drain.
       Admin.pause();
       List<String> objections = admin.call(client -> client.objectionsToStopping(name));
+      // A drain lapses, and a restart forgets it. Only one that held throughout the check counts.
+      boolean held = marked;
+      marked = admin.call(client -> client.drain(name, true));
+      if (objections.isEmpty() && !(held && marked)) {
+        objections = List.of(name + " doesn't answer");
+      }
       if (objections.isEmpty()) {
         System.out.println(name + " is safe to stop.");
         return 0;
@@ -55,8 +62,6 @@ final class DrainCommand implements Callable<Integer> {
         admin.call(client -> client.drain(name, false));
         throw new CommandFailure(name + " is not safe to stop: " + String.join("; ", objections));
       }
-      // A drain lapses, and a restart forgets it.
-      admin.call(client -> client.drain(name, true));
       if (!objections.equals(shown)) {
         shown = objections;
         System.out.println("Waiting: " + String.join("; ", objections));

@@ -7,29 +7,38 @@ import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
-import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.transport.Access;
-import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Java clients for the cluster that a command names. */
 final class Clients {
   private Clients() {}
 
-  static SteadytailClient connect(
-      List<Endpoint> seeds, Access access, int loops, CoordinatorSettings settings) {
+  static SteadytailClient connect(ClusterOptions cluster, Access access, int loops) {
+    UUID meant = cluster.id().get();
+    SteadytailClient client;
     try {
-      return SteadytailClient.connect(
-          ClientSettings.of(seeds).withSecurity(access).withLoops(loops).withCoordinator(settings));
+      client =
+          SteadytailClient.connect(
+              ClientSettings.of(cluster.seeds())
+                  .withSecurity(access)
+                  .withLoops(loops)
+                  .withCoordinator(CoordinatorSettings.defaults()));
     } catch (RefusedException refused) {
       throw new CommandFailure(String.valueOf(refused.getMessage()));
     }
+    if (meant != null && !meant.equals(mapOf(client).clusterId())) {
+      client.close();
+      throw new CommandFailure(
+          "a different cluster runs on the ports of the one in " + cluster.dir());
+    }
+    return client;
   }
 
   static SteadytailClient background(ClusterOptions cluster) {
-    return connect(cluster.seeds(), cluster.access(), 1, CoordinatorSettings.defaults())
-        .background();
+    return connect(cluster, cluster.access(), 1).background();
   }
 
   static ClusterMap mapOf(SteadytailClient client) {

@@ -4,7 +4,6 @@ import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.ListenOptions;
 import io.steadytail.cli.Steadytail;
 import io.steadytail.cli.Subcommand;
-import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Lane;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
@@ -44,8 +43,7 @@ public final class GatewayCommand implements Subcommand {
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
-    try (var client =
-        Clients.connect(cluster.seeds(), access, threads, CoordinatorSettings.defaults())) {
+    try (var client = Clients.connect(cluster, access, threads)) {
       List<RedisFront> fronts = new ArrayList<>();
       var slowLog = new SlowLog();
       List<Listener.Front> doors = new ArrayList<>();

@@ -33,10 +33,10 @@ final class RedisSource {
     void tooLarge(byte[] key);
   }
 
-  /** What was left of a key's life when it was asked for. No two machines' clocks are compared. */
-  record Life(long ttlMillis, long askedNanos) {
+  /** What was left of a key's life when Redis answered. No two machines' clocks are compared. */
+  record Life(long ttlMillis, long heardNanos) {
     Expiry now() {
-      long gone = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+      long gone = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
       return ttlMillis < 0 ? Expiry.NEVER : new Expiry.After(Math.max(1, ttlMillis - gone));
     }
   }
@@ -91,8 +91,9 @@ final class RedisSource {
       connection.sendCommand(Command.PTTL, key);
       connection.sendCommand(Command.EXEC);
     }
-    long askedNanos = System.nanoTime();
     List<Object> replies = connection.getMany(4 * keys.size());
+    // Redis has already taken off the time that it kept the commands waiting.
+    long heardNanos = System.nanoTime();
     replies.forEach(RedisSource::checked);
     for (int i = 0; i < keys.size(); i++) {
       List<?> found = (List<?>) replies.get(4 * i + 3);
@@ -103,7 +104,7 @@ final class RedisSource {
         if (value.length > Limits.MAX_VALUE_BYTES) {
           sink.tooLarge(keys.get(i));
         } else {
-          sink.string(keys.get(i), value, new Life(ttlMillis, askedNanos));
+          sink.string(keys.get(i), value, new Life(ttlMillis, heardNanos));
         }
       }
     }

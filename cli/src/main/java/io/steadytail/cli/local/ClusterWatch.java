@@ -8,7 +8,6 @@ import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
 import io.steadytail.protocol.map.Member;
-import io.steadytail.transport.ClusterId;
 import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.NettyNetwork;
 import java.io.IOException;
@@ -30,8 +29,7 @@ final class ClusterWatch implements AutoCloseable {
 
   ClusterWatch(LocalCluster cluster) {
     this.cluster = cluster;
-    var network =
-        new NettyNetwork(loop, AdminClient.codecs(), ClusterId.unknown(), cluster.access());
+    var network = new NettyNetwork(loop, AdminClient.codecs(), cluster.id(), cluster.access());
     admin = new AdminClient(loop, network, cluster.seeds());
   }
 

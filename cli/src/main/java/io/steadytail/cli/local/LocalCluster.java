@@ -1,10 +1,15 @@
 package io.steadytail.cli.local;
 
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Exclusive;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.transport.Access;
+import io.steadytail.transport.ClusterId;
 import io.steadytail.transport.Tls;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,9 +19,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -103,14 +110,50 @@ public record LocalCluster(
 
   /** Only running nodes can say who was removed, so it is noted while there are some. */
   void noteRemovals() throws IOException {
-    for (LocalNode node : members()) {
-      if (node.process().isPresent()) {
-        try (var watch = new ClusterWatch(this)) {
-          watch.noteRemovals();
-        }
-        return;
+    if (anyRuns()) {
+      try (var watch = new ClusterWatch(this)) {
+        watch.noteRemovals();
       }
     }
+  }
+
+  /**
+   * Which cluster this is, since another may be running on its ports. It is what most folders say,
+   * and unknown if there is no such answer, as before the founding.
+   */
+  ClusterId id() {
+    Map<UUID, Long> votes =
+        members().stream()
+            .flatMap(node -> node.clusterId().stream())
+            .collect(groupingBy(identity(), counting()));
+    long all = votes.values().stream().mapToLong(Long::longValue).sum();
+    var id = ClusterId.unknown();
+    votes.entrySet().stream()
+        .filter(each -> 2 * each.getValue() > all)
+        .forEach(each -> id.set(each.getKey()));
+    return id;
+  }
+
+  /** The same for a command. Without an id, only its own processes show whose ports these are. */
+  public ClusterId idToReach() {
+    ClusterId id = id();
+    try {
+      if (id.get() == null && !anyRuns()) {
+        throw new CommandFailure("the cluster in " + dir + " is not running; start it with 'up'");
+      }
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+    return id;
+  }
+
+  private boolean anyRuns() throws IOException {
+    for (LocalNode node : members()) {
+      if (node.process().isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The admin's way in. */

@@ -2,6 +2,8 @@ package io.steadytail.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.config.NodeConfig;
 import java.io.File;
@@ -10,6 +12,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -102,6 +106,18 @@ record LocalNode(LocalCluster cluster, int index) {
             .redirectOutput(Redirect.appendTo(file(".log").toFile()))
             .start();
     Files.writeString(file(".pid"), process.pid() + "\n");
+  }
+
+  /** The cluster that its folder says it is in. */
+  Optional<UUID> clusterId() {
+    try {
+      var saved = ByteBuffer.wrap(Files.readAllBytes(file("/control/node")));
+      return Optional.ofNullable(SavedFile.decode(saved, "node", Identity.class))
+          .map(identity -> identity.map().clusterId());
+    } catch (IOException | IllegalStateException _) {
+      // The node reports what is wrong with its own folder.
+      return Optional.empty();
+    }
   }
 
   /** Whether it has saved anything, which it first does on joining a cluster. */

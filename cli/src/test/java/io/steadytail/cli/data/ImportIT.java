@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cli.secure.Authority;
 import io.steadytail.client.ClientSettings;
+import io.steadytail.client.Expiry;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.core.Limits;
 import io.steadytail.testkit.process.Shell;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.args.ClusterResetType;
 import redis.clients.jedis.params.SetParams;
@@ -137,6 +140,40 @@ class ImportIT {
       assertThat(cluster.run("import", source(port), "--overwrite").failed())
           .contains("slots have changed hands");
     }
+  }
+
+  @Test
+  void aSourceThatStallsShortensNoLife() throws Exception {
+    var stalling =
+        new Connection(TestCluster.HOST, port) {
+          @Override
+          public List<Object> getMany(int count) {
+            // The commands leave only now.
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            return super.getMany(count);
+          }
+        };
+    List<Long> earlyMillis = new ArrayList<>();
+    try (Jedis redis = redis(port, "");
+        Jedis slow = new Jedis(stalling)) {
+      redis.set("lock", "held", new SetParams().ex(300));
+      var sink =
+          new RedisSource.Sink() {
+            @Override
+            public void string(byte[] key, byte[] value, RedisSource.Life life) {
+              long copied = ((Expiry.After) life.now()).millis();
+              earlyMillis.add(redis.pttl(key) - copied);
+            }
+
+            @Override
+            public void otherType(byte[] key) {}
+
+            @Override
+            public void tooLarge(byte[] key) {}
+          };
+      new RedisSource(slow, sink).readAll("*");
+    }
+    assertThat(earlyMillis).singleElement().matches(early -> early <= 1);
   }
 
   @Test

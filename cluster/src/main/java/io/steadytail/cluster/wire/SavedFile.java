@@ -117,23 +117,26 @@ public final class SavedFile<T> {
 
   private void parse(ByteBuffer in, Consumer<@Nullable T> done) {
     failing = false;
+    T value = decode(in, name, type);
+    if (value == null) {
+      LOG.warn("The control file '{}' will be replaced from peers: its checksum is wrong", name);
+    }
+    done.accept(value);
+  }
+
+  /** What a file's bytes hold, or null if they are damaged. */
+  public static <T> @Nullable T decode(ByteBuffer in, String name, Class<T> type) {
     int length = in.limit() < HEADER_BYTES ? -1 : in.getInt(8);
     if (length < 0 || length > in.limit() - HEADER_BYTES || in.getInt(0) != checksum(in, length)) {
-      damaged("its checksum is wrong", done);
+      return null;
     } else if (in.getInt(4) < 1 || in.getInt(4) > FORMAT_VERSION) {
       throw new IllegalStateException(
           "the control file '%s' has format version %d, and this release reads versions 1 to %d"
               .formatted(name, in.getInt(4), FORMAT_VERSION));
-    } else {
-      byte[] json = new byte[length];
-      in.get(HEADER_BYTES, json);
-      done.accept(Json.read(json, type));
     }
-  }
-
-  private void damaged(String reason, Consumer<@Nullable T> done) {
-    LOG.warn("The control file '{}' will be replaced from peers: {}", name, reason);
-    done.accept(null);
+    byte[] json = new byte[length];
+    in.get(HEADER_BYTES, json);
+    return Json.read(json, type);
   }
 
   private void write() {
