@@ -17,5 +17,6 @@
 | * `node remove` could wait for ever | It gave up only for problems that `status` names | It exits with 1 after ten minutes in which nothing moved | `RemovalWatchTest` |
 | Two `node drain --wait 700` outlived their drains' ten minutes, and both were called safe | The drain was asked for once | It is renewed while the command waits | `TrueReportsIT` |
 | `import` printed a warning for each connection | Jedis was set to negotiate the protocol, which its plain connection can't | It uses the server's default | `ImportIT` |
+| * A byte-order mark in a users file hid its first user | It counted as part of the name | It is dropped | `SecurityTest` |
 
 **Cost.** A script that runs `down` where there may be no cluster must allow for exit status 1. Restoring from a pipe needs room for the backup in the temporary folder.

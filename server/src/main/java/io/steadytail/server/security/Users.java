@@ -38,7 +38,7 @@ public final class Users {
   /** Errors name the line but never quote it, since it may hold a password. */
   public static Users read(Path file) throws IOException {
     var users = new Users();
-    List<String> lines = Files.readAllLines(file);
+    List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       try {
         users.readLine(lines.get(i).strip());

@@ -210,6 +210,14 @@ class SecurityTest {
   }
 
   @Test
+  void aByteOrderMarkIsNoPartOfTheFirstName() throws IOException {
+    Path file = folder.resolve("users");
+    matcher("read").write(file);
+    Files.writeString(file, "\uFEFF" + Files.readString(file));
+    assertThat(Users.read(file).rightsOf("matcher")).isEqualTo(Rights.READ);
+  }
+
+  @Test
   void noUserCanBeANode() {
     assertThatThrownBy(() -> new Users().put("spy", "node", "password"))
         .hasMessageContaining("read, write or admin");
