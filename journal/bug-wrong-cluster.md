@@ -9,12 +9,13 @@
 | A new disk joined the cluster of one stale seed, and so did nodes that waited for `init` | It greeted one seed at random, and took the first charter | `ClusterSearch` first applies the clients' rule (`SeedPoll`), and greets only that cluster's seeds. One seed is enough if its map lists the node's name and address and no other cluster answers |
 | Two `init`s at once made two clusters | Their charters differed with the order of the seeds, and each node took the first | The node with the least name gets the charter first, and the rest only once it has confirmed |
 | A node that had moved could end during a slow election | Its count of refusals never fell | The count starts again after a pause in them |
+| A node that died just after `init` had ended left the other two serving nothing | `init` ended before the first fence, which needs all three | It waits until every node has caught up (`FirstCatchUp`) |
 
 **What remains.** A node that is given only one other seed has only that seed's word. Two `init`s that name different nodes, and not the same least one, are two orders
 to make two clusters, and a node that both name joins one. If a founder dies before it has met the other two, their partitions wait for it, as after
-[any death before a seal](bug-outages-with-two-good-nodes.md). No write has been acknowledged there.
+[any death before a seal](bug-outages-with-two-good-nodes.md). No write has been acknowledged there, and `init` fails.
 
-**Tests.** `WrongClusterTest`.
+**Tests.** `WrongClusterTest`, `FoundingTest.aNodeMayDieAsSoonAsInitHasEnded`.
 
 **Cost.** An empty node fetches the map from each seed, and waits up to a second for silent ones. A new node waits, and logs why, unless one cluster has or lists over half of its
 other seeds, or three of them. A node at a new address needs a seed that answers.

@@ -2,6 +2,7 @@ package io.steadytail.cli.admin;
 
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.cluster.join.FirstCatchUp;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.protocol.map.ClusterMap;
 import java.time.Duration;
@@ -36,6 +37,7 @@ public final class InitCommand implements Subcommand {
     ClusterMap map =
         admin.call(
             _ -> founder.found(cluster.seeds(), partitions, Duration.ofSeconds(waitSeconds)));
+    admin.call(_ -> new FirstCatchUp(admin.network().loop(), admin.network()).await(map));
     System.out.printf(
         "Created the cluster %s on %d nodes.%n", map.clusterId(), map.members().size());
     return 0;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.join.FirstCatchUp;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control.Charter;
 import io.steadytail.cluster.wire.Control.Describe;
@@ -33,6 +34,22 @@ class FoundingTest {
 
     init(centre, centre.seeds());
     centre.awaitHealthy();
+  }
+
+  @Test
+  void aNodeMayDieAsSoonAsInitHasEnded() {
+    Datacentre centre = new Datacentre(1, SMALL);
+    centre.build(3).forEach(Machine::start);
+    ClusterMap first = init(centre, centre.seeds());
+    SimLoop loop = centre.world.newLoop();
+    var ended = new FirstCatchUp(loop, centre.network.attach(loop, "init")).await(first);
+    centre.world.await(ended::isDone);
+
+    centre.node(2).kill();
+    centre.runFor(10);
+
+    assertThat(ended).isCompleted();
+    assertThat(centre.status().unavailablePartitions()).isZero();
   }
 
   @Test
