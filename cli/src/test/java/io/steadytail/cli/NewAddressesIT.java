@@ -22,7 +22,8 @@ class NewAddressesIT {
   @Test
   void theClusterStartsByItselfAndSaysThatItKeepsItsShards() throws Exception {
     List<Process> moved = new ArrayList<>();
-    try (var cluster = new TestCluster(scratch.resolve("cluster"))) {
+    var cluster = new TestCluster(scratch.resolve("cluster"));
+    try {
       cluster.up("--set", "partitions=16", "--set", "shards=1");
       assertThat(cluster.redis(0, "set", "fare", "12.50")).isEqualTo("OK");
       cluster.kill(0, 1, 2);
@@ -54,6 +55,7 @@ class NewAddressesIT {
       for (Process node : moved) {
         node.destroyForcibly().waitFor();
       }
+      cluster.close();
     }
   }
 }
