@@ -161,7 +161,7 @@ final class Condition {
     for (Behind each : shards.stream().flatMap(shard -> shard.behind().stream()).toList()) {
       if (each.stage() == ShardStatus.Stage.SHORT_OF_ROOM) {
         starved.add(each.partition());
-      } else if (each.stage() != ShardStatus.Stage.MOVING
+      } else if (!each.stage().takesNoVote()
           || placements.get(each.partition()).voters().contains(self)) {
         behind.add(each.partition());
       }

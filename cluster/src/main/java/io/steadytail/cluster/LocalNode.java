@@ -24,6 +24,9 @@ public interface LocalNode {
 
   void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
 
+  /** Erases the copies that an accepted loss went on without. */
+  void discardSetAside();
+
   /** Hands over how many values it has of each partition of which it has anything. */
   void copies(Consumer<SortedMap<Integer, Long>> done);
 

@@ -135,6 +135,10 @@ final class Participant {
       }
       case Control.AskCopies _ when condition.isStarted() ->
           site.node().copies(values -> link.send(new Control.Copies(self.id(), values)));
+      case Control.Discard _ -> {
+        site.node().discardSetAside();
+        condition.report(false, link::send);
+      }
       case Control.AcceptLoss loss -> {
         site.node().acceptLoss(loss.nodes(), loss.keepers());
         condition.report(false, link::send);

@@ -136,7 +136,26 @@ final class Holding {
   /** The state must be saved. A node that has only hearsay passes on none but its own map's. */
   Moved answer(long call) {
     Tenure told = isMisled() ? Tenure.hearsay(mapped) : tenure();
-    return new Moved(id, call, told, replica != null && replica.catchUp.isDone());
+    return new Moved(
+        id, call, told, replica != null && replica.catchUp.isDone(), state.watermarks.loss());
+  }
+
+  boolean isSetAside() {
+    return state.setAside;
+  }
+
+  /** On an operator's word. If the node has been given the partition again, it starts empty. */
+  void discardIfSetAside() {
+    if (state.setAside) {
+      // The drop is logged first, so no crash leaves the items without their mark.
+      shard.store().replication().drop(id);
+      keepsCopy = false;
+      state.setAside = false;
+      save();
+      if (replica != null) {
+        replica.startOver();
+      }
+    }
   }
 
   void whenSaved(Runnable task) {
@@ -163,6 +182,9 @@ final class Holding {
 
   /** What it waits for that no replica reports. */
   ShardStatus.@Nullable Behind describe() {
+    if (state.setAside) {
+      return waits(Stage.SET_ASIDE, List.of());
+    }
     if (keepsCopy) {
       return waits(Stage.MOVING, List.of());
     }
@@ -183,6 +205,7 @@ final class Holding {
 
   boolean isSettled() {
     return stranger == Member.NONE
+        && !state.setAside
         && !state.doubt.wantsCanvass()
         && (replica == null
             ? !keepsCopy && !namesSelf(mapped)
@@ -274,7 +297,10 @@ final class Holding {
     if (!latest.equals(own)) {
       succeed(latest);
     } else if (replica == null) {
-      if (keepsCopy && rules.areMembersWhole()) {
+      if (keepsCopy && !state.setAside && isLeftOut(rules)) {
+        state.setAside = true;
+        save();
+      } else if (keepsCopy && !state.setAside && rules.areMembersWhole()) {
         dropCopy();
       } else if (mapped.epoch() >= own.since() && rules.isMemberByMapAlone()) {
         become(Tenure.hearsay(mapped));
@@ -301,6 +327,10 @@ final class Holding {
               && !state.doubt.ofMembers
               && rules.mayDispute();
     }
+  }
+
+  private boolean isLeftOut(Succession rules) {
+    return rules.wasLeftOutOfLoss(state.watermarks.loss()) && Holdings.hasItems(shard.store(), id);
   }
 
   private void settleDoubts(Rivals rivals, boolean whole) {

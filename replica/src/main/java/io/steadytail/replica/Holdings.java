@@ -11,6 +11,7 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.PeerMessage.Moved;
@@ -117,6 +118,15 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     nodes.stream().filter(shard.peers()::isRemoved).forEach(acceptedLosses::add);
   }
 
+  boolean isSetAside(int partition) {
+    Holding holding = holdings.get(partition);
+    return holding != null && holding.isSetAside();
+  }
+
+  void discardSetAside() {
+    holdings.values().forEach(Holding::discardIfSetAside);
+  }
+
   void tick() {
     watched.removeIf(partition -> requireNonNull(holdings.get(partition)).isSettled());
     unsettled().forEach(Holding::tick);
@@ -151,6 +161,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
           && !replica.partition.state.doubt.ofMembers
           && !replica.partition.contradicts(exchange.standing().placement())) {
         replica.learn(exchange.from(), exchange.standing());
+        if (replica.partition.state.setAside) {
+          watch(exchange.partition());
+        }
         return replica.partition.isClosed() ? null : replica;
       }
     }
@@ -168,7 +181,13 @@ final class Holdings implements Holding.Register, Desk.Partitions {
   void tellTenure(Link link, int partition, long call) {
     Holding holding = holdings.get(partition);
     if (holding == null) {
-      link.send(new Moved(partition, call, Tenure.hearsay(map.placements().get(partition)), false));
+      link.send(
+          new Moved(
+              partition,
+              call,
+              Tenure.hearsay(map.placements().get(partition)),
+              false,
+              AcceptedLoss.NONE));
     } else {
       holding.whenSaved(() -> link.send(holding.answer(call)));
     }

@@ -6,6 +6,7 @@ import io.steadytail.replica.catchup.Repair;
 import io.steadytail.replica.catchup.SealPull;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -35,9 +36,13 @@ final class Replica {
   /** What each holder last showed in this epoch. Any entry may be old, or from a past life. */
   private final Map<Integer, Standing> lastShown = new TreeMap<>();
 
+  /** False while all that it holds are live writes, which no loss can have left behind. */
+  private boolean mayHoldOldItems;
+
   Replica(Partition partition) {
     this.partition = partition;
     this.state = partition.state;
+    this.mayHoldOldItems = Holdings.hasItems(partition.shard.store(), partition.id);
     this.catchUp = new CatchUp(partition);
     this.seal = new Seal(partition, lastShown);
     this.sealPull = new SealPull(partition, seal);
@@ -115,6 +120,7 @@ final class Replica {
       startOver();
     }
     learnEras(peer.eras());
+    checkForMissedLoss(peer.watermarks().loss());
     partition.inherit(peer.watermarks());
     checkForRollback(peer.cursor());
     if (peer.reserved() > state.reserved) {
@@ -176,6 +182,20 @@ final class Replica {
       state.eras = state.eras.withClean(peer.eras().admission());
       partition.save();
     }
+  }
+
+  /** A newcomer starts from what it kept, or copied before it went down. */
+  private void checkForMissedLoss(AcceptedLoss loss) {
+    if (partition.isNewcomer()
+        && mayHoldOldItems
+        && loss.leftOut(partition.shard.self(), state.watermarks.loss())
+        && Holdings.hasItems(partition.shard.store(), partition.id)) {
+      state.setAside = true;
+      state.markDamaged();
+      partition.save();
+      startOver();
+    }
+    mayHoldOldItems = true;
   }
 
   /** A peer's cursor past the end of our history shows that this disk is an old copy. */

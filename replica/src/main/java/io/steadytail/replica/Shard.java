@@ -113,10 +113,17 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   @Override
+  public void discardSetAside() {
+    if (holdings != null && !retired) {
+      holdings.discardSetAside();
+    }
+  }
+
+  @Override
   public Map<Integer, Long> copies() {
     Map<Integer, Long> values = new TreeMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
-      if (Holdings.hasItems(shard.store(), partition)) {
+      if (Holdings.hasItems(shard.store(), partition) && !isSetAside(partition)) {
         values.put(partition, shard.store().size(partition).values());
       }
     }
@@ -207,7 +214,7 @@ public final class Shard implements ShardReplicas, Receiver {
       link.send(shard.peers().pong(ping));
     } else if (message instanceof PeerMessage.OfKeptCopy(Exchange call)
         && call.partition() < partitionCount) {
-      source.serveKeptCopy(link, call);
+      source.serveKeptCopy(link, call, isSetAside(call.partition()));
     } else if (holdings != null && !retired) {
       onHoldersMessage(link, holdings, message);
     }
@@ -250,6 +257,10 @@ public final class Shard implements ShardReplicas, Receiver {
       shard.loop().execute(() -> tick(0, 1));
     }
     return holdings;
+  }
+
+  private boolean isSetAside(int partition) {
+    return holdings != null && holdings.isSetAside(partition);
   }
 
   private List<Replica> replicas() {

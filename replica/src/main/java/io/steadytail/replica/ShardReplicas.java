@@ -27,7 +27,10 @@ public interface ShardReplicas {
    */
   void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
 
-  /** How many values the store has of each partition of which it has anything. */
+  /** Erases the copies that an accepted loss went on without. */
+  void discardSetAside();
+
+  /** How many values the store has of each partition of which it has anything to give. */
   Map<Integer, Long> copies();
 
   ShardStatus status();

@@ -69,7 +69,7 @@ public record ShardStatus(
       boolean knownBad,
       long heldKeys) {
     private boolean needsRoomToServe() {
-      return stage != Stage.MOVING && stage != Stage.SHORT_OF_ROOM;
+      return !stage.takesNoVote() && stage != Stage.SHORT_OF_ROOM;
     }
   }
 
@@ -89,6 +89,13 @@ public record ShardStatus(
     /** It has caught up, but has since had no room for something that a peer holds. */
     SHORT_OF_ROOM,
     /** It is a move's newcomer or leaver. */
-    MOVING
+    MOVING,
+    /** A loss was accepted without this copy, which stays unused until an operator discards it. */
+    SET_ASIDE;
+
+    /** Whether the partition's voters may all be whole meanwhile. */
+    public boolean takesNoVote() {
+      return this == MOVING || this == SET_ASIDE;
+    }
   }
 }

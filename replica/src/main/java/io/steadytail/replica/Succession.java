@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Placement.Phase;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.PeerMessage.Moved;
 import io.steadytail.replica.peer.Tenure;
 import java.util.List;
@@ -107,7 +108,15 @@ record Succession(
         < 2;
   }
 
-  /** Whether the members themselves say that they hold all that this node's old copy may. */
+  /** Whether a member says that the partition went on after a loss, without this node's copy. */
+  boolean wasLeftOutOfLoss(AcceptedLoss known) {
+    return answers.values().stream().anyMatch(answer -> answer.loss().leftOut(self, known));
+  }
+
+  /**
+   * Whether the members themselves say that they hold all that this node's old copy may, unless it
+   * {@link #wasLeftOutOfLoss}.
+   */
   boolean areMembersWhole() {
     List<Integer> members = placement().members();
     return members.stream().filter(isRemoved::test).count() <= 1

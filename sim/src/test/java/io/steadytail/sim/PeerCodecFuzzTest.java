@@ -14,6 +14,7 @@ import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
@@ -98,7 +99,8 @@ class PeerCodecFuzzTest {
             new PeerMessage.Claim(1, 7, 8, 6, 2),
             new PeerMessage.Verdict(8, true),
             new PeerMessage.Inquire(1, 7, 8, true),
-            new PeerMessage.Moved(7, 8, new Tenure(moving, 1, false), true));
+            new PeerMessage.Moved(
+                7, 8, new Tenure(moving, 1, false), true, new AcceptedLoss(9, List.of(1, 4))));
     return Stream.concat(exchanges, others).map(PeerCodecFuzzTest::encode);
   }
 

@@ -7,8 +7,13 @@ import picocli.CommandLine.Command;
 /** The commands about single nodes. */
 @Command(
     name = "node",
-    description = "Remove a node, or prepare to stop one.",
-    subcommands = {RemoveCommand.class, DrainCommand.class, SafeToStopCommand.class})
+    description = "Remove a node, prepare to stop one, or erase its unused copies.",
+    subcommands = {
+      RemoveCommand.class,
+      DrainCommand.class,
+      SafeToStopCommand.class,
+      DiscardCommand.class
+    })
 public final class NodeCommand implements Subcommand {
   @Override
   public Integer call() {

@@ -14,6 +14,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
+import io.steadytail.replica.ShardStatus.Behind;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
@@ -129,6 +130,31 @@ public final class AdminClient {
                     .thenCompose(loss -> inquiry.ask(now.map.present(), loss.order(), Report.class))
                     .thenCompose(_ -> inquiry.after(POLL)))
         .thenCompose(_ -> status());
+  }
+
+  /** The copies that a node keeps unused, since a loss was accepted without them. */
+  public CompletableFuture<List<Behind>> setAside(String name) {
+    return afterCensus(false, now -> completedFuture(now.setAside(serving(now, name).id())));
+  }
+
+  /** Erases those copies. */
+  public CompletableFuture<ClusterStatus> discardSetAside(String name) {
+    return afterCensus(
+            false,
+            now -> inquiry.ask(List.of(serving(now, name)), new Control.Discard(), Report.class))
+        .thenCompose(
+            answers ->
+                answers.isEmpty()
+                    ? failedFuture(new IllegalStateException("no answer from " + name))
+                    : status());
+  }
+
+  private static Member serving(Census now, String name) {
+    Member node = now.named(name);
+    if (!now.isServing(node.id())) {
+      throw new IllegalStateException("no answer from " + name);
+    }
+    return node;
   }
 
   /** Only an admin is answered, so a lack of rights shows before anything is decided. */

@@ -61,6 +61,13 @@ final class Census {
     return behind.getOrDefault(node, Map.of()).get(partition);
   }
 
+  /** The copies on a node that an accepted loss went on without. */
+  List<Behind> setAside(int node) {
+    return behind.getOrDefault(node, Map.of()).values().stream()
+        .filter(copy -> copy.stage() == ShardStatus.Stage.SET_ASIDE)
+        .toList();
+  }
+
   /** How many of its partitions a node says nothing of, as when its map is older than ours. */
   int unaccounted(int node) {
     return Math.max(0, unaccounted.getOrDefault(node, 0));

@@ -197,6 +197,7 @@ final class Diagnosis {
       problems.add(new Problem(what, 0, null, BY_ITSELF));
     }
     examineContact(node);
+    examineSetAside(node);
     boolean starved = examineRoom(node, report);
     Map<List<Object>, List<Behind>> alike =
         report.behind().stream()
@@ -205,6 +206,27 @@ final class Diagnosis {
             .collect(
                 Collectors.groupingBy(Diagnosis::cause, LinkedHashMap::new, Collectors.toList()));
     alike.values().forEach(group -> problems.add(describe(node, group)));
+  }
+
+  /** Such copies harm nothing, until the map gives the node one of those partitions again. */
+  private void examineSetAside(Member node) {
+    List<Behind> kept = census.setAside(node.id());
+    if (!kept.isEmpty()) {
+      boolean inTheWay =
+          kept.stream()
+              .anyMatch(
+                  copy ->
+                      census.map.placements().get(copy.partition()).holders().contains(node.id()));
+      String what =
+          "%s keeps %d values unused, from before a loss that was accepted without it%s"
+              .formatted(
+                  node.name(),
+                  kept.stream().mapToLong(Behind::heldKeys).sum(),
+                  inTheWay ? ", and so can't take those partitions again" : "");
+      String remedy =
+          "some may be the last copies; to erase them: steadytail node discard " + node.name();
+      (inTheWay ? problems : warnings).add(new Problem(what, kept.size(), null, remedy));
+    }
   }
 
   /** What a node's peers know of it, and it may not. */
@@ -262,6 +284,7 @@ final class Diagnosis {
 
   private boolean holdsUpPartition(Member node, Behind behind) {
     return behind.stage() != Stage.WAITING_FOR_OPERATOR
+        && behind.stage() != Stage.SET_ASIDE
         && census.map.placements().get(behind.partition()).voters().contains(node.id());
   }
 
@@ -288,7 +311,7 @@ final class Diagnosis {
               missing > 0 ? "has " + missing + " damaged values" : "is mending damaged files";
           case FETCHING_VALUES, SHORT_OF_ROOM ->
               "is fetching " + (missing > 0 ? missing + " values" : "values");
-          case MOVING -> "is taking over from a move";
+          case MOVING, SET_ASIDE -> "is taking over from a move";
         };
     String remedy = BY_ITSELF;
     if (first.stage() == Stage.WAITING_FOR_PEERS && !down.isEmpty()) {

@@ -53,7 +53,7 @@ public record LossCost(
     if (endsAWait() && !unheard.isEmpty()) {
       lines.add(
           ("No answer from %s. A former or removed member may still have a copy, which is used only"
-                  + " if that node runs now.")
+                  + " if that node runs now. Otherwise it is kept, but never read.")
               .formatted(String.join(", ", unheard)));
     }
     return lines;

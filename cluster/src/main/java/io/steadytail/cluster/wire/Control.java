@@ -24,7 +24,14 @@ public sealed interface Control extends Message {
   default Rights needs() {
     return switch (this) {
       case AskReport _ -> Rights.READ;
-      case Describe _, Charter _, Remove _, Drain _, AcceptLoss _, AskCopies _, Recall _ ->
+      case Describe _,
+          Charter _,
+          Remove _,
+          Drain _,
+          AcceptLoss _,
+          Discard _,
+          AskCopies _,
+          Recall _ ->
           Rights.ADMIN;
       default -> Rights.NODE;
     };
@@ -171,6 +178,9 @@ public sealed interface Control extends Message {
    */
   record AcceptLoss(NavigableSet<Integer> nodes, SortedMap<Integer, List<Integer>> keepers)
       implements Control {}
+
+  /** Erases the copies that a node has set aside. Answered by {@link Report}. */
+  record Discard() implements Control {}
 
   /** Answered by {@link Copies}, even by a removed node. */
   record AskCopies() implements Control {}

@@ -31,7 +31,8 @@ public final class ControlCodec implements Codec {
           Control.AcceptLoss.class,
           Control.Claim.class,
           Control.AskCopies.class,
-          Control.Copies.class);
+          Control.Copies.class,
+          Control.Discard.class);
 
   @Override
   public boolean encodes(Message message) {

@@ -83,7 +83,7 @@ public final class CatchUp {
 
   /** Whether peers may count this disk: it has been checked for a rollback, or needs no check. */
   boolean mayBeListed() {
-    return diskChecked || state.bad || state.sealed;
+    return !state.setAside && (diskChecked || state.bad || state.sealed);
   }
 
   public void acceptLoss(Set<Integer> nodes) {
@@ -184,7 +184,7 @@ public final class CatchUp {
   }
 
   private void advance() {
-    if (busy || partition.isClosed() || shard.now() - notBeforeNanos < 0) {
+    if (busy || partition.isClosed() || state.setAside || shard.now() - notBeforeNanos < 0) {
       return;
     }
     switch (progress) {
@@ -394,6 +394,7 @@ public final class CatchUp {
     if (rebuilt && coverage.isAccepted(shard.self())) {
       partition.inherit(state.watermarks.afterLoss(shard.loop().wallMillis()));
     }
+    salvage.record(plan, round.pulled());
     state.caughtUp(plan.rank(), plan.throughSeal());
     enter(new Whole(plan));
     coverage.forgetAcceptances();

@@ -5,14 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.Peers;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Watermarks;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +48,27 @@ final class Salvage {
 
   /** The keepers that must still be pulled, given the last answers of the plan's sources. */
   List<Integer> remaining(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    if (!partition.state.bad || plan.throughSeal() || coverage.lostDisks(pulled).size() < 2) {
+    if (!isCalledFor(plan, pulled)) {
       return List.of();
     }
-    return partition.shard.peers().keepersOf(partition.id).stream()
+    return keepers()
         .filter(node -> node != partition.shard.self() && !pulled.containsKey(node))
         .filter(node -> passes.getOrDefault(node, 0) < PASSES)
         .toList();
+  }
+
+  /** Ends a catch-up: if it went on after a loss, records whose copies it has taken in. */
+  void record(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
+    if (isCalledFor(plan, pulled)) {
+      List<Integer> used =
+          Stream.of(Set.of(partition.shard.self()), pulled.keySet(), passes.keySet())
+              .flatMap(Set::stream)
+              .sorted()
+              .toList();
+      AcceptedLoss loss =
+          partition.state.watermarks.loss().next(partition.shard.loop().wallMillis(), used);
+      partition.inherit(new Watermarks(0, 0, loss));
+    }
   }
 
   /** Only an operator may then go on without its copy, by accepting the loss again. */
@@ -79,6 +99,20 @@ final class Salvage {
               done.accept(all);
             });
     pull.salvage(entry -> !anyGood || !mayBeDeleted(entry));
+  }
+
+  private boolean isCalledFor(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
+    return partition.state.bad && !plan.throughSeal() && coverage.lostDisks(pulled).size() >= 2;
+  }
+
+  /** A newcomer has just been fenced, so it runs, even if it was down when the command asked. */
+  private Stream<Integer> keepers() {
+    Peers peers = partition.shard.peers();
+    return Stream.concat(
+            peers.keepersOf(partition.id).stream(),
+            Stream.of(partition.state.placement.newcomer())
+                .filter(node -> node != Member.NONE && !peers.isRemoved(node)))
+        .distinct();
   }
 
   private boolean mayBeDeleted(Entry kept) {

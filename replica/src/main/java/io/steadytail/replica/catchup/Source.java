@@ -70,9 +70,18 @@ public final class Source {
     serve(link, new Copy(partition.id, call, partition, catchUp.mayBeListed()), call);
   }
 
-  /** Serves whatever the store has of the partition, after an accepted loss. */
-  public void serveKeptCopy(Link link, Exchange call) {
-    serve(link, new Copy(call.partition(), call, null, true), call);
+  /** Serves whatever the store has of the partition, after an accepted loss, or else nothing. */
+  public void serveKeptCopy(Link link, Exchange call, boolean setAside) {
+    Copy copy = new Copy(call.partition(), call, null, true);
+    if (setAside) {
+      answer(
+          link,
+          copy,
+          call,
+          new Body.Listing(List.of(), List.of(), Stranded.NONE, Position.START, true));
+    } else {
+      serve(link, copy, call);
+    }
   }
 
   private void serve(Link link, Copy copy, Exchange call) {

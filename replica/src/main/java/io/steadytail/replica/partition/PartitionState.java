@@ -42,6 +42,12 @@ public final class PartitionState {
   public @Nullable Escrow escrow;
   public Incarnations incarnations = Incarnations.NONE;
 
+  /**
+   * The partition went on after a loss without this copy. It may be the last of some writes, so it
+   * is not dropped. Clients have since seen those keys absent, so it is not used either (R11).
+   */
+  public boolean setAside;
+
   /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
   public long caughtUpRank;
 
@@ -109,6 +115,7 @@ public final class PartitionState {
   public void caughtUp(long fenceRank, boolean throughSeal) {
     Invariant.check(!eras.missedPurge(), "a copy that missed a purge is sifted first");
     Invariant.check(since != Tenure.HEARSAY, "only a map's word makes no copy good");
+    Invariant.check(!setAside, "a copy that is set aside never joins the others");
     doubt.forgetCanvass();
     bad = false;
     sealed |= throughSeal;
@@ -161,6 +168,7 @@ public final class PartitionState {
     PeerFields.writeWatermarks(out, watermarks);
     PeerFields.writeStranded(out, stranded);
     PeerFields.writeIncarnations(out, incarnations);
+    out.writeBoolean(setAside);
     return ByteBufUtil.getBytes(out);
   }
 
@@ -186,6 +194,7 @@ public final class PartitionState {
     state.watermarks = format > 3 ? PeerFields.readWatermarks(in) : Watermarks.ABOVE_TIMED_COUNTERS;
     state.stranded = format > 3 ? PeerFields.readStranded(in) : Stranded.NONE;
     state.incarnations = format > 3 ? PeerFields.readIncarnations(in) : Incarnations.NONE;
+    state.setAside = format > 3 && in.readBoolean();
     return state;
   }
 }

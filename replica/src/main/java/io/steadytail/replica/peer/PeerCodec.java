@@ -70,9 +70,10 @@ public final class PeerCodec implements Codec {
       case Exchange exchange -> writeExchange(out.writeByte(EXCHANGE), exchange);
       case PeerMessage.OfKeptCopy(Exchange call) ->
           writeExchange(out.writeByte(OF_KEPT_COPY), call);
-      case Moved(int partition, long call, Tenure tenure, boolean whole) -> {
+      case Moved(int partition, long call, Tenure tenure, boolean whole, AcceptedLoss loss) -> {
         tenure.placement().write(out.writeByte(MOVED).writeShort(partition).writeLong(call));
         out.writeInt(tenure.since()).writeBoolean(tenure.pledged()).writeBoolean(whole);
+        PeerFields.writeLoss(out, loss);
       }
       case Inquire(int from, int partition, long call, boolean news) ->
           out.writeByte(INQUIRE)
@@ -105,7 +106,8 @@ public final class PeerCodec implements Codec {
               in.readUnsignedShort(),
               in.readLong(),
               new Tenure(Placement.read(in), in.readInt(), in.readBoolean()),
-              in.readBoolean());
+              in.readBoolean(),
+              PeerFields.readLoss(in));
       case INQUIRE ->
           new Inquire(in.readInt(), in.readUnsignedShort(), in.readLong(), in.readBoolean());
       default -> throw new IllegalArgumentException("unknown peer message " + type);

@@ -46,10 +46,19 @@ public final class PeerFields {
 
   public static void writeWatermarks(ByteBuf out, Watermarks watermarks) {
     out.writeLong(watermarks.ceiling()).writeLong(watermarks.lapsed());
+    writeLoss(out, watermarks.loss());
   }
 
   public static Watermarks readWatermarks(ByteBuf in) {
-    return new Watermarks(in.readLong(), in.readLong());
+    return new Watermarks(in.readLong(), in.readLong(), readLoss(in));
+  }
+
+  static void writeLoss(ByteBuf out, AcceptedLoss loss) {
+    Wire.writeList(out.writeLong(loss.mark()), loss.used(), ByteBuf::writeInt);
+  }
+
+  static AcceptedLoss readLoss(ByteBuf in) {
+    return new AcceptedLoss(in.readLong(), Wire.readList(in, ByteBuf::readInt));
   }
 
   public static void writeStranded(ByteBuf out, Stranded stranded) {

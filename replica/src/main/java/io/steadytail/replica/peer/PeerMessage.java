@@ -51,5 +51,6 @@ public sealed interface PeerMessage extends Message {
    *
    * @param whole whether the sender has a replica that holds every value
    */
-  record Moved(int partition, long call, Tenure tenure, boolean whole) implements PeerMessage {}
+  record Moved(int partition, long call, Tenure tenure, boolean whole, AcceptedLoss loss)
+      implements PeerMessage {}
 }

@@ -263,6 +263,16 @@ public final class Node {
     }
 
     @Override
+    public void discardSetAside() {
+      gatherOpen(
+          (open, answer) -> {
+            open.replicas().discardSetAside();
+            answer.accept(true);
+          },
+          _ -> {});
+    }
+
+    @Override
     public void copies(Consumer<SortedMap<Integer, Long>> done) {
       Node.this.<Map<Integer, Long>>gatherOpen(
           (open, answer) -> answer.accept(open.replicas().copies()),

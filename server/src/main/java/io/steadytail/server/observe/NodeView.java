@@ -48,7 +48,7 @@ record NodeView(
     Map<ReplicaCounters.Event, Long> events = new EnumMap<>(ReplicaCounters.Event.class);
     shards.forEach(s -> s.counters().toMap().forEach((e, n) -> events.merge(e, n, Long::sum)));
     // A move takes no vote away, so it doesn't make the node unready.
-    List<Behind> owed = lagging.stream().filter(p -> p.stage() != Stage.MOVING).toList();
+    List<Behind> owed = lagging.stream().filter(p -> !p.stage().takesNoVote()).toList();
     Trouble sickness = ShardStatus.sickness(shards);
     int alone = shards.stream().mapToInt(ShardStatus::alone).sum();
     return new NodeView(

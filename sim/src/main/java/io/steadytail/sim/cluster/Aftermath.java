@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.sim.history.History;
 import io.steadytail.sim.history.Operation;
@@ -10,6 +11,7 @@ import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.testkit.Weather;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 final class Aftermath {
   private static final Duration WHILE_CATCHING_UP = Duration.ofMinutes(1);
   private static final Duration ONCE_SETTLED = Duration.ofSeconds(2);
+  private static final Duration KEEPER_DOWN = Duration.ofSeconds(8);
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -50,6 +53,7 @@ final class Aftermath {
         () -> {
           cluster.operator().removeTheDead();
           replenish();
+          discardWhatIsSetAside();
           // A copy that a pair purged without is known bad, so one lost disk may make two. Each of
           // the pair holds every write, so then nothing may be lost.
           if (mayNeedOperator
@@ -128,7 +132,8 @@ final class Aftermath {
                   remains.computeIfAbsent(
                       p, _ -> new Remains(cluster, p, wiretap.lastStandings(p))));
       if (mayLoseWrites) {
-        List.copyOf(history.keys()).forEach(history::excuseLoss);
+        history.keys().stream().filter(this::mayBeLost).toList().forEach(history::excuseLoss);
+        stopAKeeper(lost);
       }
       cluster
           .coverage()
@@ -137,6 +142,51 @@ final class Aftermath {
                   ? "operator: losses accepted"
                   : "operator: needed after a pair's purge");
       cluster.operator().acceptLoss(lost);
+    }
+  }
+
+  /** Whether its partition waits for an operator, or may do so before the command arrives. */
+  private boolean mayBeLost(String key) {
+    int partition = cluster.map().partitionOf(key.getBytes(StandardCharsets.UTF_8));
+    long whole =
+        cluster.members().stream()
+            .filter(node -> cluster.map().placements().get(partition).members().contains(node.id()))
+            .filter(
+                node ->
+                    node.followsMap()
+                        && node.behind().stream().noneMatch(copy -> copy.partition() == partition))
+            .count();
+    return whole < 2 || waitingForOperator().anyMatch(copy -> copy.partition() == partition);
+  }
+
+  /** Half of the time, a node that keeps a copy of a lost partition misses the command. */
+  private void stopAKeeper(List<SimNode> lost) {
+    for (SimNode node : cluster.members()) {
+      boolean keeps =
+          node.behind().stream()
+              .anyMatch(
+                  copy ->
+                      copy.stage() == ShardStatus.Stage.MOVING
+                          && remains.containsKey(copy.partition()));
+      if (keeps && !lost.contains(node) && world.random().nextBoolean()) {
+        cluster.coverage().count("accept-loss: a keeper is down");
+        node.crash();
+        world.newLoop().schedule(KEEPER_DOWN.toNanos(), node::start);
+        return;
+      }
+    }
+  }
+
+  private void discardWhatIsSetAside() {
+    for (SimNode node : cluster.members()) {
+      for (ShardStatus.Behind copy : node.behind()) {
+        if (copy.stage() == ShardStatus.Stage.SET_ASIDE) {
+          cluster.coverage().count("accept-loss: a copy is set aside");
+          Optional.ofNullable(remains.get(copy.partition()))
+              .ifPresent(left -> left.discardCopyOf(node));
+          node.tellReplicas(ShardReplicas::discardSetAside);
+        }
+      }
     }
   }
 

@@ -21,10 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * What the running nodes, members or not, held of one partition when an operator accepted its loss,
+ * What the nodes, members or not, held of one partition just before an operator accepted its loss,
  * and so what must be there afterwards (R11): the newest value of every key, unless a good copy
  * shows that it may be a deleted one. Then it must be gone. A node that is no member and that the
- * command can't reach is named as unheard, and need not be used.
+ * command can't reach is named as unheard, and need not be used. One that is stopped for the
+ * command counts all the same: it must keep its copy until the operator discards it.
  */
 final class Remains {
   private final SimCluster cluster;
@@ -75,6 +76,14 @@ final class Remains {
     }
     cluster.coverage().count("accept-loss: values that must stay", kept.size());
     cluster.coverage().count("accept-loss: deleted keys that must not return", dropped.size());
+  }
+
+  /** The operator gives up what this node has kept until now. */
+  void discardCopyOf(SimNode node) {
+    kept.removeIf(
+        entry ->
+            copies(List.of(node), entry).stream()
+                .anyMatch(copy -> copy.version().isAtLeast(entry.version())));
   }
 
   /** Call it once the copies have converged. */

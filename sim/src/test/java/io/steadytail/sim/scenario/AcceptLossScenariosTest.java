@@ -10,6 +10,7 @@ import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 /** No copy is destroyed until others are known to hold all that it holds (R11). */
 class AcceptLossScenariosTest extends Scene {
   private static final String LAST = "lost to the damage";
+
+  private Gate unheardOfWhole;
 
   @Scenario
   void threeDamagedDisksKeepAllThatTheyStillHold() {
@@ -320,12 +323,103 @@ class AcceptLossScenariosTest extends Scene {
     await(() -> Stream.of(a, b, n).allMatch(node -> node.behind().isEmpty()));
   }
 
+  @Scenario
+  void aFormerMemberThatMissedTheCommandKeepsItsCopyUnusedUntilItIsDiscarded() {
+    String value = put(KEY);
+    SimNode n = handOverFromC();
+    loseAllWhileCIsDown(n);
+    c.start();
+    pass(5000);
+    restart(c);
+    pass(5000);
+
+    assertThat(valueOn(c, KEY)).isEqualTo(value);
+    assertEveryPairReads(KEY, null);
+    assertThat(status().warnings())
+        .anyMatch(each -> each.remedy().endsWith("steadytail node discard " + c.name()));
+    var _ = cluster.operator().admin().discardSetAside(c.name());
+    await(() -> !c.isRunning());
+  }
+
+  @Scenario
+  void aSecondLossNeitherUsesNorErasesACopyThatIsSetAside() {
+    String value = put(KEY);
+    SimNode n = handOverFromC();
+    loseAllWhileCIsDown(n);
+    c.start();
+    pass(3000);
+    List.of(a, b).forEach(this::emptyData);
+    awaitOperator(a, b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, n);
+    pass(3000);
+
+    assertThat(valueOn(c, KEY)).isEqualTo(value);
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aCopyThatMissedALossIsNotReusedWhenItsNodeIsGivenThePartitionAgain() {
+    String value = put(KEY);
+    SimNode n = handOverFromC();
+    loseAllWhileCIsDown(n);
+    // C hears of the move before it hears of the loss.
+    Gate noAnswers = stop(PeerMessage.Moved.class).to(c);
+    c.start();
+    await(c::hasStarted);
+    stop(Control.class);
+    Placement back = placement().copying(n.id(), c.id());
+    showToAll(back, n);
+    pass(3000);
+    noAnswers.lift();
+    showToAll(back.swapped(), n);
+    pass(3000);
+
+    assertThat(c.behind()).extracting(copy -> copy.stage()).containsExactly(Stage.SET_ASIDE);
+    assertThat(valueOn(c, KEY)).isEqualTo(value);
+    c.tellReplicas(ShardReplicas::discardSetAside);
+    pass(3000);
+    assertThat(c.behind()).noneMatch(copy -> copy.knownBad());
+    assertThat(valueOn(c, KEY)).isNull();
+    List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
+  }
+
+  private void showToAll(Placement shown, SimNode n) {
+    for (SimNode node : List.of(a, b, c, n)) {
+      node.showReplicas(
+          map -> new ClusterMap(map.clusterId(), map.version(), map.members(), List.of(shown)));
+    }
+  }
+
+  private void loseAllWhileCIsDown(SimNode n) {
+    List.of(a, b, c, n).forEach(SimNode::crash);
+    // With no disk that remembers the members, they would wait for C.
+    Snapshot damaged = dataOf(a).snapshot();
+    damaged
+        .files()
+        .forEach(
+            (name, bytes) -> {
+              String text = new String(bytes, StandardCharsets.ISO_8859_1);
+              for (int at = text.indexOf(KEY); at >= 0; at = text.indexOf(KEY, at + 1)) {
+                dataOf(a).flipBit(name, 8L * at);
+              }
+            });
+    a.start();
+    List.of(b, n).forEach(this::emptyData);
+    awaitOperator(a, b, n);
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b, n));
+    awaitWhole(a, b, n);
+    unheardOfWhole.lift();
+  }
+
   /** Drains C to a new node, but keeps from C the word that would let it drop its copy. */
   private SimNode handOverFromC() {
     SimNode n = cluster.addNode();
-    stop(message -> message instanceof PeerMessage.Moved moved && moved.whole() && hasLeft(c))
-        .from(n)
-        .to(c);
+    unheardOfWhole =
+        stop(message -> message instanceof PeerMessage.Moved moved && moved.whole() && hasLeft(c))
+            .from(n)
+            .to(c);
     await(() -> cluster.map().named(n.name()) != null);
     cluster.operator().remove(c);
     await(() -> placement().members().contains(n.id()));
