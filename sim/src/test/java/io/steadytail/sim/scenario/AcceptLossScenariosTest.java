@@ -330,6 +330,7 @@ class AcceptLossScenariosTest extends Scene {
     loseAllWhileCIsDown(n);
     c.start();
     pass(5000);
+    assertThat(c.isRunning()).as("its drain waits").isTrue();
     restart(c);
     pass(5000);
 
