@@ -72,6 +72,36 @@ class ConfirmationScenariosTest extends RoundScene {
   }
 
   @Scenario
+  void aCallerWhoLeavesASharedRequestBeforeItsConfirmationIsLeftOut() {
+    int first = putBytes();
+    stopRepair();
+    Operation alone = append(client, PATIENT);
+    Operation hasty = append(client, Duration.ofMillis(40));
+    Operation patient = append(client, PATIENT);
+    await(alone::hasEnded);
+    Gate slow = stop(PROMISE);
+    assertRefused(finish(hasty));
+    slow.deliver();
+
+    assertThat(saved(patient).found().valueBytes()).isLessThan(3 * first);
+  }
+
+  @Scenario
+  void aCallerWhoLeavesASharedRequestAfterItsConfirmationIsUncertain() {
+    putBytes();
+    stopRepair();
+    Operation alone = append(client, PATIENT);
+    Operation hasty = append(client, Duration.ofMillis(40));
+    Operation patient = append(client, PATIENT);
+    await(alone::hasEnded);
+    Gate slow = stop(COMMIT);
+    assertThat(finish(hasty).result()).isEqualTo(Result.UNCERTAIN);
+    slow.deliver();
+
+    saved(patient);
+  }
+
+  @Scenario
   void aSilentCoordinatorHoldsUpNoOther() {
     int first = putBytes();
     stopRepair();
