@@ -1,7 +1,6 @@
 package io.steadytail.faults.check;
 
 import io.steadytail.faults.history.Call;
-import io.steadytail.faults.history.Op.Outcome;
 import io.steadytail.faults.history.Step;
 import io.steadytail.faults.history.Step.Verb;
 import java.util.ArrayDeque;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one key's calls are linearizable. A refused call has no place in the order, and
- * one of unknown outcome has at most one, at any time after its start.
+ * one of unknown outcome has at most one, after its start and before any write that began after its
+ * end.
  *
  * <p>It walks through time as {@link OrderSearch} does. Its work doubles with each write of unknown
  * outcome, so the load allows a key few of them, unless the key is only ever appended to. These
@@ -61,7 +61,7 @@ final class CallSearch {
   private List<State> states =
       List.of(new State(new Position(Cell.ABSENT, new BitSet()), new BitSet()));
 
-  /** Plain writes that began before {@code settlingFrom} may land late, as with wrong clocks. */
+  /** Failed writes that began before {@code settlingFrom} may land late, as in older releases. */
   CallSearch(List<Call> all, boolean clocksRight, long settlingFrom) {
     this.all = all;
     this.clocksRight = clocksRight;
@@ -190,19 +190,19 @@ final class CallSearch {
     if (call.ok()) {
       placed = (BitSet) placed.clone();
       placed.set(index);
-      unknown.stream().filter(other -> settles(call, calls.get(other))).forEach(spent::set);
+      boolean changed = !cell.equals(state.position().cell());
+      unknown.stream()
+          .filter(other -> settles(call, changed, calls.get(other)))
+          .forEach(spent::set);
     } else {
       spent.set(index);
     }
     return new State(new Position(cell, placed), spent);
   }
 
-  private boolean settles(Call call, Call failed) {
-    return clocksRight
-        && call.isPlain()
-        && call.writes()
-        && failed.isPlain()
-        && failed.outcome() == Outcome.UNCERTAIN
+  /** A conditional write that changed nothing is only a read. */
+  private boolean settles(Call call, boolean changed, Call failed) {
+    return (changed || (call.isPlain() && call.writes()))
         && failed.start() >= settlingFrom
         && failed.end() < call.start();
   }

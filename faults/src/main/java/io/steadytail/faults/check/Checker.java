@@ -27,10 +27,7 @@ public final class Checker {
   private final LongAdder settledFailures = new LongAdder();
   private final List<Violation> violations = new ArrayList<>();
 
-  /**
-   * Unless {@code clocksRight}, a failed write may land at any time, and expiry may be late, but is
-   * never early and never undone.
-   */
+  /** Unless {@code clocksRight}, expiry may be late, but is never early and never undone. */
   public Checker(History history, boolean clocksRight) {
     this.history = history;
     upgraded = notes(Note.Kind.UPGRADED).mapToLong(Note::time).max().orElse(0);
@@ -47,16 +44,13 @@ public final class Checker {
             .flatMap(
                 ops ->
                     new KeyCheck(ops, clocksRight)
-                            .firstViolation()
-                            .or(() -> clocksRight ? checkFailedWrites(ops) : Optional.empty())
-                            .stream())
+                        .firstViolation().or(() -> checkFailedWrites(ops)).stream())
             .toList());
     checkNotes();
   }
 
   private Optional<Violation> checkFailedWrites(List<Op> ops) {
-    List<Op> failed =
-        ops.stream().filter(op -> op.writes() && op.outcome() == Op.Outcome.UNCERTAIN).toList();
+    List<Op> failed = ops.stream().filter(op -> op.writes() && op.outcome().isUnknown()).toList();
     if (failed.isEmpty() || failed.stream().anyMatch(op -> op.start() < upgraded)) {
       return Optional.empty();
     }

@@ -2,7 +2,6 @@ package io.steadytail.faults.check;
 
 import io.steadytail.faults.history.Op;
 import io.steadytail.faults.history.Op.Kind;
-import io.steadytail.faults.history.Op.Outcome;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,9 +35,8 @@ final class FailedWrites {
     this.ops = ops;
     writes().filter(op -> op.kind() == Kind.PUT).forEach(put -> puts.put(put.value(), put));
     acknowledged = greatestSoFar(writes().filter(Op::ok), Op::end, Op::start);
-    removals = greatestSoFar(writes(), FailedWrites::firstRemoval, FailedWrites::openUntil);
-    failed =
-        greatestSoFar(writes().filter(op -> op.outcome() == Outcome.UNCERTAIN), Op::end, Op::end);
+    removals = greatestSoFar(writes(), FailedWrites::firstRemoval, Op::end);
+    failed = greatestSoFar(writes().filter(op -> op.outcome().isUnknown()), Op::end, Op::end);
   }
 
   Optional<Violation> firstViolation() {
@@ -64,7 +62,7 @@ final class FailedWrites {
     Op settled = before(acknowledged, read.start());
     Op cause =
         read.value() == Op.ABSENT ? before(removals, read.end() + 1) : puts.get(read.value());
-    if (settled == null || cause == null || openUntil(cause) >= settled.start()) {
+    if (settled == null || cause == null || cause.end() >= settled.start()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -74,10 +72,6 @@ final class FailedWrites {
 
   private static long firstRemoval(Op write) {
     return write.kind() == Kind.DELETE ? write.start() : Lifetime.earliestEnd(write);
-  }
-
-  private static long openUntil(Op write) {
-    return write.outcome() == Outcome.UNANSWERED ? Long.MAX_VALUE : write.end();
   }
 
   private Stream<Op> writes() {

@@ -33,7 +33,7 @@ public record Op(
     REFUSED,
     /** The store said so. It may take effect, but not after a write that starts later. */
     UNCERTAIN,
-    /** The connection broke, so it may take effect at any time. */
+    /** The connection broke, and the client has closed it. It is then as if uncertain. */
     UNANSWERED;
 
     public boolean isUnknown() {

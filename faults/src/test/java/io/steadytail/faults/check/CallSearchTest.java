@@ -54,6 +54,9 @@ class CallSearchTest {
       an expiry is not set | SET:1::0 yes 0 1; EXPIRE:::1000 yes 2 3; GET:::0 1 8 9
       a pipeline is reordered | APPEND:1,::0 4 0 1; APPEND:2,::0 2 0 1 1
       a settled put lands | SET:1::0 UNCERTAIN 0 1; SET:2::0 yes 2 3; INCRBY:5::0 6 4 5
+      an uncertain count lands after a put | INCRBY:5::0 UNCERTAIN 0 1; SET:70::0 yes 2 3; GET:::0 75 4 5
+      an uncertain put replaces a count | SET:70::0 UNCERTAIN 0 1; INCRBY:5::0 5 2 3; GET:::0 70 4 5
+      an abandoned put undoes a delete | SET:70::0 UNANSWERED 0 1; DEL:::0 no 2 3; INCRBY:1::0 71 4 5
       garbled bytes | SET:1::0 yes 0 1; GETDEL:::0 ? 2 3
       """)
   void aBadHistoryFails(String name, String calls) {
@@ -66,8 +69,7 @@ class CallSearchTest {
       textBlock =
           """
       counts in either order | INCRBY:1::0 3 0 3; INCRBY:2::0 2 1 2
-      an uncertain count lands after a put | INCRBY:5::0 UNCERTAIN 0 1; SET:70::0 yes 2 3; GET:::0 75 4 5
-      an uncertain put replaces a count | SET:70::0 UNCERTAIN 0 1; INCRBY:5::0 5 2 3; GET:::0 70 4 5
+      a take that finds nothing settles nothing | SET_NX:1::0 UNCERTAIN 0 1; GETDEL:::0 nil 2 3; GET:::0 1 4 5
       an unseen winner | SET_NX:1::0 UNCERTAIN 0 1; SET_NX:2::0 no 2 3; DEL:::0 yes 4 5
       an unseen append | APPEND:1,::0 UNCERTAIN 0 1; APPEND:2,::0 4 2 3; DEL:::0 yes 4 5; GET:::0 nil 6 7
       a lock expires | SET_NX:1::2000 yes 0 1; SET_NX:2::0 no 1 2; SET_NX:3::0 yes 3 4

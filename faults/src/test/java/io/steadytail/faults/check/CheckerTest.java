@@ -36,6 +36,8 @@ class CheckerTest {
       no expiry | DELETES_STAY | PUT 1 OK 0 1 2; GET 1 OK 4 5
       expired key returns | WRITES_SURVIVE | PUT 1 OK 0 9 2; GET 1 OK 1 2; GET 0 OK 3 4; GET 1 OK 5 6
       failed put undoes a put | SETTLED | PUT 1 UNCERTAIN 0 1; PUT 2 OK 2 3; GET 2 OK 4 5; GET 1 OK 6 7
+      unanswered put lands late | SETTLED | PUT 1 UNANSWERED 0 1; PUT 2 OK 2 3; GET 2 OK 4 5; GET 1 OK 6 7
+      unanswered delete lands late | SETTLED | DELETE 0 UNANSWERED 0 1; PUT 1 OK 2 3; GET 1 OK 4 5; GET 0 OK 6 7
       failed put undoes a delete | SETTLED | PUT 1 UNCERTAIN 0 1; DELETE 0 OK 2 3; GET 1 OK 6 7
       failed delete undoes a put | SETTLED | DELETE 0 UNCERTAIN 0 1; PUT 1 OK 2 3; GET 1 OK 4 5; GET 0 OK 6 7
       failed put undoes a put and expires | SETTLED | PUT 1 UNCERTAIN 0 1 5; PUT 2 OK 2 3; GET 0 OK 8 9
@@ -52,8 +54,6 @@ class CheckerTest {
           """
       racing puts in either order | PUT 1 OK 0 9; PUT 2 OK 1 8; GET 2 OK 2 3; GET 1 OK 4 5
       uncertain put never lands | PUT 1 OK 0 1; PUT 2 UNCERTAIN 2 3; GET 1 OK 4 5
-      unanswered put lands late | PUT 1 UNANSWERED 0 1; PUT 2 OK 2 3; GET 2 OK 4 5; GET 1 OK 6 7
-      unanswered delete lands late | DELETE 0 UNANSWERED 0 1; PUT 1 OK 2 3; GET 1 OK 4 5; GET 0 OK 6 7
       uncertain put lands late | PUT 1 OK 0 1; PUT 2 UNCERTAIN 2 3; GET 1 OK 4 5; GET 2 OK 6 7
       put began before the error | PUT 1 UNCERTAIN 0 2; PUT 2 OK 1 3; GET 2 OK 4 5; GET 1 OK 6 7
       put began before a delete's error | DELETE 0 UNCERTAIN 0 2; PUT 1 OK 1 3; GET 1 OK 4 5; GET 0 OK 6 7
