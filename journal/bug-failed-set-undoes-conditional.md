@@ -38,3 +38,10 @@ The breaks are in `sim/teeth/reservations.txt`.
 Availability. A key refuses conditional writes while a failed plain write's fate is unknown: about a second past that write's timeout, or while the partition moves, or,
 if it failed just as a node went away, until that node is back or replaced. Plain writes and reads are not held, and a plain write ends the wait.
 A conditional write that overlaps a plain one reads the key again.
+
+## The model
+
+The one-key model of conditional writes was given reservations, lapses, stranding, confirmations and the rule that a failed write loses to a later one. This was done after the code was written, not before.
+In 4,000,000 schedules with all its faults, one broke the rule. There a reader's write-back carried the value, and arrived after the only disk that held it had been rolled back.
+The product's write-back fetches from the holder, so it needs that answer to be acted on only after the holder's restart and catch-up, although a link's calls end when it goes down.
+In 300,000 schedules each, the model caught the removal of the bar, the fence check, stranding and confirmation. It did not catch that of the lapse check, the highest counter or the ceiling, which scenarios cover.
