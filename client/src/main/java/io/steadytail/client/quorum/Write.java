@@ -190,7 +190,9 @@ public final class Write extends Operation<Boolean> {
       var version = new Request.Read(id, key, Want.VERSION, false, background, budgetMicros(now));
       return seats.send(seat, version, Kind.VERSION, why, now);
     }
-    if (item != null && permit.allows(seat.index) && !unreserved) {
+    // A silent voter may have moved to the disputed fence, and asking costs less than the value.
+    boolean doubted = permit.isDisputed() && seat.unanswered > 0;
+    if (item != null && permit.allows(seat.index) && !unreserved && !doubted) {
       return store(seats, seat, item, why, now);
     }
     reserving = item != null;
