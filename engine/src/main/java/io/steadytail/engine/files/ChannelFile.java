@@ -87,8 +87,7 @@ final class ChannelFile implements DiskFile {
     Completion<Integer> tracked = tracked(0, done);
     reading.use(ring == null ? channel : descriptor, idle);
     long leastBytes = Math.clamp(sizeBytes - offset, 0, into.byteSize());
-    Runnable onThread =
-        () -> threads.read(work, () -> readBlocking(offset, into, leastBytes), tracked);
+    Runnable onThread = () -> threads.read(work, () -> readBlocking(offset, into), tracked);
     Descriptor open = descriptor.ifOpen();
     if (ring != null && ring.hasRoom() && open != null) {
       ring.read(open.number, offset, into, leastBytes, tracked, onThread);
@@ -138,7 +137,7 @@ final class ChannelFile implements DiskFile {
   }
 
   /** Linux may end a read early for many reasons, and only the next says which it was. */
-  private int readBlocking(long offset, MemorySegment into, long leastBytes) throws IOException {
+  private int readBlocking(long offset, MemorySegment into) throws IOException {
     int got = 0;
     // Part of a unit means the end of the file, and direct I/O could not go on from there.
     for (int more = 1; more > 0 && got < into.byteSize() && got % readUnitBytes == 0; ) {
@@ -148,9 +147,6 @@ final class ChannelFile implements DiskFile {
               ? channel.get().read(rest.asByteBuffer(), offset + got)
               : new Linux().read(descriptor.get().number, offset + got, rest);
       got += Math.max(0, more);
-    }
-    if (got < leastBytes) {
-      throw new IOException("a read ended early");
     }
     return got;
   }

@@ -66,6 +66,15 @@ class RingTest {
     assertThat(buffer.toArray(JAVA_BYTE)).containsOnly(7);
   }
 
+  /** A deleted run is freed in steps, perhaps while the scrub still reads it. */
+  @Test
+  void aFileThatHasShrunkIsNoErrorOfTheDisk() throws IOException {
+    ChannelFile file = open(new Kernel(0));
+    Files.write(folder.resolve("log-1"), new byte[0]);
+
+    assertThat(read(file, Arena.ofAuto().allocate(BLOCK, BLOCK))).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {12, 16})
   void aKernelThatIsShortOfMemoryOrBusyIsAskedAgain(int refusal) throws IOException {
