@@ -59,10 +59,12 @@ final class ClusterSearch implements SeedPoll.Verdict {
     return doubt;
   }
 
+  /** Clients can ask for more, but a node's other seeds may all be waiting to join, as it is. */
   @Override
   public boolean recognises(ClusterMap map) {
     Member listed = map.named(self.name());
-    return listed != null && listed.isPlacedLike(self);
+    return (listed != null && listed.isPlacedLike(self))
+        || (poll != null && poll.seedsIn(map.clusterId()).size() >= 2);
   }
 
   @Override

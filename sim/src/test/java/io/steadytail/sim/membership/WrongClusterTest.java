@@ -101,6 +101,18 @@ class WrongClusterTest {
   }
 
   @Test
+  void twoSeedsAreEnoughIfTheRestWaitToJoin() {
+    centre.found(3);
+    List<Machine> newcomers = centre.build(4);
+    List<Endpoint> seeds = centre.allBut(centre.node(2)).stream().map(Machine::control).toList();
+
+    newcomers.forEach(machine -> machine.start(seeds, List.of()));
+    centre.runFor(10);
+
+    assertThat(newcomers).allMatch(machine -> machine.started);
+  }
+
+  @Test
   void twoInitsAtOnceMakeOneCluster() {
     List<Machine> all = centre.build(6);
     all.forEach(Machine::start);
