@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "check", description = "Checks a saved record against each promise.")
@@ -14,16 +13,13 @@ final class CheckCommand implements Callable<Integer> {
   @Parameters(paramLabel = "RECORD")
   Path file = Path.of("");
 
-  @Option(names = "--wrong-clock", description = "A node's clock was wrong, so expiry may be late.")
-  boolean wrongClock;
-
   @Override
   public Integer call() throws IOException {
-    return check(file, !wrongClock);
+    return check(file);
   }
 
-  static int check(Path record, boolean clocksRight) throws IOException {
-    var checker = new Checker(History.read(record), clocksRight);
+  static int check(Path record) throws IOException {
+    var checker = new Checker(History.read(record));
     checker.report(System.out);
     return checker.violations().isEmpty() ? 0 : 1;
   }

@@ -48,6 +48,6 @@ abstract class LocalRun {
         load.finish();
       }
     }
-    return CheckCommand.check(where.record(), !needs.contains(Need.CLOCKS));
+    return CheckCommand.check(where.record());
   }
 }

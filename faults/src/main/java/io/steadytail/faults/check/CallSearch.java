@@ -49,7 +49,6 @@ final class CallSearch {
 
   private final List<Call> all;
   private final List<Call> calls;
-  private final boolean clocksRight;
   private final long settlingFrom;
   private final NavigableSet<String> named = new TreeSet<>();
   private final Map<Long, Integer> indexOfId = new HashMap<>();
@@ -62,9 +61,8 @@ final class CallSearch {
       List.of(new State(new Position(Cell.ABSENT, new BitSet()), new BitSet()));
 
   /** Failed writes that began before {@code settlingFrom} may land late, as in older releases. */
-  CallSearch(List<Call> all, boolean clocksRight, long settlingFrom) {
+  CallSearch(List<Call> all, long settlingFrom) {
     this.all = all;
-    this.clocksRight = clocksRight;
     this.settlingFrom = settlingFrom;
     calls =
         all.stream()
@@ -208,7 +206,7 @@ final class CallSearch {
   }
 
   private @Nullable Cell run(Call call, Cell found) {
-    if (clocksRight && found.life() != null && found.life().latestEnd() < call.start()) {
+    if (found.life() != null && found.life().latestEnd() < call.start()) {
       return null;
     }
     Cell cell = found;

@@ -27,8 +27,7 @@ public final class Checker {
   private final LongAdder settledFailures = new LongAdder();
   private final List<Violation> violations = new ArrayList<>();
 
-  /** Unless {@code clocksRight}, expiry may be late, but is never early and never undone. */
-  public Checker(History history, boolean clocksRight) {
+  public Checker(History history) {
     this.history = history;
     upgraded = notes(Note.Kind.UPGRADED).mapToLong(Note::time).max().orElse(0);
     Map<String, List<Op>> byKey = history.ops().stream().collect(groupingBy(Op::key));
@@ -36,15 +35,12 @@ public final class Checker {
     keys = byKey.size() + callsByKey.size();
     violations.addAll(
         callsByKey.values().parallelStream()
-            .flatMap(
-                calls -> new CallSearch(calls, clocksRight, upgraded).firstViolation().stream())
+            .flatMap(calls -> new CallSearch(calls, upgraded).firstViolation().stream())
             .toList());
     violations.addAll(
         byKey.values().parallelStream()
             .flatMap(
-                ops ->
-                    new KeyCheck(ops, clocksRight)
-                        .firstViolation().or(() -> checkFailedWrites(ops)).stream())
+                ops -> new KeyCheck(ops).firstViolation().or(() -> checkFailedWrites(ops)).stream())
             .toList());
     checkNotes();
   }

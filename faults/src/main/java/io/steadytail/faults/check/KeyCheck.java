@@ -27,10 +27,7 @@ final class KeyCheck {
   /** From each of these times on, an uncertain write may remove the key, once. */
   private final List<Long> possibleRemovals = new ArrayList<>();
 
-  private final boolean clocksRight;
-
-  KeyCheck(List<Op> ops, boolean clocksRight) {
-    this.clocksRight = clocksRight;
+  KeyCheck(List<Op> ops) {
     Map<Long, Long> firstRead = new HashMap<>();
     for (Op op : ops) {
       if (op.kind() == Kind.GET && op.ok()) {
@@ -89,7 +86,7 @@ final class KeyCheck {
     if (put.outcome() == Outcome.REFUSED || put.outcome() == Outcome.MOVED) {
       return violation(Promise.REFUSED_NOT_APPLIED, "a refused value was read", put, read);
     }
-    if (clocksRight && read.start() > Lifetime.latestEnd(put)) {
+    if (read.start() > Lifetime.latestEnd(put)) {
       return violation(Promise.DELETES_STAY, "an expired value was read", put, read);
     }
     Map.Entry<Long, Op> before = newest.lowerEntry(read.start());

@@ -89,7 +89,7 @@ class CallSearchTest {
           "CALL %d %s k %s %s %s000000000 %s000000000 test"
               .formatted(lines.size(), fields[4], fields[0], result, fields[2], fields[3]));
     }
-    return new Checker(History.parse(lines.stream()), true)
+    return new Checker(History.parse(lines.stream()))
         .violations().stream().map(Violation::promise).toList();
   }
 
@@ -100,7 +100,7 @@ class CallSearchTest {
     for (int i = 0; i < HISTORIES; i++) {
       List<Call> calls = randomHistory(random);
       boolean expected = someOrderFits(calls, Cell.ABSENT, 0);
-      assertThat(new CallSearch(calls, true, Long.MAX_VALUE).deadEnd().isEmpty())
+      assertThat(new CallSearch(calls, Long.MAX_VALUE).deadEnd().isEmpty())
           .as("%s", calls)
           .isEqualTo(expected);
       good += expected ? 1 : 0;

@@ -94,7 +94,6 @@ class CheckerTest {
   }
 
   private static List<Promise> check(Stream<String> lines) {
-    return new Checker(History.parse(lines), true)
-        .violations().stream().map(Violation::promise).toList();
+    return new Checker(History.parse(lines)).violations().stream().map(Violation::promise).toList();
   }
 }

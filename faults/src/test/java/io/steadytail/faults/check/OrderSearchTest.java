@@ -23,9 +23,7 @@ class OrderSearchTest {
       List<Op> ops = randomHistory(random);
       boolean expected =
           someOrderFits(ops.stream().map(op -> withKnownEnd(op, ops)).toList(), null, 0);
-      assertThat(new KeyCheck(ops, true).firstViolation().isEmpty())
-          .as("%s", ops)
-          .isEqualTo(expected);
+      assertThat(new KeyCheck(ops).firstViolation().isEmpty()).as("%s", ops).isEqualTo(expected);
       good += expected ? 1 : 0;
     }
     assertThat(good).isBetween(HISTORIES / 5, HISTORIES * 4 / 5);
