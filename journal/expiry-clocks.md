@@ -32,8 +32,7 @@ pairs with a peer's first pong, so a start costs nothing. Two peers pair from th
 ## What is left
 
 No protocol sees a clock that jumps away and back to the same error between two readings. A step under 10 ms passes for drift, so two
-clocks that are wrong in turn can end a life 10 ms early. The checker allows those 10 ms, and only then. A relative life starts at the later of two replicas' answers, so two slow clocks
-that take turns between those answers, while the third is away, shorten it too.
+clocks that are wrong in turn can end a life 10 ms early. The checker allows those 10 ms, and only then. What two clocks that disagree did to lives and reads is in [a later entry](bug-answers-rest-on-one-clock.md).
 
 A jump of the own clock is now believed one ping later. `anExpiryThatAReadSawOutlastsAMomentaryJumpOfTheClocks` relied on its being believed at once,
 and now waits for that ping. It still fails when an expired value is hidden without a tombstone.

@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.core.Item;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import java.util.List;
@@ -76,9 +77,19 @@ public interface Operations {
    *
    * @param value null unless it was asked for
    * @param expiresAtMillis Unix time, or zero for never
-   * @param ttlMillis what is left of its life by the replicas' clocks, or -1 if it never expires
+   * @param ttlMillis what is left of its life by the replicas' clocks, or -1 if it never expires.
+   *     It is {@link #UNKNOWN_TTL} while those clocks disagree
    */
-  record Found(byte @Nullable [] value, int valueBytes, long expiresAtMillis, long ttlMillis) {}
+  record Found(byte @Nullable [] value, int valueBytes, long expiresAtMillis, long ttlMillis) {
+    public static final long UNKNOWN_TTL = Long.MIN_VALUE;
+
+    /** As found at a time, which is zero if it is not known. */
+    public static Found at(
+        long nowMillis, byte @Nullable [] value, int bytes, long expiresAtMillis) {
+      long left = nowMillis == 0 ? UNKNOWN_TTL : Math.max(0, expiresAtMillis - nowMillis);
+      return new Found(value, bytes, expiresAtMillis, expiresAtMillis == Item.NEVER ? -1 : left);
+    }
+  }
 
   /** One step of a scan. */
   record ScanPage(List<byte[]> keys, long nextCursor) {}

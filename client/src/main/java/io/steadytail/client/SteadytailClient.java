@@ -7,6 +7,7 @@ import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.quorum.Time;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -80,15 +81,25 @@ public final class SteadytailClient implements AutoCloseable {
     return promise.future;
   }
 
-  /** Returns the value with its expiry, or null if the key is absent. */
+  /**
+   * Returns the value with its expiry, or null if the key is absent. It is refused if the replicas'
+   * clocks disagree on what is left of the value's life.
+   */
   public @Nullable Found lookUp(byte[] key) {
     return this.<@Nullable Found>await(view -> view.lookUpAsync(key));
   }
 
   public CompletableFuture<@Nullable Found> lookUpAsync(byte[] key) {
-    var promise = new Promise<@Nullable Found, @Nullable Found>(found -> found);
+    var promise = new Promise<@Nullable Found, @Nullable Found>(SteadytailClient::withKnownTtl);
     operations.read(key, true, deadline(), promise);
     return promise.future;
+  }
+
+  private static @Nullable Found withKnownTtl(@Nullable Found found) {
+    if (found != null && found.ttlMillis() == Found.UNKNOWN_TTL) {
+      throw SteadytailException.of(Failure.REFUSED, Time.DISPUTED);
+    }
+    return found;
   }
 
   /**
@@ -333,8 +344,8 @@ public final class SteadytailClient implements AutoCloseable {
     public void succeeded(T result) {
       try {
         future.complete(convert.apply(result));
-      } catch (WrongValueException wrong) {
-        future.completeExceptionally(wrong);
+      } catch (WrongValueException | RefusedException unusable) {
+        future.completeExceptionally(unusable);
       }
     }
 

@@ -23,6 +23,7 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -271,9 +272,21 @@ class ChangeTest {
     assertThat(
             run(new Command.Expire(Life.at(6000), 0, false)).success().getFirst().after().exists())
         .isTrue();
+    rig.hold(9, 9, 9);
     assertThat(
             run(new Command.Expire(Life.at(5000), 0, false)).success().getFirst().after().exists())
         .isFalse();
+  }
+
+  @Test
+  void onlyCommandsThatNeedTheTimeAreRefusedWhileTheClocksDisagree() {
+    rig.hold(4, 4, 4);
+    rig.voters().forEach(voter -> voter.clocksAgree = false);
+    for (Life life : List.of(Life.after(1000), Life.at(4000))) {
+      assertThat(run(new Command.Expire(life, 0, false)).reason).isEqualTo(Time.DISPUTED);
+    }
+    assertThat(run(new Command.Expire(Life.at(6000), 0, false)).success().getFirst().isDone())
+        .isTrue();
   }
 
   private void declineAll(Reason reason, Class<? extends Request> type) {

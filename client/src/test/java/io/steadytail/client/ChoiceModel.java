@@ -16,6 +16,7 @@ import io.steadytail.protocol.quorum.LoadMeter;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
 import io.steadytail.testkit.SimWorld;
@@ -297,7 +298,7 @@ final class ChoiceModel {
                     false,
                     0,
                     Version.ABSENT,
-                    0,
+                    new Time(1, true),
                     load));
           });
     }

@@ -16,10 +16,12 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.quorum.Load;
 import io.steadytail.protocol.quorum.LoadMeter;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +47,7 @@ final class ScriptedReplica implements Receiver {
   long diskReads;
   long missesLeftOut;
   long nowMillis = 5_000;
+  boolean clocksAgree = true;
   Function<Request, Reason> declines = _ -> null;
   LongSupplier diskNanos = () -> 0;
   Predicate<byte[]> caches = _ -> false;
@@ -166,7 +169,7 @@ final class ScriptedReplica implements Receiver {
                       sealed,
                       floor,
                       held.reserved(),
-                      nowMillis,
+                      new Time(nowMillis, clocksAgree),
                       load()));
             });
       }
@@ -249,7 +252,7 @@ final class ScriptedReplica implements Receiver {
         sealed,
         floor,
         item.version().isAtLeast(reserved) ? Version.ABSENT : reserved,
-        nowMillis,
+        new Time(nowMillis, clocksAgree),
         load());
   }
 
@@ -260,7 +263,10 @@ final class ScriptedReplica implements Receiver {
             .map(
                 item ->
                     new Reply.Listed(
-                        item.key(), placeOf(item.key()), item.version(), item.value() != null))
+                        item.key(),
+                        placeOf(item.key()),
+                        item.version(),
+                        item.value() != null ? State.LIVE : State.GONE))
             .filter(listed -> listed.place() >= scan.fromPlace())
             .sorted(Comparator.comparingLong(Reply.Listed::place))
             .toList();

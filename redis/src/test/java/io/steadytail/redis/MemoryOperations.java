@@ -28,6 +28,10 @@ final class MemoryOperations implements Operations {
   static final String SCANS = "(scans)";
 
   final Map<String, byte[]> values = new ConcurrentSkipListMap<>();
+
+  /** Only tests set these. The store never knows the time, as if its clocks disagreed. */
+  final Map<String, Long> expiries = new ConcurrentHashMap<>();
+
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
   final Map<String, Failure> writeFailures = new ConcurrentHashMap<>();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
@@ -62,7 +66,8 @@ final class MemoryOperations implements Operations {
         outcome,
         () -> {
           byte[] value = values.get(text(key));
-          outcome.succeeded(value == null ? null : new Found(value, value.length, 0, -1));
+          long expiresAt = expiries.getOrDefault(text(key), 0L);
+          outcome.succeeded(value == null ? null : Found.at(0, value, value.length, expiresAt));
         });
   }
 
@@ -107,7 +112,11 @@ final class MemoryOperations implements Operations {
         text(key),
         outcome,
         () -> {
-          var applied = Commands.apply(commands, Content.of(values.get(text(key)), 0), 0);
+          var applied =
+              Commands.apply(
+                  commands,
+                  Content.of(values.get(text(key)), expiries.getOrDefault(text(key), 0L)),
+                  0);
           values.compute(text(key), (_, _) -> applied.result().value());
           outcome.succeeded(applied.answers());
         });

@@ -14,6 +14,7 @@ import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
@@ -86,7 +87,7 @@ class PeerCodecFuzzTest {
                 new Body.Prepare(key, new Ballot(1, 2, 3)),
                 new Body.Accept(record, 4, 5),
                 new Body.Commit(copy, 4),
-                new Body.Promise(stamp, new Eras(5, 4, 3, 2, 1, 1), copy, 9),
+                new Body.Promise(stamp, new Eras(5, 4, 3, 2, 1, 1), copy, new Time(9, true)),
                 new Body.Voted(stamp),
                 new Body.Outbid(7),
                 new Body.Items(

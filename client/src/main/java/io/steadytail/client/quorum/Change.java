@@ -14,6 +14,7 @@ import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,10 +50,11 @@ public final class Change {
   private final Batch batch;
 
   private @Nullable Held read;
+  private Time time = new Time(0, false);
   private int era;
   private long beganNanos;
 
-  /** The earliest time in the read's replies. Two replicas gave one, so it has surely come. */
+  /** The earliest settled time in the read's replies. If two gave one, it has surely come. */
   private long passedMillis = Long.MAX_VALUE;
 
   /** The caller sends no other request for the key under this id until this one has ended (C6). */
@@ -81,6 +83,7 @@ public final class Change {
         key,
         Commands.readValue(commands),
         commands.stream().anyMatch(Command::mayGrow) ? Want.TO_WRITE : Want.TO_DELETE,
+        Commands.countFromNow(commands),
         background,
         deadlineNanos,
         this::note,
@@ -93,19 +96,25 @@ public final class Change {
   }
 
   private void note(Held reply, ReadTally tally) {
-    if (reply.nowMillis() != 0) {
-      passedMillis = Math.min(passedMillis, reply.nowMillis());
+    if (reply.time().settled()) {
+      passedMillis = Math.min(passedMillis, reply.time().millis());
     }
     if (tally.need() == ReadTally.Need.NOTHING) {
       read = tally.answer();
+      time = tally.time();
       era = tally.votes().lowestEra();
     }
   }
 
   private void decide(Held mark) {
     List<Command> commands = batch.commands().stream().map(this::endingPastLives).toList();
+    if (!time.settled() && commands.stream().map(Command::life).anyMatch(this::mayHavePassed)) {
+      context.counters.add(Count.REFUSED);
+      batch.failed(Failure.REFUSED, Time.DISPUTED);
+      return;
+    }
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis());
-    Commands.Applied applied = apply(commands, content, mark.nowMillis(), Failure.REFUSED);
+    Commands.Applied applied = apply(commands, content, time.knownMillis(), Failure.REFUSED);
     if (!applied.changes()) {
       batch.succeeded(applied.answers());
       return;
@@ -129,9 +138,11 @@ public final class Change {
   }
 
   private boolean hasPassed(Life life) {
-    return life.kind() == Life.Kind.AT
-        && life.millis() <= passedMillis
-        && passedMillis != Long.MAX_VALUE;
+    return life.kind() == Life.Kind.AT && time.settled() && life.millis() <= passedMillis;
+  }
+
+  private boolean mayHavePassed(Life life) {
+    return life.kind() == Life.Kind.AT && !life.isOver() && life.millis() <= time.millis();
   }
 
   private void replay(List<Command> commands, @Nullable Content found, long nowMillis) {

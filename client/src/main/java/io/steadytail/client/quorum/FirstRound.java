@@ -16,6 +16,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Time;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -177,8 +178,10 @@ final class FirstRound extends Alarmed implements Call.Caller {
   }
 
   private void conclude(Held value, Held version, long now) {
+    Time time = value.time().and(version.time());
     // Only a whole read can say what it waited for.
     if (!ReadTally.agree(value, version)
+        || (value.expires() && (!time.settled() || ReadTally.mayHaveExpired(value, time)))
         || (now - startNanos >= Operation.SLOW_NANOS && context.accounts.trySpend(now))) {
       becomeRead(now);
       return;
@@ -187,7 +190,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
     context.alarms.cancel(this);
     context.releaseValues(heldBytes);
     context.leave(0);
-    outcome.succeeded(Read.found(value));
+    outcome.succeeded(Read.found(value, time));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Keys;
 import io.steadytail.protocol.quorum.Reply.Listed;
+import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ final class Listing extends Operation<Listing.Page> {
   /**
    * The keys before {@code nextPlace}.
    *
-   * @param live those that both voters hold
-   * @param disputed those that only one holds, which a read must settle
+   * @param live those that both voters hold alive, at one version
+   * @param disputed those on which they differ or are unsure, which a read must settle
    */
   record Page(List<byte[]> live, List<byte[]> disputed, long nextPlace) {}
 
@@ -100,20 +101,30 @@ final class Listing extends Operation<Listing.Page> {
     Page page =
         new Page(
             new ArrayList<>(), new ArrayList<>(), Math.min(one.nextPlace(), other.nextPlace()));
-    Map<ByteBuffer, byte[]> unmatched = new LinkedHashMap<>();
+    Map<ByteBuffer, Listed> unmatched = new LinkedHashMap<>();
     for (Keys keys : List.of(one, other)) {
       for (Listed listed : keys.keys()) {
-        if (listed.live() && listed.place() < page.nextPlace()) {
+        if (listed.place() < page.nextPlace()) {
           ByteBuffer key = ByteBuffer.wrap(listed.key());
-          if (unmatched.remove(key) == null) {
-            unmatched.put(key, listed.key());
-          } else {
+          Listed match = unmatched.remove(key);
+          if (match == null) {
+            unmatched.put(key, listed);
+          } else if (!agree(match, listed)) {
+            page.disputed().add(listed.key());
+          } else if (listed.state() == State.LIVE) {
             page.live().add(listed.key());
           }
         }
       }
     }
-    page.disputed().addAll(unmatched.values());
+    unmatched.values().forEach(listed -> page.disputed().add(listed.key()));
     return page;
+  }
+
+  /** If the versions differ, the third replica may hold one in between that says otherwise (R3). */
+  private static boolean agree(Listed one, Listed other) {
+    return one.version().equals(other.version())
+        && one.state() == other.state()
+        && one.state() != State.UNSURE;
   }
 }

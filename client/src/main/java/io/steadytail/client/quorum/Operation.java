@@ -28,6 +28,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   static final String GONE = "its client had closed the connection";
 
+  /** A node that has just started or woken hears the other clocks within this. */
+  private static final long CLOCKS_PATIENCE_NANOS = 300 * MILLI;
+
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
@@ -122,6 +125,10 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   final boolean isHalfwayToDeadline(long now) {
     return now - startNanos > deadlineNanos - now;
+  }
+
+  final boolean hasWaitedForClocks(long now) {
+    return now - startNanos > CLOCKS_PATIENCE_NANOS || isHalfwayToDeadline(now);
   }
 
   /** How long it sleeps when it awaits no call. */

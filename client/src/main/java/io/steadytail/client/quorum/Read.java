@@ -9,13 +9,13 @@ import io.steadytail.client.tally.Bar;
 import io.steadytail.client.tally.ReadTally;
 import io.steadytail.client.tally.ReadTally.Need;
 import io.steadytail.client.tally.Votes;
-import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Time;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +31,7 @@ public final class Read extends Operation<@Nullable Found> {
   /** Only for a conditional write's read. */
   private @Nullable Bar bar;
 
+  private boolean needsTime;
   private boolean barred;
   private boolean resting;
   private ReadTally tally;
@@ -78,6 +79,7 @@ public final class Read extends Operation<@Nullable Found> {
   /**
    * A conditional write's read (C3). Two replicas admit the write before any is asked for a value.
    *
+   * @param needsTime whether to refuse it unless the time is settled
    * @param onReply sees each reply, and the tally with it
    */
   static void startToChange(
@@ -85,6 +87,7 @@ public final class Read extends Operation<@Nullable Found> {
       byte[] key,
       boolean withValue,
       Want want,
+      boolean needsTime,
       boolean background,
       long deadlineNanos,
       BiConsumer<Held, ReadTally> onReply,
@@ -94,6 +97,7 @@ public final class Read extends Operation<@Nullable Found> {
     var read =
         new Read(context, key, Slots.of(key), withValue, 1, background, deadlineNanos, outcome);
     read.voteWant = want;
+    read.needsTime = needsTime;
     read.onReply = onReply;
     read.bar = new Bar();
     read.values.waitForVersions();
@@ -145,11 +149,8 @@ public final class Read extends Operation<@Nullable Found> {
         context.counters.add(Count.DISAGREEMENTS);
       }
     }
-    if (tally.need() == Need.NOTHING && bar != null && !bar.isReachedBy(tally.answer().version())) {
-      awaitEarlierWrite(now);
-    } else if (tally.need() == Need.NOTHING) {
-      seats.avoidOutvoted(now);
-      succeed(found(tally.answer()));
+    if (tally.need() == Need.NOTHING) {
+      conclude(seats, now);
     } else if (held.value() != null) {
       hold(seat, held.value().length);
     }
@@ -159,12 +160,15 @@ public final class Read extends Operation<@Nullable Found> {
   void plan(Seats seats, long now) {
     if (resting) {
       resting = false;
+    } else if (tally.need() == Need.NOTHING) {
+      conclude(seats, now);
+      resting = false;
     } else if (tally.need() == Need.VOTE) {
       boolean lacksValue = withValue && seats.awaitedValues() == 0 && tally.answered() == 0;
       if (!lacksValue || !values.askEarly(seats, now)) {
         gather(seats, now);
       }
-    } else if (!awaitsThird(seats, now)) {
+    } else if (!tally.isSplit() || !awaitsThird(seats, now)) {
       resolve(seats, now);
     }
     seats.probeSilent(key, now);
@@ -190,14 +194,42 @@ public final class Read extends Operation<@Nullable Found> {
     values.ask(seats, seat, Request.Read.ANY_WAIT, Count.RESENDS, now);
   }
 
-  /** Reads again at its next alarm. The write is nearly always just about to be stored. */
-  private void awaitEarlierWrite(long now) {
-    if (leftNanos(now) < 2 * idleNanos(now)) {
-      fail(Failure.REFUSED, "an earlier write of the key may yet take effect");
-    } else {
+  /** Ends a read that has its answer, unless an earlier write or the time stands in the way. */
+  private void conclude(Seats seats, long now) {
+    Held answer = tally.answer();
+    Time time = tally.time();
+    boolean mayHaveExpired = ReadTally.mayHaveExpired(answer, time);
+    if (bar != null && !bar.isReachedBy(answer.version())) {
+      // The write is nearly always just about to be stored.
+      readAgain("an earlier write of the key may yet take effect", now);
+    } else if (time.settled() && mayHaveExpired) {
+      readAgain("the key is expiring, but its replicas have yet to hear each other's clocks", now);
+    } else if (time.settled() || !(needsTime || answer.expires())) {
+      end(seats, found(answer, time), now);
+    } else if (!awaitsThird(seats, now)) {
+      if (!needsTime && !mayHaveExpired) {
+        end(seats, found(answer, time), now);
+      } else if (hasWaitedForClocks(now)) {
+        fail(Failure.REFUSED, Time.DISPUTED);
+      } else {
+        readAgain(Time.DISPUTED, now);
+      }
+    }
+  }
+
+  private void end(Seats seats, @Nullable Found found, long now) {
+    seats.avoidOutvoted(now);
+    succeed(found);
+  }
+
+  /** At its next alarm, if there is time. */
+  private void readAgain(String whyNot, long now) {
+    if (leftNanos(now) >= 2 * idleNanos(now)) {
       startOver();
       barred = false;
       resting = true;
+    } else {
+      fail(Failure.REFUSED, whyNot);
     }
   }
 
@@ -215,7 +247,7 @@ public final class Read extends Operation<@Nullable Found> {
 
   /** Asks the third replica about a disagreement, and says whether its reply is still timely. */
   private boolean awaitsThird(Seats seats, long now) {
-    if (seats.all.length < 3 || !tally.isSplit()) {
+    if (seats.all.length < 3 || votes().quorum() == Votes.ALL_THREE) {
       return false;
     }
     Seat third = seats.first(~votes().quorum());
@@ -277,12 +309,9 @@ public final class Read extends Operation<@Nullable Found> {
     }
   }
 
-  static @Nullable Found found(Held held) {
-    if (held.valueBytes() < 0) {
-      return null;
-    }
-    long expiresAt = held.expiresAtMillis();
-    long ttlMillis = expiresAt == Item.NEVER ? -1 : Math.max(0, expiresAt - held.nowMillis());
-    return new Found(held.value(), held.valueBytes(), expiresAt, ttlMillis);
+  static @Nullable Found found(Held held, Time time) {
+    return held.valueBytes() < 0
+        ? null
+        : Found.at(time.knownMillis(), held.value(), held.valueBytes(), held.expiresAtMillis());
   }
 }

@@ -19,6 +19,7 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Stamped;
+import io.steadytail.protocol.quorum.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +126,10 @@ public final class Write extends Operation<Boolean> {
       versions.put(seat.index, held);
       if (versions.quorum() != 0) {
         seats.avoidOutvoted(now);
-        chooseVersion(Basis.of(versions), now);
+        Basis basis = Basis.of(versions);
+        if (basis.time().settled() || !(expiry instanceof Expiry.After)) {
+          chooseVersion(basis, now);
+        }
       }
     } else if (item != null && reply instanceof Reply.Reserved reserved) {
       countReservation(seat, reserved, now);
@@ -143,7 +147,9 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   void plan(Seats seats, long now) {
-    if (item == null) {
+    if (item == null && versions.quorum() != 0 && hasWaitedForClocks(now)) {
+      fail(Failure.REFUSED, Time.DISPUTED);
+    } else if (item == null) {
       gather(seats, now);
     } else if (!reserving && context.heldWrites.holds(seats, now)) {
       if (isHalfwayToDeadline(now)) {
@@ -255,7 +261,7 @@ public final class Write extends Operation<Boolean> {
       fail(Failure.REFUSED, "the key's version can't be raised");
     } else {
       Version version = new Version(basis.counter(), context.newWriter(), 0);
-      item = new Item(key, version, expiresAtMillis(basis.nowMillis()), value);
+      item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
       era = basis.era();
       existed = basis.existed();
       startOver();

@@ -1,24 +1,26 @@
 package io.steadytail.client.tally;
 
 import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Time;
 
 /**
  * What a write's first step found (R1).
  *
  * @param counter the new version's, or a negative number if the key's can't be raised
  * @param era the lowest of the replies' (R7)
- * @param nowMillis when a life that is given as a duration starts
+ * @param time when a life that is given as a duration starts
  */
-public record Basis(long counter, int era, boolean existed, long nowMillis) {
+public record Basis(long counter, int era, boolean existed, Time time) {
   public static Basis of(Votes<Held> votes) {
     Held one = votes.one();
     Held other = votes.other();
     Held newer = one.version().isAtLeast(other.version()) ? one : other;
     long found = Math.max(newer.version().counter(), Math.max(one.floor(), other.floor()));
+    Time time = Times.of(votes, Held::time);
     return new Basis(
         found == Long.MAX_VALUE ? -1 : found + 1,
         Math.min(one.stamp().era(), other.stamp().era()),
-        newer.valueBytes() >= 0,
-        Math.max(one.nowMillis(), other.nowMillis()));
+        newer.valueBytes() >= 0 && !(time.settled() && ReadTally.mayHaveExpired(newer, time)),
+        time);
   }
 }

@@ -3,6 +3,7 @@ package io.steadytail.client.tally;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Time;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,15 @@ public final class ReadTally {
   public Held answer() {
     Invariant.check(need == Need.NOTHING, "a read returns only what two replicas hold");
     return candidate();
+  }
+
+  public Time time() {
+    return Times.of(votes, Shown::time);
+  }
+
+  /** Whether a value's time may have come, although no replica could yet expire it (R7). */
+  public static boolean mayHaveExpired(Held answer, Time time) {
+    return answer.expires() && answer.expiresAtMillis() <= time.millis();
   }
 
   /** Whether the quorum is two voters that first showed different versions. */

@@ -4,6 +4,7 @@ import io.steadytail.core.Version;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Stamped;
+import io.steadytail.protocol.quorum.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sealed the first version that it showed while sealed
  * @param reserved what its first reply showed as reserved
+ * @param time from its last reply
  * @param answer its newest reply that lacks nothing that the read must return
  */
 record Shown(
@@ -19,6 +21,7 @@ record Shown(
     Version highest,
     Version reserved,
     @Nullable Version sealed,
+    Time time,
     @Nullable Held answer)
     implements Stamped {
 
@@ -30,6 +33,7 @@ record Shown(
         version,
         held.reserved(),
         held.sealed() ? version : null,
+        held.time(),
         whole ? held : null);
   }
 
@@ -47,10 +51,11 @@ record Shown(
         version.isAtLeast(highest) ? version : highest,
         reserved,
         sealed == null && held.sealed() ? version : sealed,
+        held.time(),
         whole && (answer == null || version.isAtLeast(answer.version())) ? held : answer);
   }
 
   Shown withAnswer(@Nullable Held other) {
-    return new Shown(stamp, lowest, highest, reserved, sealed, other);
+    return new Shown(stamp, lowest, highest, reserved, sealed, time, other);
   }
 }

@@ -3,7 +3,7 @@ package io.steadytail.protocol.change;
 /**
  * What one command found, and what it left.
  *
- * @param nowMillis the replicas' time when it ran
+ * @param nowMillis the replicas' time when it ran, or zero if their clocks disagreed
  */
 public record Answer(Status status, Content before, Content after, long nowMillis) {
   /** Only {@link #DONE} changes the key. */

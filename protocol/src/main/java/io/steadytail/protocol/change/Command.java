@@ -29,6 +29,11 @@ public sealed interface Command {
     return true;
   }
 
+  /** The expiry that it gives the key. */
+  default Life life() {
+    return Life.KEEP;
+  }
+
   /** When a value is set. */
   enum When {
     ALWAYS,

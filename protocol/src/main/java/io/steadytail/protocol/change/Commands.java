@@ -44,6 +44,13 @@ public final class Commands {
     return commands.stream().anyMatch(Command::readsValue);
   }
 
+  /** Whether some life is given as a duration, so that they can't run without the time. */
+  public static boolean countFromNow(List<Command> commands) {
+    return commands.stream()
+        .map(Command::life)
+        .anyMatch(life -> life.kind() == Life.Kind.AFTER && !life.isOver());
+  }
+
   public static int weight(List<Command> commands) {
     return commands.stream().mapToInt(Command::weight).sum();
   }

@@ -58,6 +58,7 @@ public final class QuorumCodec implements Codec {
 
   private static final Want[] WANTS = Want.values();
   private static final Pending.Stage[] STAGES = Pending.Stage.values();
+  private static final Listed.State[] STATES = Listed.State.values();
   private static final Reason[] REASONS = Reason.values();
 
   @Override
@@ -236,7 +237,7 @@ public final class QuorumCodec implements Codec {
     if (hasReserved) {
       Wire.writeVersion(out, held.reserved());
     }
-    out.writeLong(held.nowMillis());
+    out.writeLong(held.time().millis()).writeBoolean(held.time().settled());
     out.writeInt(load.loopMicros()).writeInt(load.diskMicros()).writeByte(load.warmth());
   }
 
@@ -253,7 +254,7 @@ public final class QuorumCodec implements Codec {
         (flags & SEALED) != 0,
         in.readLong(),
         (flags & HAS_RESERVED) != 0 ? Wire.readVersion(in) : Version.ABSENT,
-        in.readLong(),
+        new Time(in.readLong(), in.readBoolean()),
         new Load(
             in.readInt(),
             in.readInt(),
@@ -277,11 +278,12 @@ public final class QuorumCodec implements Codec {
   private static void writeListed(ByteBuf out, Listed listed) {
     Wire.writeKey(out, listed.key());
     Wire.writeVersion(out.writeLong(listed.place()), listed.version());
-    out.writeBoolean(listed.live());
+    out.writeByte(listed.state().ordinal());
   }
 
   private static Listed readListed(ByteBuf in) {
-    return new Listed(Wire.readKey(in), readPlace(in), Wire.readVersion(in), in.readBoolean());
+    return new Listed(
+        Wire.readKey(in), readPlace(in), Wire.readVersion(in), STATES[in.readUnsignedByte()]);
   }
 
   private static long readPlace(ByteBuf in) {

@@ -1,5 +1,6 @@
 package io.steadytail.protocol.quorum;
 
+import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.net.Bulky;
@@ -21,7 +22,6 @@ public sealed interface Reply extends Message {
    * @param floor the least counter that a write must exceed (R1, R8); zero unless a write asked
    * @param reserved a newer version that may be stored elsewhere, if a write asked, or else {@link
    *     Version#ABSENT}
-   * @param nowMillis the replica's time; zero unless a write asked or the value expires
    */
   record Held(
       long id,
@@ -33,9 +33,13 @@ public sealed interface Reply extends Message {
       boolean sealed,
       long floor,
       Version reserved,
-      long nowMillis,
+      Time time,
       Load load)
       implements Reply, Stamped, Bulky {
+    public boolean expires() {
+      return valueBytes >= 0 && expiresAtMillis != Item.NEVER;
+    }
+
     @Override
     public Held withValue(byte @Nullable [] whole) {
       return new Held(
@@ -48,7 +52,7 @@ public sealed interface Reply extends Message {
           sealed,
           floor,
           reserved,
-          nowMillis,
+          time,
           load);
     }
   }
@@ -104,12 +108,16 @@ public sealed interface Reply extends Message {
     public static final long END = 1L << 48;
   }
 
-  /**
-   * One key of a scan.
-   *
-   * @param live false for a tombstone, and for a value that has expired
-   */
-  record Listed(byte[] key, long place, Version version, boolean live) {}
+  /** One key of a scan. */
+  record Listed(byte[] key, long place, Version version, State state) {
+    /** What the replica can say of the key. */
+    public enum State {
+      GONE,
+      LIVE,
+      /** It may have expired, or been renewed. */
+      UNSURE
+    }
+  }
 
   /** No vote. A declined {@link Request.Write} may have been stored all the same. */
   record Declined(long id, Reason reason) implements Reply {}

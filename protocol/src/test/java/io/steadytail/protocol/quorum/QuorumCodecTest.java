@@ -42,7 +42,18 @@ class QuorumCodecTest {
   static List<Message> messages() {
     var load = new Load(16, 17, 200, true, true);
     var held =
-        new Reply.Held(6, STAMP, VERSION, 13, 2, new byte[] {1, 2}, true, 14, VERSION, 15, load);
+        new Reply.Held(
+            6,
+            STAMP,
+            VERSION,
+            13,
+            2,
+            new byte[] {1, 2},
+            true,
+            14,
+            VERSION,
+            new Time(15, true),
+            load);
     var read = new Request.Read(7, KEY, Request.Want.VALUE, false, false, 8, 9);
     List<Message> messages =
         new ArrayList<>(
@@ -64,10 +75,23 @@ class QuorumCodecTest {
                 held,
                 read,
                 new Reply.Held(
-                    7, STAMP, Version.ABSENT, 0, -1, null, false, 0, Version.ABSENT, 0, Load.NONE),
+                    7,
+                    STAMP,
+                    Version.ABSENT,
+                    0,
+                    -1,
+                    null,
+                    false,
+                    0,
+                    Version.ABSENT,
+                    new Time(3, false),
+                    Load.NONE),
                 new Reply.Stored(-8, STAMP),
                 new Reply.Keys(
-                    9, STAMP, List.of(new Reply.Listed(KEY, 17, VERSION, true)), Reply.Keys.END)));
+                    9,
+                    STAMP,
+                    List.of(new Reply.Listed(KEY, 17, VERSION, Reply.Listed.State.UNSURE)),
+                    Reply.Keys.END)));
     for (Request.Want want : Request.Want.values()) {
       messages.add(new Request.Read(10, KEY, want, true, false, 500));
       messages.add(new Request.Read(11, KEY, want, false, true, 500));

@@ -2,7 +2,9 @@ package io.steadytail.redis.command;
 
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Limits;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.ReadCall;
 import io.steadytail.redis.pipeline.ScanCall;
 import io.steadytail.redis.resp.Resp;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that read keys. */
@@ -20,6 +21,7 @@ final class ReadCommands {
   private static final int MAX_SCAN_COUNT = 1000;
   private static final Resp NO_SUCH_KEY = Resp.of(-2);
   private static final Resp NO_EXPIRY = Resp.of(-1);
+  private static final Resp CLOCKS_DISAGREE = Resp.error(Failures.refused(Time.DISPUTED));
 
   private ReadCommands() {}
 
@@ -70,11 +72,16 @@ final class ReadCommands {
   }
 
   static Call timeLeft(Arguments words, int unitMillis) {
-    return describeExpiry(words, unitMillis, Found::ttlMillis);
+    return describeExpiry(
+        words,
+        found ->
+            found.ttlMillis() == Found.UNKNOWN_TTL
+                ? CLOCKS_DISAGREE
+                : rounded(found.ttlMillis(), unitMillis));
   }
 
   static Call expiryTime(Arguments words, int unitMillis) {
-    return describeExpiry(words, unitMillis, Found::expiresAtMillis);
+    return describeExpiry(words, found -> rounded(found.expiresAtMillis(), unitMillis));
   }
 
   static Call scan(Arguments words) {
@@ -118,14 +125,13 @@ final class ReadCommands {
     return new Glob(pattern);
   }
 
-  private static Call describeExpiry(Arguments words, int unit, ToLongFunction<Found> millis) {
+  private static Call describeExpiry(Arguments words, Function<Found, Resp> expiring) {
     return describe(
-        words,
-        NO_SUCH_KEY,
-        found ->
-            found.ttlMillis() < 0
-                ? NO_EXPIRY
-                : Resp.of(Long.divideUnsigned(millis.applyAsLong(found) + unit / 2, unit)));
+        words, NO_SUCH_KEY, found -> found.ttlMillis() == -1 ? NO_EXPIRY : expiring.apply(found));
+  }
+
+  private static Resp rounded(long millis, int unitMillis) {
+    return Resp.of(Long.divideUnsigned(millis + unitMillis / 2, unitMillis));
   }
 
   /** A read of the first key alone, whatever words follow it. */

@@ -72,7 +72,8 @@ public final class ChangeCall extends Call {
       return Commands.apply(commands, Content.ABSENT, 0).answers();
     }
     var content = new Content(found.value(), found.valueBytes(), found.expiresAtMillis());
-    return Commands.apply(commands, content, found.expiresAtMillis() - found.ttlMillis()).answers();
+    long nowMillis = found.ttlMillis() < 0 ? 0 : found.expiresAtMillis() - found.ttlMillis();
+    return Commands.apply(commands, content, nowMillis).answers();
   }
 
   @Override

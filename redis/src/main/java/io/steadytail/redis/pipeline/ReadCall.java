@@ -81,9 +81,8 @@ public final class ReadCall extends KeyByKey {
 
   private static @Nullable Found foundBy(Answer answer) {
     Content held = answer.before();
-    long ttlMillis = held.expires() ? Math.max(0, held.expiresAtMillis() - answer.nowMillis()) : -1;
     return held.exists()
-        ? new Found(held.value(), held.valueBytes(), held.expiresAtMillis(), ttlMillis)
+        ? Found.at(answer.nowMillis(), held.value(), held.valueBytes(), held.expiresAtMillis())
         : null;
   }
 

@@ -7,6 +7,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.change.KeyRecord.Bounds;
 import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.partition.Partition;
@@ -112,13 +113,13 @@ final class Acceptor {
     // The vote is cast now. The disk only delays it, as the network might.
     Stamp stamp = partition.stamp();
     Eras eras = partition.state.eras;
-    long nowMillis = partition.time.shownMillis();
+    Time time = partition.time.shown();
     records.read(
         key,
         Work.FOREGROUND,
         copy ->
             answer.accept(
-                copy == null ? ABSTAINS : new Body.Promise(stamp, eras, checked(copy), nowMillis)));
+                copy == null ? ABSTAINS : new Body.Promise(stamp, eras, checked(copy), time)));
   }
 
   private void accept(Item record, int era, long settled, Consumer<Body.Answer> answer) {

@@ -38,6 +38,9 @@ sealed interface Plan {
   /** The base is an expiry tombstone that was not known before the prepare (C8). */
   record PrepareAgain(Version tombstone) implements Plan {}
 
+  /** The base's time may have come, which a later round will know (C8). */
+  record AwaitExpiry() implements Plan {}
+
   /** Nothing can be proposed on this base. */
   record Refuse() implements Plan {}
 }

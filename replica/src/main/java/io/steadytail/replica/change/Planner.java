@@ -8,6 +8,7 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.change.Receipts.Receipt;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Ballot.Stage;
@@ -31,7 +32,7 @@ final class Planner {
   private final int mostReceipts;
   private final Eras eras;
   private final int era;
-  private final long nowMillis;
+  private final Time time;
   private final @Nullable KeyRecord record;
   private final Item item;
 
@@ -48,7 +49,7 @@ final class Planner {
     this.mostReceipts = mostReceipts;
     this.eras = one.eras().inheriting(other.eras());
     this.era = Math.min(one.stamp().era(), other.stamp().era());
-    this.nowMillis = Math.max(one.nowMillis(), other.nowMillis());
+    this.time = one.time().and(other.time());
     KeyCopy a = one.copy();
     KeyCopy b = other.copy();
     Item higher = (a.rank().isAtLeast(b.rank()) ? a : b).record();
@@ -82,6 +83,9 @@ final class Planner {
     }
     Batch draft = new Batch(version, found);
     draft.apply(requests, (_, _) -> true);
+    if (draft.answers.isEmpty() && !requests.isEmpty()) {
+      return new Plan.AwaitExpiry();
+    }
     if (draft.questions.isEmpty()) {
       return propose(base, found, draft);
     }
@@ -181,7 +185,9 @@ final class Planner {
         if (last != null && last.number() >= request.number()) {
           answers.put(
               place, Optional.of(last.seen()).filter(_ -> last.number() == request.number()));
-        } else if (receipts.mayHaveForgotten(request.mark()) || !eras.admits(request.era())) {
+        } else if (receipts.mayHaveForgotten(request.mark())
+            || !eras.admits(request.era())
+            || (!time.settled() && Commands.countFromNow(request.commands()))) {
           answers.put(place, Optional.empty());
         } else {
           applyNew(place, request, permit);
@@ -196,12 +202,16 @@ final class Planner {
 
     private void applyNew(int place, Request.Change request, Permit permit) {
       boolean isMark = !changed && content.exists() && base.equals(request.mark());
-      Seen seen = Seen.of(request.commands(), content, nowMillis, isMark);
+      if (!isMark && content.expires() && content.expiresAtMillis() <= time.millis()) {
+        // Only the request's own read shows that it began before the expiry.
+        return;
+      }
+      Seen seen = Seen.of(request.commands(), content, time.knownMillis(), isMark);
       byte[] needed = seen.neededBesideReceipt(request.commands());
       if (!permit.allows(place, needed)) {
         return;
       }
-      Content next = Commands.apply(request.commands(), content, nowMillis).result();
+      Content next = Commands.apply(request.commands(), content, time.knownMillis()).result();
       Invariant.check(!isTooLarge(next), "commands keep a value within the limit");
       Seen brief = seen.forReceipt();
       receipts.add(request.coordinator(), new Receipt(request.number(), result, brief));

@@ -1,5 +1,6 @@
 package io.steadytail.replica.partition;
 
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.WatchedClock;
 import java.util.List;
@@ -11,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * <p>While at most one member's clock is wrong, the right time lies between any two of them. So
  * each pair gives bounds, and the tightest bounds are the median. Two readings make a pair only if
  * they hold for the same moment: otherwise a clock that was wrong could confirm one that is now.
+ *
+ * <p>The bounds are also widened by the round trips of the readings. The time is disputed only if
+ * the clocks are apart whenever they were read, so a slow network refuses nothing.
  */
 public final class AgreedTime {
+  /** Clocks that are no further apart count as agreeing. */
+  private static final long TOLERANCE_MILLIS = 200;
+
   private static final long MILLI = 1_000_000;
 
   private final Partition partition;
@@ -22,6 +29,11 @@ public final class AgreedTime {
 
   private long latestMillis = Long.MAX_VALUE;
   private long agreedNanos;
+
+  /** The closest that those bounds could be, if the moments of the readings were known. */
+  private long innerEarliestMillis;
+
+  private long innerLatestMillis;
 
   // The members. Reaching them through the placement takes five cache misses.
   private int first;
@@ -45,17 +57,48 @@ public final class AgreedTime {
     return comparePairs(own, now) ? earliestMillis : earliestWithoutPair(own, now);
   }
 
-  /**
-   * This node's clock, kept within what the median may be. The later of two replicas' answers is
-   * never behind the median, so it can start a life. The earlier is never ahead of it.
-   */
-  public long shownMillis() {
+  /** This node's clock, kept within what the median may be. */
+  public Time shown() {
     long now = partition.shard.now();
-    WatchedClock own = partition.shard.peers().readOwnClock(now);
+    partition.shard.peers().readOwnClock(now);
+    return shownAt(now);
+  }
+
+  /** The same without reading a clock, so it may have missed a step that was just made. */
+  public Time shownAt(long now) {
+    WatchedClock own = partition.shard.peers().ownClock();
     long ownMillis = own.earliestMillis(now);
-    return comparePairs(own, now)
-        ? Math.max(earliestMillis, Math.min(ownMillis, latestMillis))
-        : ownMillis;
+    if (!comparePairs(own, now)) {
+      return shownWithoutPair(ownMillis, now);
+    }
+    return isDisputed()
+        ? new Time(latestMillis, false)
+        : new Time(Math.max(earliestMillis, Math.min(ownMillis, latestMillis)), true);
+  }
+
+  /** Keeps the bounds fresh, for a time when no peer is heard. */
+  public void tick() {
+    long now = partition.shard.now();
+    comparePairs(partition.shard.peers().readOwnClock(now), now);
+  }
+
+  /** The last bounds, carried forward, take the place of a second clock. */
+  private Time shownWithoutPair(long ownMillis, long now) {
+    if (earliestMillis == Long.MIN_VALUE) {
+      return new Time(ownMillis, false);
+    }
+    long passedMillis = (now - agreedNanos) / MILLI;
+    long earliest = earliestMillis + passedMillis;
+    long latest = latestMillis + passedMillis + 1;
+    boolean settled =
+        !isDisputed()
+            && ownMillis >= earliest - TOLERANCE_MILLIS
+            && ownMillis <= latest + TOLERANCE_MILLIS;
+    return new Time(Math.max(ownMillis, settled ? earliest : latest), settled);
+  }
+
+  private boolean isDisputed() {
+    return innerLatestMillis - innerEarliestMillis > TOLERANCE_MILLIS;
   }
 
   private long earliestWithoutPair(WatchedClock own, long now) {
@@ -83,6 +126,10 @@ public final class AgreedTime {
     long latest = Math.max(one.latestMillis(now), other.latestMillis(now));
     earliestMillis = paired ? Math.max(earliestMillis, earliest) : earliest;
     latestMillis = paired ? Math.min(latestMillis, latest) : latest;
+    long lower = Math.min(one.latestMillis(now), other.latestMillis(now));
+    long upper = Math.max(one.earliestMillis(now), other.earliestMillis(now));
+    innerEarliestMillis = paired ? Math.max(innerEarliestMillis, lower) : lower;
+    innerLatestMillis = paired ? Math.min(innerLatestMillis, upper) : upper;
     agreedNanos = now;
     return true;
   }

@@ -6,6 +6,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Stamped;
+import io.steadytail.protocol.quorum.Time;
 import java.util.List;
 
 /** What an exchange says besides the sender's standing. */
@@ -97,7 +98,7 @@ public sealed interface Body {
   sealed interface Vote extends OfRecords, Answer, Stamped {}
 
   /** Its fields are all from the moment of the promise, which the standing may not be. */
-  record Promise(Stamp stamp, Eras eras, KeyCopy copy, long nowMillis) implements Vote {}
+  record Promise(Stamp stamp, Eras eras, KeyCopy copy, Time time) implements Vote {}
 
   /** What the step carried is durable. */
   record Voted(Stamp stamp) implements Vote {}

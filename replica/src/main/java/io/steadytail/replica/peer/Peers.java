@@ -47,6 +47,11 @@ public final class Peers {
     readOwnClock(loop.nowNanos());
   }
 
+  /** As it was last read, which each tick does. */
+  public WatchedClock ownClock() {
+    return ownClock;
+  }
+
   public WatchedClock readOwnClock(long nowNanos) {
     ownClock.record(loop.wallMillis(), nowNanos, nowNanos);
     return ownClock;

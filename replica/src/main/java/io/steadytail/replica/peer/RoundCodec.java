@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Item;
 import io.steadytail.protocol.net.Wire;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of the bodies that conditional writes add to {@link PeerCodec}. */
@@ -38,7 +39,7 @@ final class RoundCodec {
         writeStamp(out.writeByte(PROMISE), promise.stamp());
         PeerFields.writeEras(out, promise.eras());
         writeCopy(out, promise.copy());
-        out.writeLong(promise.nowMillis());
+        out.writeLong(promise.time().millis()).writeBoolean(promise.time().settled());
       }
       case Body.Voted voted -> writeStamp(out.writeByte(VOTED), voted.stamp());
       case Body.Outbid outbid -> out.writeByte(OUTBID).writeLong(outbid.number());
@@ -61,7 +62,11 @@ final class RoundCodec {
       case ACCEPT -> new Body.Accept(Wire.readItem(in), in.readInt(), in.readLong());
       case COMMIT -> new Body.Commit(readCopy(in), in.readInt());
       case PROMISE ->
-          new Body.Promise(readStamp(in), PeerFields.readEras(in), readCopy(in), in.readLong());
+          new Body.Promise(
+              readStamp(in),
+              PeerFields.readEras(in),
+              readCopy(in),
+              new Time(in.readLong(), in.readBoolean()));
       case VOTED -> new Body.Voted(readStamp(in));
       case OUTBID -> new Body.Outbid(in.readLong());
       case FETCH_RECORDS ->

@@ -24,6 +24,7 @@ public final class ExpirySweep {
   }
 
   public void tick() {
+    partition.time.tick();
     if (busy
         || !partition.isWhole()
         || shard.store().expired(partition.id, Long.MAX_VALUE - 1, 1).isEmpty()) {

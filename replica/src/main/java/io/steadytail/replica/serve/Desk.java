@@ -44,7 +44,7 @@ public final class Desk implements Inbox.Server {
     writeBacks = new WriteBacks(shard, holdups, votes);
     reserving = new Reserving(shard, holdups);
     acknowledgements = new Acknowledgements(shard, holdups, voice, reserving);
-    scans = new Scans(shard.store(), holdups, pins);
+    scans = new Scans(shard.store(), holdups);
     hotKeys = new HotKeys(shard.loop().random());
     inbox = new Inbox(shard.loop(), shard.store(), this);
   }
@@ -105,8 +105,7 @@ public final class Desk implements Inbox.Server {
           acknowledgements.write(link, partition, write);
       case Request.Settle settle when partition != null ->
           writeBacks.settle(link, partition, settle);
-      case Request.Scan scan when partition != null ->
-          scans.scan(link, partition, scan, voice.nowNanos());
+      case Request.Scan scan when partition != null -> scans.scan(link, partition, scan);
       case Request.Change change when partition != null -> rounds.change(link, partition, change);
       case Request.Read read -> decline(link, read.id());
       case Request.Reserve reserve -> decline(link, reserve.id());

@@ -8,6 +8,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
@@ -33,7 +34,7 @@ final class DiskReads {
       Partition partition,
       Request.Read read,
       Entry entry,
-      long nowMillis,
+      Time time,
       long arrivedNanos) {
     boolean queues = !read.background();
     long enteredNanos = voice.nowNanos();
@@ -71,7 +72,7 @@ final class DiskReads {
               link.send(
                   value == null
                       ? new Reply.Declined(read.id(), Reason.ABSTAINS)
-                      : voice.held(read.id(), stamp, entry, value, sealed, nowMillis));
+                      : voice.held(read.id(), stamp, entry, value, sealed, time));
             });
   }
 }

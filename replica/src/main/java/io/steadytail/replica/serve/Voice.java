@@ -8,13 +8,14 @@ import io.steadytail.protocol.quorum.LoadMeter;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Words a shard's votes. A batch of them shares one reading of the clock and one {@link Load},
- * which would otherwise cost as much as the lookup. No rule depends on either.
+ * which would otherwise cost as much as the lookup.
  */
 final class Voice {
   final LoadMeter meter;
@@ -44,16 +45,15 @@ final class Voice {
       @Nullable Entry entry,
       byte @Nullable [] value,
       boolean sealed,
-      long nowMillis) {
-    return held(id, stamp, entry, value, sealed, 0, Version.ABSENT, nowMillis);
+      Time time) {
+    return held(id, stamp, entry, value, sealed, 0, Version.ABSENT, time);
   }
 
   /** For a write's first step, which must also learn what others have reserved (R1). */
-  Reply.Held heldToWrite(
-      Request.Read read, Partition partition, @Nullable Entry entry, long nowMillis) {
+  Reply.Held heldToWrite(Request.Read read, Partition partition, @Nullable Entry entry, Time time) {
     long floor = Math.max(partition.floor(), partition.reservations.highest());
     Version reserved = partition.reservations.above(read.key(), entry);
-    return held(read.id(), partition.stamp(), entry, null, false, floor, reserved, nowMillis);
+    return held(read.id(), partition.stamp(), entry, null, false, floor, reserved, time);
   }
 
   private Reply.Held held(
@@ -64,7 +64,7 @@ final class Voice {
       boolean sealed,
       long floor,
       Version reserved,
-      long nowMillis) {
+      Time time) {
     if (load == null) {
       load = meter.load(shard.pacer().lagMicros(), shard.pacer().dropsHedges(), nowNanos);
     }
@@ -78,7 +78,7 @@ final class Voice {
         sealed,
         floor,
         reserved,
-        nowMillis,
+        time,
         load);
   }
 }

@@ -13,6 +13,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
@@ -89,7 +90,11 @@ final class Votes {
       entry = store.get(partition.id, read.key());
     }
     boolean expires = entry != null && entry.hasExpiry();
-    long now = expires || isToWrite(read) ? partition.time.shownMillis() : 0;
+    // Another replica's value may expire, though this one doesn't.
+    Time now =
+        expires || isToWrite(read)
+            ? partition.time.shown()
+            : partition.time.shownAt(voice.nowNanos());
     boolean due = entry != null && expires && entry.hasExpiredBy(partition.time.agreedMillis());
     if (partition.lacks(read.key(), entry)) {
       abstain(link, read);
@@ -127,7 +132,7 @@ final class Votes {
       Request.Read read,
       @Nullable Entry entry,
       @Nullable ByteBuffer value,
-      long now) {
+      Time now) {
     if (!holdups.admitRead(link, read.id(), read.hedge(), false)) {
       return;
     }
@@ -145,7 +150,7 @@ final class Votes {
 
   /** A write is admitted at its first step, so that a refusal means "not applied" (R1). */
   private void admitWrite(
-      Link link, Partition partition, Request.Read read, @Nullable Entry entry, long now) {
+      Link link, Partition partition, Request.Read read, @Nullable Entry entry, Time now) {
     Reason refusal =
         pacer.admitWrite()
             ? holdups.reasonFor(store.room(entry == null, read.want() == Want.TO_DELETE))

@@ -17,6 +17,12 @@ import java.util.TreeMap;
  * counting from what it last saw, so an error that two clocks shared counts from then on.
  */
 final class Clocks {
+  /**
+   * Two clocks pass for agreeing if they are within the tolerance and the round trip of a reading.
+   * No pause or delay of a seed is this long.
+   */
+  private static final long UNPROVEN_MILLIS = 10_000;
+
   /** One clock's jump, and the errors that two clocks then shared. */
   private record Shared(
       long atNanos, String node, long errorMillis, long aheadMillis, long behindMillis) {}
@@ -55,7 +61,8 @@ final class Clocks {
 
   /**
    * The furthest behind that two clocks have been by the end of a put, as zero or less. It reads
-   * two clocks at different moments, so errors within its span count as shared.
+   * two clocks at different moments, so errors within its span count as shared, as far as replicas
+   * can't tell.
    */
   long twoLaggedMillis(Operation put) {
     Map<String, Long> worst = new TreeMap<>();
@@ -70,7 +77,21 @@ final class Clocks {
       }
       lagMillis = Math.min(lagMillis, each.behindMillis);
     }
-    return Math.min(lagMillis, worst.values().stream().sorted().skip(1).findFirst().orElse(0L));
+    long inTurnMillis = worst.values().stream().sorted().skip(1).findFirst().orElse(0L);
+    return Math.min(lagMillis, Math.max(inTurnMillis, lagMillis - UNPROVEN_MILLIS));
+  }
+
+  /** The furthest ahead that a time which the replicas gave by then can be. */
+  long ledMillis(long byNanos) {
+    long twoMillis = 0;
+    long oneMillis = 0;
+    for (Shared each : shared) {
+      if (each.atNanos <= byNanos) {
+        twoMillis = Math.max(twoMillis, each.aheadMillis);
+        oneMillis = Math.max(oneMillis, each.errorMillis);
+      }
+    }
+    return Math.max(twoMillis, Math.min(oneMillis, twoMillis + UNPROVEN_MILLIS));
   }
 
   /** A step too small to pass for a jump can join forces with another clock's past error. */

@@ -93,6 +93,9 @@ public final class SimClient {
                       ? Content.ABSENT
                       : new Content(found.value(), found.valueBytes(), found.expiresAtMillis());
               saw(read, content, 0);
+              if (found != null && found.ttlMillis() >= 0) {
+                cluster.expiries.wasTold(read, found.expiresAtMillis() - found.ttlMillis());
+              }
               history.endRead(read, value);
             },
             then);
@@ -156,8 +159,8 @@ public final class SimClient {
     return lastSeen.getOrDefault(key, new byte[0]);
   }
 
-  /** Scans every key, and gives up at the first page that fails. Says whether it got through. */
-  public void scan(int pageKeys, Duration timeout, Consumer<Boolean> then) {
+  /** Scans every key, and gives up at the first page that fails. Gives the keys, or null. */
+  public void scan(int pageKeys, Duration timeout, Consumer<@Nullable Set<String>> then) {
     long startNanos = loop.nowNanos();
     Set<String> keys = new TreeSet<>();
     unanswered++;
@@ -176,13 +179,13 @@ public final class SimClient {
         history.scanned(name, startNanos, keys);
         cluster.coverage().count("client: whole scans");
         unanswered--;
-        then.accept(true);
+        then.accept(keys);
       }
 
       @Override
       public void failed(Failure failure, String reason) {
         unanswered--;
-        then.accept(false);
+        then.accept(null);
       }
     }
     new Pages().ask(0);
@@ -196,6 +199,10 @@ public final class SimClient {
   private void saw(Operation operation, Content content, long nowMillis) {
     String key = operation.key();
     operation.found(content, nowMillis);
+    cluster.expiries.saw(operation, content);
+    if (nowMillis != 0) {
+      cluster.expiries.wasTold(operation, nowMillis);
+    }
     operation.remark(() -> "found " + cluster.values.describe(key, content));
     remember(key, content);
   }

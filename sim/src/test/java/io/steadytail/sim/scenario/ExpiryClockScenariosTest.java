@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
 import java.time.Duration;
 import java.util.List;
 
@@ -22,7 +24,7 @@ class ExpiryClockScenariosTest extends Scene {
     b.setClockErrorMillis(DAY_MILLIS);
     pass(500);
 
-    assertThat(read(b, c, KEY)).isEqualTo(value);
+    assertSurvivesTheErrorOf(b, value);
   }
 
   @Scenario
@@ -61,11 +63,13 @@ class ExpiryClockScenariosTest extends Scene {
     a.setClockErrorMillis(0);
     b.setClockErrorMillis(-DAY_MILLIS);
     pass(40);
-    String value = putFor(new Expiry.After(DAY_MILLIS / 2));
+    Operation put = client.put(KEY, 20, new Expiry.After(DAY_MILLIS / 2), PATIENT, NOTHING);
+    pass(40);
+    assertThat(put.hasEnded()).isFalse();
     b.setClockErrorMillis(0);
     pass(500);
 
-    assertThat(read(b, c, KEY)).isEqualTo(value);
+    assertThat(read(b, c, KEY)).isEqualTo(saved(put).value());
   }
 
   @Scenario
@@ -78,7 +82,7 @@ class ExpiryClockScenariosTest extends Scene {
     String value = putFor(new Expiry.At(cluster.world().wallMillis() + DAY_MILLIS / 2));
     pass(200);
 
-    assertThat(read(b, c, KEY)).isEqualTo(value);
+    assertSurvivesTheErrorOf(b, value);
   }
 
   @Scenario
@@ -103,6 +107,13 @@ class ExpiryClockScenariosTest extends Scene {
     pass(600);
 
     assertThat(read(a, b, KEY)).isNull();
+  }
+
+  /** With A dead, nobody can say whether the value's time has come. */
+  private void assertSurvivesTheErrorOf(SimNode wrong, String value) {
+    assertRefused(tryRead(b, c, KEY));
+    wrong.setClockErrorMillis(0);
+    assertThat(read(b, c, KEY)).isEqualTo(value);
   }
 
   private String putFor(Expiry expiry) {

@@ -141,10 +141,11 @@ class ReadAndWriteScenariosTest extends Scene {
       restart(node);
       awaitWhole(node);
     }
-    String value =
-        saved(client.put(KEY, 20, new Expiry.After(HOUR_MILLIS), PATIENT, NOTHING)).value();
+    var life = new Expiry.After(HOUR_MILLIS);
+    assertRefused(finish(client.put(KEY, 20, life, PATIENT, NOTHING)));
     c.start();
     awaitWhole(c);
+    String value = saved(client.put(KEY, 20, life, PATIENT, NOTHING)).value();
     pass(500);
 
     assertEveryPairReads(KEY, value);

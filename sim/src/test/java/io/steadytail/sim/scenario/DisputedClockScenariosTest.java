@@ -1,0 +1,171 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import java.time.Duration;
+import java.util.List;
+
+/** What needs the time waits, or is refused, until two clocks agree. The rest goes on (R7). */
+class DisputedClockScenariosTest extends Scene {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+  @Scenario
+  void noLifeStartsByOneOfTwoClocksThatDisagree() {
+    c.crash();
+    for (long error : List.of(DAY_MILLIS, -DAY_MILLIS)) {
+      a.setClockErrorMillis(error);
+      pass(300);
+
+      assertRefused(finish(startPut(new Expiry.After(2000))));
+      assertRefused(finish(change(client, putIfAbsent(Life.after(2000)))));
+    }
+  }
+
+  @Scenario
+  void aRenewalIsNotSkippedOnTheWordOfOneSlowClock() {
+    saved(startPut(new Expiry.After(20_000)));
+    c.crash();
+    for (SimNode slow : List.of(a, b)) {
+      slow.setClockErrorMillis(-HOUR_MILLIS);
+      pass(300);
+
+      assertRefused(finish(change(client, renewal())));
+      slow.setClockErrorMillis(0);
+    }
+    long before = entryOn(a, KEY).expiresAtMillis();
+    saved(change(client, renewal()));
+    assertThat(entryOn(a, KEY).expiresAtMillis()).isGreaterThan(before);
+  }
+
+  @Scenario
+  void aRoundStartsNoLifeOnceTheClocksHaveParted() {
+    c.crash();
+    pass(300);
+    Gate late = stop(Request.Change.class);
+    Operation lock = change(client, putIfAbsent(Life.after(2000)));
+    late.awaitCatch();
+    a.setClockErrorMillis(DAY_MILLIS);
+    pass(100);
+    late.deliver();
+
+    assertRefused(finish(lock));
+  }
+
+  @Scenario
+  void whatNeedsNoClockGoesOnWhileTwoDisagree() {
+    String lasting = saved(startPut(new Expiry.After(2 * DAY_MILLIS))).value();
+    c.crash();
+    a.setClockErrorMillis(DAY_MILLIS);
+    pass(300);
+
+    assertThat(read(a, b, KEY)).isEqualTo(lasting);
+    saved(change(client, new Command.Expire(Life.ENDLESS, 0, false)));
+    saved(startPut(new Expiry.At(cluster.world().wallMillis() + HOUR_MILLIS)));
+    assertRefused(tryRead(a, b, KEY));
+    String endless = put(KEY);
+    assertThat(read(a, b, KEY)).isEqualTo(endless);
+    delete(KEY);
+  }
+
+  @Scenario
+  void aValueIsNotReadAfterItsTimeBecauseOneOfTwoClocksIsSlow() {
+    saved(startPut(new Expiry.After(500)));
+    c.crash();
+    a.setClockErrorMillis(-HOUR_MILLIS);
+    pass(600);
+
+    assertRefused(tryRead(a, b, KEY));
+    a.setClockErrorMillis(0);
+    assertThat(read(a, b, KEY)).isNull();
+  }
+
+  @Scenario
+  void theThirdReplicaSettlesWhatOneCannot() {
+    stop(PeerMessage.Pong.class).to(a);
+    a.setClockErrorMillis(DAY_MILLIS);
+    pass(300);
+
+    String value = saved(startPut(new Expiry.After(HOUR_MILLIS))).value();
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
+  }
+
+  @Scenario
+  void clocksThatAreSlowInTurnWithinOneWriteDoNotShortenItsLife() {
+    c.crash();
+    a.setClockErrorMillis(-DAY_MILLIS);
+    pass(300);
+    Gate late = stop(Request.Read.class).to(b);
+    Operation put = startPut(new Expiry.After(HOUR_MILLIS));
+    pass(20);
+    a.setClockErrorMillis(0);
+    b.setClockErrorMillis(-DAY_MILLIS);
+    pass(100);
+    late.deliver();
+    finish(put);
+    b.setClockErrorMillis(0);
+    pass(300);
+
+    assertThat(read(a, b, KEY)).isEqualTo(put.result() == Result.OK ? put.value() : null);
+  }
+
+  @Scenario
+  void aValueIsNotReadAfterItsTimeBecauseNewsOfTheClocksIsLate() {
+    saved(startPut(new Expiry.After(130)));
+    pass(40);
+    delayNewsOfTheClocks();
+    pass(25);
+
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isNull();
+  }
+
+  @Scenario
+  void aRoundShowsNoValueWhoseTimeHadComeBeforeItsRequest() {
+    SimClient locker = newClient();
+    delayNewsOfTheClocks();
+    var past = new Expiry.At(cluster.world().wallMillis() - 5);
+    Gate late = stop(Request.Change.class);
+    Operation lock = change(locker, putIfAbsent(Life.ENDLESS));
+    late.awaitCatch();
+    saved(startPut(past));
+    late.deliver();
+
+    assertThat(saved(lock).found().exists()).isFalse();
+  }
+
+  /** Takes 75 ms, after which each node's last word of the others is over 50 ms old. */
+  private void delayNewsOfTheClocks() {
+    Gate old = stop(PeerMessage.Pong.class);
+    pass(22);
+    old.lift();
+    stop(PeerMessage.Pong.class);
+    pass(52);
+    old.deliver();
+    pass(1);
+  }
+
+  private Operation startPut(Expiry expiry) {
+    return client.put(KEY, 20, expiry, PATIENT, NOTHING);
+  }
+
+  private Operation change(SimClient sender, Command command) {
+    return sender.change(KEY, List.of(command), PATIENT, NOTHING);
+  }
+
+  private Command putIfAbsent(Life life) {
+    return new Command.Put(client.newValue(KEY, 20), life, Command.When.ABSENT, null, false);
+  }
+
+  private static Command renewal() {
+    return new Command.Expire(Life.after(600_000), Command.Expire.IF_LATER, false);
+  }
+}
