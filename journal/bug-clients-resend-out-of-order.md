@@ -13,7 +13,9 @@ What each client does at its defaults, from the sources of the first three and t
 |---|---|---|
 | redis-py 4.3.4, cluster | `TRYAGAIN`, `MOVED`, `ASK`, `CLUSTERDOWN`; in a pipeline also `LOADING` | Repeats the node's whole batch |
 | ioredis 6.1.0, cluster | `TRYAGAIN`, `MOVED`, `ASK`, `CLUSTERDOWN` | Repeats what is unanswered |
-| node-redis 6.4.0, Lettuce 7.9.0, Jedis 8.0.2, cluster | `MOVED`, `ASK` | Not read for this change |
+| node-redis 6.4.0, cluster | `MOVED`, `ASK` | Fails what is unanswered |
+| Lettuce 7.9.0, cluster | `MOVED`, `ASK` | Repeats what is unanswered |
+| Jedis 8.0.2, cluster | `MOVED`, `ASK` | Repeats a lone command |
 
 **Fix.** A refusal begins with `REFUSED`, which none of them knows (`Failures`). No port sends `MOVED`, since every port serves every key.
 

@@ -10,6 +10,6 @@ so the two commands travel on different connections. Redis would answer `MOVED`,
 **Why it is open.** The server sees two unrelated connections. The only replies that make ioredis reload also make it [send the command again](bug-clients-resend-out-of-order.md), and on a node's own port
 a foreign key is just what a plain client sends. Advertising one node for all slots would keep the order, but would end the spreading of clients, and their failover.
 
-**Ways round it.** `clusterNodeRetryStrategy` keeps the node in the pool. Plain mode, a gateway, `pipeline()` and awaiting each write are not affected.
+**Ways round it.** `clusterNodeRetryStrategy` keeps the node in the pool: 0 of 900 keys were left. Plain mode, a gateway, `pipeline()` and awaiting each write are not affected.
 
 **Test.** `StockClientsTest.ioredisKeepsTheOrderOfAKeysCommandsAfterARestart`, which is expected to fail. The test of pipelines under a pause has ioredis reload first.
