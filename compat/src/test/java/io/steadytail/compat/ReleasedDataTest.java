@@ -66,7 +66,9 @@ class ReleasedDataTest {
   private void unpack(Path archive) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive);
         var files = Files.walk(zip.getPath(""))) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
+      // As an operator does who moves a whole cluster by copying its folders.
+      for (Path file :
+          files.filter(Files::isRegularFile).filter(each -> !each.endsWith("origin")).toList()) {
         Path copy = dir.resolve(file.toString());
         Files.createDirectories(copy.getParent());
         Files.copy(file, copy);

@@ -48,7 +48,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
   private final Set<Integer> acceptedLosses = new TreeSet<>();
   private ClusterMap map;
 
-  Holdings(ShardContext shard, int shardIndex, int shardCount, ClusterMap map) {
+  Holdings(ShardContext shard, int shardIndex, int shardCount, ClusterMap map, boolean isCopy) {
     this.shard = shard;
     this.store = shard.store();
     this.shardIndex = shardIndex;
@@ -56,7 +56,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     this.map = map;
     this.byPartition = new Replica[map.placements().size()];
     this.partitions = new Partition[byPartition.length];
-    recover();
+    recover(isCopy);
   }
 
   static boolean hasItems(Store store, int partition) {
@@ -246,7 +246,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     }
   }
 
-  private void recover() {
+  private void recover(boolean isCopy) {
     boolean damaged = store.integrity().hasLostKeys();
     for (int partition = shardIndex; partition < byPartition.length; partition += shardCount) {
       byte[] saved = store.replication().recoveredStates().get(partition);
@@ -262,8 +262,12 @@ final class Holdings implements Holding.Register, Desk.Partitions {
           // A lost tombstone may have uncovered an old value, just as a rollback would (R8).
           state.eras = state.eras.withClean(0);
         }
+        if (isCopy) {
+          // The peers whose cursors would show how old it is may be lost too.
+          state.markBad();
+        }
         Holding holding = add(partition, state);
-        if (damaged) {
+        if (damaged || isCopy) {
           holding.save();
         }
         holding.onMap(mapped);

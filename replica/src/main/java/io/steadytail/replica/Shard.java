@@ -52,6 +52,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
   private @Nullable Holdings holdings;
   private int partitionCount;
+  private boolean isCopy;
 
   /** Once the node is removed it takes no part, but lets others copy what it has. */
   private boolean retired;
@@ -86,6 +87,13 @@ public final class Shard implements ShardReplicas, Receiver {
   @Override
   public void found(ClusterMap firstMap, Runnable durable) {
     holdings(firstMap).found();
+    shard.store().whenDurable(durable);
+  }
+
+  /** Call it before any map, if the disk may be an old copy. It then counts as known bad (R4). */
+  public void recoverFromCopy(ClusterMap map, Runnable durable) {
+    isCopy = true;
+    holdings(map);
     shard.store().whenDurable(durable);
   }
 
@@ -241,7 +249,7 @@ public final class Shard implements ShardReplicas, Receiver {
   private Holdings holdings(ClusterMap map) {
     if (holdings == null) {
       Member self = Objects.requireNonNull(map.member(shard.self()), "the map names this node");
-      Holdings held = new Holdings(shard, shardIndex, self.shards(), map);
+      Holdings held = new Holdings(shard, shardIndex, self.shards(), map, isCopy);
       holdings = held;
       desk.open(held);
       shard

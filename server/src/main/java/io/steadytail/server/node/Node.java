@@ -66,6 +66,11 @@ public final class Node {
     return List.of(new QuorumCodec(), new PeerCodec(), new MapCodec(), new ControlCodec());
   }
 
+  /** Call it before the start, if the shards' folders may be old copies (R4). */
+  public void distrustDisks() {
+    shards.forEach(ShardLane::distrustDisk);
+  }
+
   public void start() {
     scheduler.remember(control.loop(), control.disk());
     control.loop().execute(this::startControlLane);

@@ -42,6 +42,7 @@ final class ShardLane {
   private @Nullable Open open;
   private boolean closed;
   private volatile boolean warming;
+  private volatile boolean distrusted;
 
   ShardLane(int index, Lane lane, NodeSettings settings, Scheduler scheduler) {
     this.index = index;
@@ -75,6 +76,11 @@ final class ShardLane {
     return warming;
   }
 
+  /** Any thread may call it, before the store opens. */
+  void distrustDisk() {
+    distrusted = true;
+  }
+
   @Nullable Open open() {
     return open;
   }
@@ -98,6 +104,8 @@ final class ShardLane {
             Runnable follow = () -> follow(new Open(store, replicas), opened);
             if (founding) {
               replicas.found(map, follow);
+            } else if (distrusted && !map.isRemoved(nodeId)) {
+              replicas.recoverFromCopy(map, follow);
             } else {
               follow.run();
             }

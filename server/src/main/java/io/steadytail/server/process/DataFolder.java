@@ -73,6 +73,31 @@ final class DataFolder implements AutoCloseable {
     return subfolders.getLast();
   }
 
+  /** Whether any shard's files have been copied here, and so may be from the past. */
+  boolean isCopy() throws IOException {
+    for (Path shard : shardFolders()) {
+      if (Origin.isCopy(shard)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** It blocks. Call it only once the replicas have saved what {@link #isCopy} said. */
+  void markAsOriginal() {
+    try {
+      for (Path shard : shardFolders()) {
+        Origin.mark(shard);
+      }
+    } catch (IOException cause) {
+      LOG.warn("Can't mark {} so as to tell it from its copies: {}", path, cause.toString());
+    }
+  }
+
+  private List<Path> shardFolders() {
+    return subfolders.stream().filter(folder -> !folder.endsWith(CONTROL)).toList();
+  }
+
   /** Call it once every subfolder is made. */
   FolderWatch watch() throws IOException {
     return new FolderWatch(

@@ -108,6 +108,12 @@ public final class NodeProcess {
     openShardPorts(address, entrances);
     observer = Observer.start(httpAddress, node, control, security, config.experiments());
     folder.watch().start(failure::complete);
+    if (folder.isCopy()) {
+      LOG.warn(
+          "{} is a copy, which may be old, so it counts as a lost disk until it has caught up",
+          config.data());
+      node.distrustDisks();
+    }
     node.start();
   }
 
@@ -234,6 +240,7 @@ public final class NodeProcess {
             shards - joinedWith);
       }
       Thread.ofPlatform().daemon().start(() -> folder.rememberShards(joinedWith));
+      Thread.ofPlatform().daemon().start(folder::markAsOriginal);
       LOG.info("serving on {}:{} with {} shards", addresses.listen(), addresses.port(), joinedWith);
       cores.favourLoops();
     }

@@ -52,6 +52,7 @@ public final class SimNode {
   private boolean started;
   private boolean stopping;
   private boolean destroyed;
+  private boolean onCopiedFiles;
   private long clockErrorMillis;
   private int starts;
   int id = Member.NONE;
@@ -75,6 +76,11 @@ public final class SimNode {
   /** The control folder, and then one for each shard. */
   public List<SimDisk> disks() {
     return disks;
+  }
+
+  /** The last rollback was by copying files, which a node can tell, and not by a snapshot. */
+  public void noteCopiedFiles() {
+    onCopiedFiles = true;
   }
 
   /** Does nothing if it runs already, or is destroyed. */
@@ -112,6 +118,9 @@ public final class SimNode {
             plan.cluster());
     node = new Node(settings, lanes.getFirst(), lanes.subList(1, lanes.size()), new Supervisor());
     node.maps(0).subscribe(cluster::observe);
+    if (onCopiedFiles) {
+      node.distrustDisks();
+    }
     node.start();
   }
 
@@ -397,6 +406,7 @@ public final class SimNode {
     @Override
     public void started() {
       started |= !twinLoops.contains(control);
+      onCopiedFiles &= !started;
     }
 
     @Override

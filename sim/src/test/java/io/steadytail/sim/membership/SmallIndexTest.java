@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** One node has far less memory for keys than the two that admit them. */
@@ -30,6 +31,17 @@ class SmallIndexTest {
     restartWithIndex(16 << 10);
 
     assertIsBlamedAndThenCured();
+  }
+
+  /** An open bug: the other two admit keys by their own budgets alone. */
+  @Test
+  void keysAreAdmittedThatTheThirdCopyHasNoRoomFor() throws Exception {
+    restartWithIndex(16 << 10);
+    centre.awaitHealthy();
+    new Traffic(centre, 100);
+    centre.runFor(30);
+
+    KnownBug.expectFailure("index is full", () -> assertThat(centre.status().problems()).isEmpty());
   }
 
   private void assertIsBlamedAndThenCured() {

@@ -8,6 +8,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -138,7 +139,7 @@ class PairPurgeScenariosTest extends Scene {
   }
 
   @Scenario
-  void ifOneOfThePairIsLostAsTheThirdReturnsAcceptingTheLossCostsNothing() {
+  void ifOneOfThePairIsLostAsTheThirdReturnsAcceptingTheLossCostsNothing() throws Exception {
     put(KEY);
     c.crash();
     String kept = put("kept");
@@ -150,6 +151,9 @@ class PairPurgeScenariosTest extends Scene {
     wipe(b);
     sifting.lift();
     await(() -> b.behind().stream().anyMatch(each -> each.stage() == Stage.WAITING_FOR_OPERATOR));
+    pass(10_000);
+    // An open bug: only one disk was lost, and A holds every write.
+    KnownBug.expectFailure("WAITING_FOR_OPERATOR", () -> assertThat(b.behind()).isEmpty());
     cluster.operator().acceptLoss(List.of(b, c));
 
     assertEveryPairReads(KEY, null);

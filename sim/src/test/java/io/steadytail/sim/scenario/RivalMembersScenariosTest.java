@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -117,22 +118,76 @@ class RivalMembersScenariosTest extends Scene {
   }
 
   @Scenario
-  void oldMembersWaitIfTheMapOfTheOneThatNeverHeardOfTheHandoverShowsIt() {
+  void oldMembersWaitIfTheMapOfTheOneThatNeverHeardOfTheHandoverShowsIt() throws Exception {
     assertNoStaleReadIfTheHandoverIsInTheMapOf(a);
   }
 
   @Scenario
-  void oldMembersWaitIfTheMapOfTheOneThatIsRolledBackShowsTheHandover() {
+  void oldMembersWaitIfTheMapOfTheOneThatIsRolledBackShowsTheHandover() throws Exception {
     assertNoStaleReadIfTheHandoverIsInTheMapOf(b);
   }
 
   @Scenario
-  void oldMembersWaitIfTheMapOfTheWipedLeaverShowsTheHandover() {
+  void oldMembersWaitIfTheMapOfTheWipedLeaverShowsTheHandover() throws Exception {
     assertNoStaleReadIfTheHandoverIsInTheMapOf(c);
   }
 
+  @Scenario
+  void oldMembersWaitIfNoMapShowsTheHandoverButTheRollbackWasByCopyingFiles() throws Exception {
+    afterAForgottenHandover(b::noteCopiedFiles, List.of(), () -> assertRefused(tryRead(a, b, KEY)));
+  }
+
+  /** An open bug: the three are just as if B had been switched off, and nothing had moved. */
+  @Scenario
+  void oldMembersIfNoMapShowsTheHandoverAndTheRollbackWasBySnapshot() throws Exception {
+    afterAForgottenHandover(
+        NOTHING,
+        List.of(),
+        () ->
+            KnownBug.expectFailure(
+                "former members that serve",
+                () ->
+                    assertThat(List.of(b, c))
+                        .as("former members that serve")
+                        .noneMatch(this::votes)));
+  }
+
+  /** An open bug: the operator's word that A, B and C are gone for good is false. */
+  @Scenario
+  void aSideOfASplitThatRemovesTheOtherAndAcceptsTheLoss() throws Exception {
+    String value = put(KEY);
+    pass(200);
+    Gate apart = stop(PeerMessage.class).across(x, y, z);
+    SortedMap<Integer, Member> members = new TreeMap<>(cluster.map().members());
+    placement()
+        .members()
+        .forEach(id -> members.put(id, cluster.map().member(id).withStatus(Member.Status.REMOVED)));
+    show(members, ofXyz(50), x, y, z);
+    acceptLoss(x, y, z);
+
+    assertThat(List.of(a, b, c)).allMatch(this::votes);
+    KnownBug.expectFailure(
+        "a second set of members",
+        () -> assertThat(List.of(x, y, z)).as("a second set of members").noneMatch(this::votes));
+
+    // When the sides meet, the one that gives way erases nothing.
+    apart.lift();
+    show(ofXyz(50), a, b, c, x, y, z);
+    pass(3000);
+    assertThat(List.of(a, b, c))
+        .noneMatch(this::votes)
+        .allMatch(node -> value.equals(valueOn(node, KEY)));
+    cluster.history().excuseLoss(KEY);
+    show(placement(), a, b, c, x, y, z);
+  }
+
+  private void assertNoStaleReadIfTheHandoverIsInTheMapOf(SimNode knowing) throws Exception {
+    afterAForgottenHandover(NOTHING, List.of(knowing), () -> assertRefused(tryRead(a, b, KEY)));
+  }
+
   /** C hands over to X unknown to A. Then C is wiped, B is rolled back, and X is cut off. */
-  private void assertNoStaleReadIfTheHandoverIsInTheMapOf(SimNode knowing) {
+  private void afterAForgottenHandover(
+      Runnable atRollback, List<SimNode> knowing, KnownBug.Body check) throws Exception {
     put(KEY);
     Snapshot old = dataOf(b).snapshot();
     Placement swap = placement().copying(c.id(), x.id()).swapped();
@@ -145,15 +200,19 @@ class RivalMembersScenariosTest extends Scene {
     Gate xIsAway = stop(PeerMessage.class).across(x);
     Gate bIsAway = stop(PeerMessage.class).across(b);
     wipeData(c);
+    atRollback.run();
     rollBack(b, old);
     await(b::hasStarted);
-    show(swap.promoted(), knowing);
+    show(swap.promoted(), knowing.toArray(SimNode[]::new));
     aIsAway.lift();
     bIsAway.lift();
     pass(3000);
 
-    assertRefused(tryRead(a, b, KEY));
+    check.run();
     xIsAway.lift();
+    if (knowing.isEmpty()) {
+      show(swap.promoted(), a, b, c);
+    }
     await(() -> votes(a) && votes(b) && votes(x) && !votes(c));
     show(placement(), a, b, c, x);
   }
