@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.testkit.KnownBug;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,8 @@ class FingerprintTest {
 
   /** The first half cancels the hash's state, so the second is multiplied by zero. */
   private static byte[] craftedKey(long ignored) {
-    long state = FIRST * FIFTH ^ (FIFTH + Math.unsignedMultiplyHigh(FIRST, FIFTH));
+    long low = BigInteger.valueOf(FIRST).multiply(BigInteger.valueOf(FIFTH)).longValue();
+    long state = low ^ (FIFTH + Math.unsignedMultiplyHigh(FIRST, FIFTH));
     return ByteBuffer.allocate(16).order(LITTLE_ENDIAN).putLong(state).putLong(ignored).array();
   }
 
