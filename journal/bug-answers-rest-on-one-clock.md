@@ -18,23 +18,26 @@ and `TTL` and `EXPIRE GT` took the clock of whichever replica gave the value.
 
 Every vote carries a `Time`, which is *settled* unless the clocks that the replica can compare are provably over 200 ms apart, with no third to decide. A replica that hears nobody compares its clock with the last bounds, carried forward.
 
-- Whatever uses the time needs two settled votes, and takes the later. The third replica is asked first, and after 300 ms the request is refused.
+- Whatever uses the time needs two settled votes that are no further apart than 200 ms and the request's own duration, and takes the later. The third replica is asked first, and after 300 ms the request is refused.
 - A read returns a value only if its expiry is later than the votes' time, or than the latest of the disputed clocks. Otherwise it reads again, until a replica has written the tombstone.
 - A round shows a value whose time may have come only to a request whose own read found it alive. Others wait for the next round.
 
 ## Ideas that were dropped
 
+- At first only replicas compared clocks. If all messages from a fast node are late by more than its error, neither node can prove it, so the coordinator compares the votes too.
 - Keeping the best lower bound of a peer's clock cures a delay that sets in, but not one that lasts. It would also hide a step back that is smaller than the delay.
 - Trusting the clock that has not jumped would refuse less. But a suspended virtual machine loses time on both of its clocks, and sees the other node jump.
 
 ## What remains
 
-A clock is known only to within the round trip of its reading. One that is wrong by less than that and the 200 ms passes for right, and can lengthen a life by as much.
-Clocks that are slow in turn within one write can shorten it by as much. [Steps under 10 ms](expiry-clocks.md) still go unseen.
+A clock that is fast by less than the 200 ms and the duration of a request passes for right, and can lengthen a life by as much.
+Two clocks that are wrong in turn within one request give votes that agree. Each node must then notice by itself, and knows the other's clock only to within the round trip of its last reading.
+`clocksThatAreSlowInTurnShortenNoLifeThoughNewsOfThemIsLate` shows that, and is expected to fail. Refusing whenever a round trip is long would cure it, but would refuse right clocks under every overload.
+[Steps under 10 ms](expiry-clocks.md) still go unseen.
 
 ## Tests
 
-`DisputedClockScenariosTest`, each of which failed before the fix, and `ClocksDisagreeTest` for the Redis replies. Every seed now checks, to 2 ms while at most one clock is slow, that no value is seen after its expiry.
+`DisputedClockScenariosTest`, whose scenarios failed before the fix, and `ClocksDisagreeTest` for the Redis replies. Every seed now checks, to 2 ms while at most one clock is slow, that no value is seen after its expiry.
 It also checks each `TTL` and the start of each life. `faults` no longer excuses anything under wrong clocks.
 
 Four older scenarios read or wrote while one node was dead and another's clock was wrong, and expected an answer. They now expect a refusal, and the value once the clock is right.

@@ -267,10 +267,10 @@ class ChangeTest {
   @Test
   void aTimeEndsAKeyAtOnceOnlyIfTwoClocksHavePassedIt() {
     rig.hold(4, 4, 4);
-    rig.voters().forEach(voter -> voter.nowMillis = 9000);
+    rig.voters().forEach(voter -> voter.nowMillis = 5100);
     rig.node(2).nowMillis = 5000;
     assertThat(
-            run(new Command.Expire(Life.at(6000), 0, false)).success().getFirst().after().exists())
+            run(new Command.Expire(Life.at(5050), 0, false)).success().getFirst().after().exists())
         .isTrue();
     rig.hold(9, 9, 9);
     assertThat(

@@ -47,7 +47,7 @@ final class ScriptedReplica implements Receiver {
   long diskReads;
   long missesLeftOut;
   long nowMillis = 5_000;
-  boolean clocksAgree = true;
+  volatile boolean clocksAgree = true;
   Function<Request, Reason> declines = _ -> null;
   LongSupplier diskNanos = () -> 0;
   Predicate<byte[]> caches = _ -> false;

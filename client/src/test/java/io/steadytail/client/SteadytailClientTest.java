@@ -118,6 +118,17 @@ class SteadytailClientTest {
   }
 
   @Test
+  void whatNeedsTheTimeIsRefusedWhileTheClocksDisagree() {
+    Expiry minute = Expiry.after(Duration.ofMinutes(1));
+    client.put(KEY, bytes("12.50"), minute);
+    replicas.forEach(replica -> replica.clocksAgree = false);
+
+    assertThatThrownBy(() -> client.lookUp(KEY)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client.put(KEY, bytes("13"), minute)).hasMessageContaining("clocks");
+    assertThat(client.get(KEY)).isEqualTo(bytes("12.50"));
+  }
+
+  @Test
   void itPutsGetsScansAndDeletes() {
     assertThat(client.get(KEY)).isNull();
     client.put(KEY, bytes("12.50"), Expiry.after(Duration.ofMinutes(1)));

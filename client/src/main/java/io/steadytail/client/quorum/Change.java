@@ -50,7 +50,7 @@ public final class Change {
   private final Batch batch;
 
   private @Nullable Held read;
-  private Time time = new Time(0, false);
+  private Time time = Time.UNKNOWN;
   private int era;
   private long beganNanos;
 
@@ -95,13 +95,13 @@ public final class Change {
         });
   }
 
-  private void note(Held reply, ReadTally tally) {
+  private void note(Held reply, ReadTally tally, Time soFar) {
     if (reply.time().settled()) {
       passedMillis = Math.min(passedMillis, reply.time().millis());
     }
     if (tally.need() == ReadTally.Need.NOTHING) {
       read = tally.answer();
-      time = tally.time();
+      time = soFar;
       era = tally.votes().lowestEra();
     }
   }

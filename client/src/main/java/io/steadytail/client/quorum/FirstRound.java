@@ -178,7 +178,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
   }
 
   private void conclude(Held value, Held version, long now) {
-    Time time = value.time().and(version.time());
+    Time time = value.time().and(version.time(), now - startNanos);
     // Only a whole read can say what it waited for.
     if (!ReadTally.agree(value, version)
         || (value.expires() && (!time.settled() || ReadTally.mayHaveExpired(value, time)))

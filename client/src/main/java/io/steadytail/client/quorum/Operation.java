@@ -127,6 +127,10 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return now - startNanos > deadlineNanos - now;
   }
 
+  final long elapsedNanos(long now) {
+    return now - startNanos;
+  }
+
   final boolean hasWaitedForClocks(long now) {
     return now - startNanos > CLOCKS_PATIENCE_NANOS || isHalfwayToDeadline(now);
   }

@@ -16,17 +16,21 @@ import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Time;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a read what its {@link ReadTally} says that it needs. */
 public final class Read extends Operation<@Nullable Found> {
+  /** Sees each reply, and what all of them say so far. */
+  interface Listener {
+    void hear(Held reply, ReadTally tally, Time time);
+  }
+
   private final byte[] key;
   private final boolean withValue;
   final ValueRequests values;
 
   private Want voteWant = Want.VERSION;
-  private @Nullable BiConsumer<Held, ReadTally> onReply;
+  private @Nullable Listener onReply;
 
   /** Only for a conditional write's read. */
   private @Nullable Bar bar;
@@ -35,6 +39,7 @@ public final class Read extends Operation<@Nullable Found> {
   private boolean barred;
   private boolean resting;
   private ReadTally tally;
+  private Time time = Time.UNKNOWN;
   private int valueBytes;
   private int heldBytes;
   private boolean compared;
@@ -80,7 +85,6 @@ public final class Read extends Operation<@Nullable Found> {
    * A conditional write's read (C3). Two replicas admit the write before any is asked for a value.
    *
    * @param needsTime whether to refuse it unless the time is settled
-   * @param onReply sees each reply, and the tally with it
    */
   static void startToChange(
       Context context,
@@ -90,7 +94,7 @@ public final class Read extends Operation<@Nullable Found> {
       boolean needsTime,
       boolean background,
       long deadlineNanos,
-      BiConsumer<Held, ReadTally> onReply,
+      Listener onReply,
       Outcome<@Nullable Found> outcome) {
     long now = context.loop.nowNanos();
     context.hedges.earn(now);
@@ -135,12 +139,13 @@ public final class Read extends Operation<@Nullable Found> {
     }
     valueBytes = Math.max(valueBytes, held.valueBytes());
     tally.add(seat.index, held);
+    time = tally.time(elapsedNanos(now));
     if (bar != null && !barred && tally.need() != Need.VOTE) {
       barred = true;
       bar.lowerTo(tally);
     }
     if (onReply != null) {
-      onReply.accept(held, tally);
+      onReply.hear(held, tally, time);
     }
     if (!compared && tally.need() != Need.VOTE) {
       compared = true;
@@ -197,7 +202,6 @@ public final class Read extends Operation<@Nullable Found> {
   /** Ends a read that has its answer, unless an earlier write or the time stands in the way. */
   private void conclude(Seats seats, long now) {
     Held answer = tally.answer();
-    Time time = tally.time();
     boolean mayHaveExpired = ReadTally.mayHaveExpired(answer, time);
     if (bar != null && !bar.isReachedBy(answer.version())) {
       // The write is nearly always just about to be stored.

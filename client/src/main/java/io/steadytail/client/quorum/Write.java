@@ -126,7 +126,7 @@ public final class Write extends Operation<Boolean> {
       versions.put(seat.index, held);
       if (versions.quorum() != 0) {
         seats.avoidOutvoted(now);
-        Basis basis = Basis.of(versions);
+        Basis basis = Basis.of(versions, elapsedNanos(now));
         if (basis.time().settled() || !(expiry instanceof Expiry.After)) {
           chooseVersion(basis, now);
         }

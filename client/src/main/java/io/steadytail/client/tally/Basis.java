@@ -11,12 +11,12 @@ import io.steadytail.protocol.quorum.Time;
  * @param time when a life that is given as a duration starts
  */
 public record Basis(long counter, int era, boolean existed, Time time) {
-  public static Basis of(Votes<Held> votes) {
+  public static Basis of(Votes<Held> votes, long spanNanos) {
     Held one = votes.one();
     Held other = votes.other();
     Held newer = one.version().isAtLeast(other.version()) ? one : other;
     long found = Math.max(newer.version().counter(), Math.max(one.floor(), other.floor()));
-    Time time = Times.of(votes, Held::time);
+    Time time = Times.of(votes, Held::time, spanNanos);
     return new Basis(
         found == Long.MAX_VALUE ? -1 : found + 1,
         Math.min(one.stamp().era(), other.stamp().era()),

@@ -75,8 +75,9 @@ public final class ReadTally {
     return candidate();
   }
 
-  public Time time() {
-    return Times.of(votes, Shown::time);
+  /** What its votes say of the time, if they were all cast within a span. */
+  public Time time(long spanNanos) {
+    return Times.of(votes, Shown::time, spanNanos);
   }
 
   /** Whether a value's time may have come, although no replica could yet expire it (R7). */

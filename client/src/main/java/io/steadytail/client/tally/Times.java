@@ -8,20 +8,19 @@ import java.util.function.Function;
 final class Times {
   private Times() {}
 
-  /** It is settled if two votes say so. A third then counts only if it does too. */
-  static <V extends Stamped> Time of(Votes<V> votes, Function<V, Time> timeOf) {
-    int settled = 0;
+  /** The latest that some two settle, or else the latest of all. */
+  static <V extends Stamped> Time of(Votes<V> votes, Function<V, Time> timeOf, long spanNanos) {
     long latestSettled = 0;
     long latest = 0;
     for (int voter = 0; voter < 3; voter++) {
-      V vote = votes.of(voter);
-      if (vote != null) {
-        Time time = timeOf.apply(vote);
-        settled += time.settled() ? 1 : 0;
-        latestSettled = Math.max(latestSettled, time.knownMillis());
-        latest = Math.max(latest, time.millis());
+      V one = votes.of(voter);
+      V other = votes.of((voter + 1) % 3);
+      if (one != null && other != null) {
+        Time both = timeOf.apply(one).and(timeOf.apply(other), spanNanos);
+        latestSettled = Math.max(latestSettled, both.knownMillis());
+        latest = Math.max(latest, both.millis());
       }
     }
-    return settled >= 2 ? new Time(latestSettled, true) : new Time(latest, false);
+    return latestSettled > 0 ? new Time(latestSettled, true) : new Time(latest, false);
   }
 }

@@ -43,13 +43,13 @@ final class Planner {
    */
   record Opening(byte[] key, Ballot ballot, long agreedMillis, Version knownExpiry) {}
 
-  Planner(Opening opening, Body.Promise one, Body.Promise other, int mostReceipts) {
+  Planner(Opening opening, Body.Promise one, Body.Promise other, long spanNanos, int mostReceipts) {
     Invariant.check(one.stamp().combinesWith(other.stamp()), "promises combine");
     this.opening = opening;
     this.mostReceipts = mostReceipts;
     this.eras = one.eras().inheriting(other.eras());
     this.era = Math.min(one.stamp().era(), other.stamp().era());
-    this.time = one.time().and(other.time());
+    this.time = one.time().and(other.time(), spanNanos);
     KeyCopy a = one.copy();
     KeyCopy b = other.copy();
     Item higher = (a.rank().isAtLeast(b.rank()) ? a : b).record();

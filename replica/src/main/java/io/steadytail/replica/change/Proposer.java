@@ -44,6 +44,7 @@ final class Proposer {
   private final byte[] key;
   private final Runnable idle;
   private final SequencedSet<Waiting> queue = new LinkedHashSet<>();
+  private long preparedNanos;
   private boolean closing;
   private boolean readWaits;
   private Version knownExpiry = Version.ABSENT;
@@ -153,6 +154,7 @@ final class Proposer {
   }
 
   private void prepare() {
+    preparedNanos = shard.now();
     Entry held = shard.store().get(partition.id, key);
     if (held != null && held.version().isExpiry() && held.version().isAtLeast(knownExpiry)) {
       knownExpiry = held.version();
@@ -187,7 +189,8 @@ final class Proposer {
   private void follow(
       Planner.Opening opening, List<Waiting> batch, Body.Promise one, Body.Promise other) {
     List<Request.Change> requests = batch.stream().map(waiting -> waiting.request).toList();
-    var planner = new Planner(opening, one, other, shard.settings().receipts());
+    var planner =
+        new Planner(opening, one, other, shard.now() - preparedNanos, shard.settings().receipts());
     switch (planner.plan(requests)) {
       case Plan.Steps plan -> take(opening.ballot(), batch, plan, 0);
       case Plan.Ask ask -> callRoll(opening.ballot(), batch, ask);

@@ -1,5 +1,7 @@
 package io.steadytail.replica.partition;
 
+import static io.steadytail.protocol.quorum.Time.TOLERANCE_MILLIS;
+
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.WatchedClock;
@@ -17,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the clocks are apart whenever they were read, so a slow network refuses nothing.
  */
 public final class AgreedTime {
-  /** Clocks that are no further apart count as agreeing. */
-  private static final long TOLERANCE_MILLIS = 200;
-
   private static final long MILLI = 1_000_000;
 
   private final Partition partition;

@@ -1,5 +1,6 @@
 package io.steadytail.sim.cluster;
 
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.peer.WatchedClock;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimWorld;
@@ -81,17 +82,20 @@ final class Clocks {
     return Math.min(lagMillis, Math.max(inTurnMillis, lagMillis - UNPROVEN_MILLIS));
   }
 
-  /** The furthest ahead that a time which the replicas gave by then can be. */
-  long ledMillis(long byNanos) {
+  /** The furthest ahead that a time which the replicas gave to an operation can be. */
+  long ledMillis(Operation operation) {
     long twoMillis = 0;
     long oneMillis = 0;
     for (Shared each : shared) {
-      if (each.atNanos <= byNanos) {
+      if (each.atNanos <= operation.endNanos()) {
         twoMillis = Math.max(twoMillis, each.aheadMillis);
         oneMillis = Math.max(oneMillis, each.errorMillis);
       }
     }
-    return Math.max(twoMillis, Math.min(oneMillis, twoMillis + UNPROVEN_MILLIS));
+    long spanMillis = (operation.endNanos() - operation.startNanos()) / 1_000_000;
+    long unprovenMillis =
+        Time.TOLERANCE_MILLIS + spanMillis + (everAhead.size() < 2 ? 0 : UNPROVEN_MILLIS);
+    return Math.max(twoMillis, Math.min(oneMillis, twoMillis + unprovenMillis));
   }
 
   /** A step too small to pass for a jump can join forces with another clock's past error. */

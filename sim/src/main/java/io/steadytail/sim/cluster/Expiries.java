@@ -106,7 +106,7 @@ final class Expiries {
   }
 
   private long latestMillis(Operation operation) {
-    return rightMillis(operation.endNanos()) + clocks.ledMillis(operation.endNanos());
+    return rightMillis(operation.endNanos()) + clocks.ledMillis(operation);
   }
 
   private static long rightMillis(long nanos) {

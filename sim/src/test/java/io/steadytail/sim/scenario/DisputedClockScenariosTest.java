@@ -11,6 +11,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,6 +19,7 @@ import java.util.List;
 class DisputedClockScenariosTest extends Scene {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+  private static final String SHORTENED = "errors below a round trip shortened the life";
 
   @Scenario
   void noLifeStartsByOneOfTwoClocksThatDisagree() {
@@ -122,7 +124,7 @@ class DisputedClockScenariosTest extends Scene {
   void aValueIsNotReadAfterItsTimeBecauseNewsOfTheClocksIsLate() {
     saved(startPut(new Expiry.After(130)));
     pass(40);
-    delayNewsOfTheClocks();
+    delayNewsOfTheClocks(52);
     pass(25);
 
     assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isNull();
@@ -131,7 +133,7 @@ class DisputedClockScenariosTest extends Scene {
   @Scenario
   void aRoundShowsNoValueWhoseTimeHadComeBeforeItsRequest() {
     SimClient locker = newClient();
-    delayNewsOfTheClocks();
+    delayNewsOfTheClocks(52);
     var past = new Expiry.At(cluster.world().wallMillis() - 5);
     Gate late = stop(Request.Change.class);
     Operation lock = change(locker, putIfAbsent(Life.ENDLESS));
@@ -142,13 +144,57 @@ class DisputedClockScenariosTest extends Scene {
     assertThat(saved(lock).found().exists()).isFalse();
   }
 
-  /** Takes 75 ms, after which each node's last word of the others is over 50 ms old. */
-  private void delayNewsOfTheClocks() {
+  @Scenario
+  void aFastClockLengthensNoLifeThoughNewsOfItIsLate() {
+    c.crash();
+    pass(300);
+    // A's pings are late, and so are its answers to B's, so neither node can prove the error.
+    a.setClockErrorMillis(3000);
+    Gate pings = stop(PeerMessage.Ping.class).from(a);
+    Gate pongs = stop(PeerMessage.Pong.class).from(a);
+    pass(45);
+    pings.lift();
+    pongs.lift();
+    stop(PeerMessage.Ping.class);
+    pass(5000);
+    pings.deliver();
+    pongs.deliver();
+    pass(5);
+
+    assertRefused(finish(startPut(new Expiry.After(2000))));
+  }
+
+  @Scenario
+  void clocksThatAreSlowInTurnShortenNoLifeThoughNewsOfThemIsLate() throws Exception {
+    c.crash();
+    pass(300);
+    delayNewsOfTheClocks(1000);
+    pass(25);
+    a.setClockErrorMillis(-600);
+    long dueMillis = cluster.world().wallMillis() + HOUR_MILLIS;
+    Gate late = stop(Request.Read.class).to(b);
+    Operation put = startPut(new Expiry.After(HOUR_MILLIS));
+    pass(5);
+    a.setClockErrorMillis(0);
+    b.setClockErrorMillis(-600);
+    late.deliver();
+    saved(put);
+
+    KnownBug.expectFailure(
+        SHORTENED,
+        () ->
+            assertThat(entryOn(a, KEY).expiresAtMillis())
+                .as(SHORTENED)
+                .isGreaterThan(dueMillis - 250));
+  }
+
+  /** Afterwards each node's last word of the others is this old, and has just arrived. */
+  private void delayNewsOfTheClocks(int millis) {
     Gate old = stop(PeerMessage.Pong.class);
     pass(22);
     old.lift();
     stop(PeerMessage.Pong.class);
-    pass(52);
+    pass(millis);
     old.deliver();
     pass(1);
   }
