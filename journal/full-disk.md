@@ -39,9 +39,10 @@ Each of these was wrong at first, and was found by running it:
 | A value that was accepted will find a file | A 4 MiB value stood at the head of the log, and every delete waited behind it. Such a value is now refused unless there is plenty of room |
 | Two blank files are enough | Values that came before the store knew had filled both spares. It keeps three |
 
-`FullDiskTest` deletes 6,000 keys one at a time, across restarts, while every freed byte is taken away. What is left: a tombstone needs about as much room as
-a tiny value frees, and a merge needs a file that holds every key, so deleting very many tiny values can still run out. A large value from a peer that is
-put in the half second before a full disk is noticed can still block the log until there is space. Both show as a failing disk.
+Three files proved too few: [the reserve](bug-full-disk-stops-deletes.md) replaced them.
+
+`FullDiskTest` deletes 6,000 keys one at a time, across restarts, while every freed byte is taken away. What is left: a large value from a peer that is
+put in the half second before a full disk is noticed can still block the log until there is space. That shows as a failing disk.
 
 ## Descriptors
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,11 +134,17 @@ public final class LsmStore implements Store, AutoCloseable {
   }
 
   @Override
+  public <T> T drawingOnReserve(Supplier<T> puts) {
+    return writes.drawingOnReserve(puts);
+  }
+
+  @Override
   public Put room(boolean newKey, boolean tombstone) {
     Put room = writes.room(newKey, tombstone, Work.FOREGROUND);
     // The value's size is not known yet, and a later refusal would leave the outcome uncertain.
     boolean mayBeRefused = parts.ahead.isBackedUp(Work.FOREGROUND);
-    return room == Put.ACCEPTED && !tombstone && (mayBeRefused || parts.debt.refusesValue())
+    return room == Put.ACCEPTED
+            && (tombstone ? parts.supply.isSpent() : mayBeRefused || parts.debt.refusesValue())
         ? Put.BUSY
         : room;
   }

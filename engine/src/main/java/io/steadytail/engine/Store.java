@@ -6,6 +6,7 @@ import io.steadytail.core.pace.Work;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,12 @@ public interface Store {
    * @return false if too much is waiting for the disk; then the task never runs
    */
   boolean writeAhead(List<Item> items, Work work, Runnable task);
+
+  /**
+   * Makes puts that a read or a delete may wait for, such as a write-back. A full disk takes these
+   * for as long as it has room that deletes and cleaning don't need.
+   */
+  <T> T drawingOnReserve(Supplier<T> puts);
 
   /** Whether to admit a client's write. It says {@link Put#BUSY} well before {@link #put} does. */
   Put room(boolean newKey, boolean tombstone);

@@ -11,6 +11,7 @@ import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
+import java.util.function.Supplier;
 
 /**
  * Admits changes, numbers them, and takes them through the log into memory.
@@ -23,6 +24,7 @@ final class Writes {
   private final Index index;
   private final Entries entries;
   private long lastSequence;
+  private boolean drawsOnReserve;
 
   Writes(Parts parts) {
     this.parts = parts;
@@ -64,7 +66,8 @@ final class Writes {
     if (index.isTooFullToEnlarge(partition, item, work != Work.FOREGROUND)) {
       return Put.INDEX_FULL;
     }
-    Put room = room(earlier == null && ref == Index.NONE, value == null, work);
+    boolean passesFullDisk = value == null || (drawsOnReserve && canSpare(valueBytes));
+    Put room = room(earlier == null && ref == Index.NONE, passesFullDisk, work);
     if (room == Put.BUSY && work == Work.FOREGROUND && !parts.log.isOverrun()) {
       room = Put.ACCEPTED;
     }
@@ -83,8 +86,17 @@ final class Writes {
     return room;
   }
 
-  Put room(boolean newKey, boolean tombstone, Work work) {
-    if (!tombstone && parts.space.refusesValues()) {
+  /** See {@link Store#drawingOnReserve}. */
+  <T> T drawingOnReserve(Supplier<T> puts) {
+    boolean before = drawsOnReserve;
+    drawsOnReserve = true;
+    T result = puts.get();
+    drawsOnReserve = before;
+    return result;
+  }
+
+  Put room(boolean newKey, boolean passesFullDisk, Work work) {
+    if (!passesFullDisk && parts.space.refusesValues()) {
       return Put.DISK_FULL;
     }
     if (newKey && index.isFull(work != Work.FOREGROUND)) {
@@ -117,6 +129,11 @@ final class Writes {
     } else if (!(change instanceof Change.Remove || change instanceof Change.Drop)) {
       parts.memtable.apply(change);
     }
+  }
+
+  private boolean canSpare(int valueBytes) {
+    return !parts.space.refusesValues()
+        || parts.supply.canSpare(parts.log.pendingBytes() + valueBytes);
   }
 
   private long newestSequence(Change.Put put) {

@@ -31,6 +31,9 @@ public final class Cleaner {
   /** A small value's key and header are not live, but moving it just for them would be waste. */
   private static final int ALLOWANCE_PER_VALUE = 48;
 
+  /** A write of tiny values ends in up to a block of padding, which cleaning would write again. */
+  private static final int PADDING_PER_VALUE = 4096 / ColdWriter.MAX_VALUES;
+
   private static final int REST_TICKS = 10;
 
   private final Device device;
@@ -116,12 +119,14 @@ public final class Cleaner {
     long excess = excessBytes();
     boolean due = excess > 0 || space.isNearlyFull();
     var candidates = new ArrayList<Segment>();
+    long movableBytes = supply.movableBytes();
     int newest = 0;
     for (Segment segment : segments.all()) {
       newest = segment.number;
       boolean worthIt = segment.suspect || (due && utilisation(segment) <= MAX_UTILISATION);
       if (worthIt
           && segment.liveValues() > 0
+          && segment.liveBytes() <= movableBytes
           && segment.restsUntilTick <= ticks
           && segments.isSettled(segment)) {
         candidates.add(segment);
@@ -156,7 +161,8 @@ public final class Cleaner {
   }
 
   private static double utilisation(Segment segment) {
-    return (double) segment.liveBytes() / segment.usableBytes();
+    return (segment.liveBytes() + (double) PADDING_PER_VALUE * segment.liveValues())
+        / segment.usableBytes();
   }
 
   private void clean(List<Segment> victims, ArrayDeque<Window> windows) {

@@ -166,9 +166,21 @@ public final class FileDisk implements Disk, AutoCloseable {
   private Path folder() throws IOException {
     if (!made) {
       create(folder);
+      overwriteInPlace();
       made = true;
     }
     return folder;
+  }
+
+  /** A full disk lives by overwriting its files, for which btrfs would want new blocks. */
+  private void overwriteInPlace() {
+    try {
+      if (Files.getFileStore(folder).type().equals("btrfs")) {
+        new Linux().forbidCopyOnWrite(folder);
+      }
+    } catch (IOException refusal) {
+      LOG.warn("Deletes may stop if the disk of {} fills: {}", folder, refusal.getMessage());
+    }
   }
 
   /** A new folder's own name must be durable too, or a power cut could take all that is in it. */

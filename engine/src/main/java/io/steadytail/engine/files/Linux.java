@@ -28,6 +28,7 @@ class Linux {
   private static final long MMAP = X86 ? 9 : 222;
   private static final long MUNMAP = X86 ? 11 : 215;
   private static final long PREAD = X86 ? 17 : 67;
+  private static final long IOCTL = X86 ? 16 : 29;
   private static final long STATX = X86 ? 332 : 291;
   private static final long IO_URING_SETUP = 425;
   private static final long IO_URING_ENTER = 426;
@@ -39,6 +40,9 @@ class Linux {
   private static final long O_RDONLY = 0;
   private static final long O_DIRECT = X86 ? 0x4000 : 0x10000;
   private static final long O_CLOEXEC = 0x80000;
+  private static final long FS_IOC_GETFLAGS = 0x80086601L;
+  private static final long FS_IOC_SETFLAGS = 0x40086602L;
+  private static final int FS_NOCOW_FL = 0x800000;
   private static final long PROT_READ_WRITE = 3;
   private static final long MAP_SHARED_POPULATE = 0x8001;
 
@@ -63,6 +67,22 @@ class Linux {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(file.toString()).address();
       return (int) checked(call(OPENAT, AT_FDCWD, name, O_RDONLY | O_DIRECT | O_CLOEXEC, 0, 0, 0));
+    }
+  }
+
+  /** Has the files that are made in a folder from now on overwritten in place, as chattr +C. */
+  void forbidCopyOnWrite(Path folder) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(folder.toString()).address();
+      int descriptor = (int) checked(call(OPENAT, AT_FDCWD, name, O_RDONLY | O_CLOEXEC, 0, 0, 0));
+      try {
+        MemorySegment flags = arena.allocate(JAVA_LONG);
+        checked(call(IOCTL, descriptor, FS_IOC_GETFLAGS, flags.address(), 0, 0, 0));
+        flags.set(JAVA_INT, 0, flags.get(JAVA_INT, 0) | FS_NOCOW_FL);
+        checked(call(IOCTL, descriptor, FS_IOC_SETFLAGS, flags.address(), 0, 0, 0));
+      } finally {
+        close(descriptor);
+      }
     }
   }
 

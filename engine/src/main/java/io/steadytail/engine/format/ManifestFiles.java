@@ -28,6 +28,9 @@ public final class ManifestFiles {
   /** A file is lengthened before it has to be, since by then the disk may be full. */
   private static final int SLACK_SECTORS = 8;
 
+  /** How many rows of runs or segments fit in half of that. */
+  private static final int ROWS_PER_SLACK = 64;
+
   private static final Pace PACE = Pace.atOnce(Work.COMPACTION);
 
   private final Device device;
@@ -35,6 +38,7 @@ public final class ManifestFiles {
   private List<Runnable> waiting = new ArrayList<>();
   private @Nullable Manifest loaded;
   private long copyBytes;
+  private int slackSectors = SLACK_SECTORS;
   private int firstCopy;
   private long generation;
   private boolean saving;
@@ -53,6 +57,11 @@ public final class ManifestFiles {
 
   public long sizeBytes() {
     return NAMES.size() * copyBytes;
+  }
+
+  /** Says how many more files may have to be listed on a full disk. */
+  public void keepRoomForRows(int rows) {
+    slackSectors = SLACK_SECTORS * (1 + rows / ROWS_PER_SLACK);
   }
 
   /** Completes with the newer sound copy, or null if there is none. */
@@ -155,8 +164,8 @@ public final class ManifestFiles {
                 }
               };
           int needed = device.sectorsFor(bytes.limit());
-          boolean isTight = file.sizeBytes() < (long) (needed + SLACK_SECTORS / 2) * Sectors.BYTES;
-          int end = needed + (isTight && !isRetry ? SLACK_SECTORS : 0);
+          boolean isTight = file.sizeBytes() < (long) (needed + slackSectors / 2) * Sectors.BYTES;
+          int end = needed + (isTight && !isRetry ? slackSectors : 0);
           new SectorFile(device, file, Label.STAMP)
               .write(0, end, bytes, true, PACE, written, again.andThen(_ -> device.close(file)));
         },

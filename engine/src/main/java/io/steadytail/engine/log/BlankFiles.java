@@ -11,10 +11,13 @@ import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +35,15 @@ final class BlankFiles {
   /** Cleaning frees files in rounds, so a surplus that is younger may yet be used. */
   private static final int SURPLUS_TICKS = 40;
 
+  /** So many that suit the present write rate are kept ready for the log. */
+  private static final int READY_FILES = 2;
+
   private final List<Blank> blanks = new ArrayList<>();
   private final Device device;
   private final Catalog catalog;
   private final Space space;
   private boolean making;
+  private int adopting;
   private int surplusTicks;
 
   BlankFiles(Device device, Catalog catalog, Space space) {
@@ -54,32 +61,52 @@ final class BlankFiles {
   }
 
   void drop(Set<String> names) {
-    for (int i = blanks.size() - 1; i >= 0; i--) {
-      if (names.contains(blanks.get(i).name())) {
-        delete(removeAt(i));
+    for (Blank blank : List.copyOf(blanks)) {
+      if (names.contains(blank.name())) {
+        remove(blank);
+        delete(blank);
       }
     }
   }
 
-  int largestBytes() {
-    return blanks.stream().mapToInt(Blank::sizeBytes).max().orElse(0);
+  boolean isAdopting() {
+    return adopting > 0;
   }
 
   void add(Blank blank) {
     blanks.add(blank);
     space.blankBytes += blank.sizeBytes;
+    noteLack();
   }
 
-  @Nullable Blank take(int minBytes) {
-    for (int i = 0; i < blanks.size(); i++) {
-      int size = blanks.get(i).sizeBytes;
-      // A file that was made for one large value is too large for anything else.
-      boolean madeForIt = size == Space.wholeBlocks(minBytes);
-      if (size >= minBytes && (space.isFull() || fits(size) || madeForIt)) {
-        return removeAt(i);
-      }
-    }
-    return null;
+  /** What is spare beside an image and further runs. Free space counts towards those. */
+  Reserve reserve(long furtherBytes) {
+    return reserve(space.unplacedBytes(furtherBytes), _ -> true);
+  }
+
+  /** Whether another should be made. */
+  boolean areTooFew() {
+    return !holdReserve(_ -> true) || (!space.isTight() && readyFiles() < READY_FILES);
+  }
+
+  /** Takes one, if that leaves room for an image and so many spare files. */
+  @Nullable Blank take(int minBytes, int keptFiles) {
+    return remove(find(minBytes, keptFiles));
+  }
+
+  boolean has(int minBytes, int keptFiles) {
+    return find(minBytes, keptFiles) != null;
+  }
+
+  /** Takes one that the reserve doesn't need. */
+  @Nullable Blank takeSurplus(int minBytes) {
+    Blank blank = find(minBytes);
+    return blank != null && isSurplus(blank) ? remove(blank) : null;
+  }
+
+  /** Takes one whatever that leaves. */
+  @Nullable Blank takeAny(int minBytes) {
+    return remove(find(minBytes));
   }
 
   /**
@@ -87,20 +114,30 @@ final class BlankFiles {
    * load that should be none: a deleted file costs the disk a discard, and then a new file.
    */
   void trim() {
-    surplusTicks = space.blankBytes > space.maxBlankBytes() ? surplusTicks + 1 : 0;
+    noteLack();
+    surplusTicks = space.blankBytes > space.keptBlankBytes(1) ? surplusTicks + 1 : 0;
     long keptBytes =
-        space.maxBlankBytes() * (surplusTicks > SURPLUS_TICKS || space.isNearlyFull() ? 1 : 3);
-    for (int i = blanks.size() - 1; i >= 0; i--) {
-      int size = blanks.get(i).sizeBytes;
-      boolean surplus = blanks.size() > space.ballastFiles() && space.blankBytes > keptBytes;
-      if (surplus || (!space.isFull() && !fits(size))) {
-        delete(removeAt(i));
+        space.keptBlankBytes(surplusTicks > SURPLUS_TICKS || space.isNearlyFull() ? 1 : 3);
+    for (Blank blank : List.copyOf(blanks).reversed()) {
+      boolean unwanted =
+          space.isTight()
+              ? space.blankBytes - blank.sizeBytes > keptBytes
+              : space.blankBytes > keptBytes || !fits(blank.sizeBytes);
+      if (unwanted && isSurplus(blank)) {
+        remove(blank);
+        delete(blank);
       }
     }
   }
 
   /** Takes over a file of any contents without giving its space away, by writing it out again. */
   void adopt(String name, int minBytes, Runnable then) {
+    adopting++;
+    Runnable end =
+        () -> {
+          adopting--;
+          then.run();
+        };
     int fileId = catalog.takeNumber();
     Consumer<DiskFile> rewrite =
         file -> {
@@ -108,31 +145,35 @@ final class BlankFiles {
           var blank = new Blank(fileId, file, size);
           if (size < minBytes || file.sizeBytes() > Manifest.MAX_SEGMENT_BYTES) {
             delete(blank);
+            end.run();
             return;
           }
           prewrite(
               blank,
               _ -> {
                 add(blank);
-                then.run();
+                end.run();
               },
-              then);
+              end);
         };
     String renamed = SegmentInfo.name(fileId);
-    rename(name, renamed, () -> device.open(renamed, rewrite, _ -> {}), () -> {});
+    rename(name, renamed, () -> device.open(renamed, rewrite, _ -> end.run()), end);
   }
 
   /**
-   * Gives the largest file another name and use. The task runs whether or not that could be done.
+   * Gives a file another name and use: the smallest of the wanted size, or else the largest.
+   *
+   * @param then hears its size, or zero if that could not be done
    */
-  void lend(String name, int minBytes, Runnable then) {
-    Blank blank = take(Math.max(minBytes, largestBytes()));
+  void lend(String name, long wantedBytes, IntConsumer then) {
+    int largest = blanks.stream().mapToInt(Blank::sizeBytes).max().orElse(0);
+    Blank blank = takeAny((int) Math.min(wantedBytes, largest));
     if (blank == null) {
-      then.run();
+      then.accept(0);
       return;
     }
     device.close(blank.file);
-    rename(blank.name(), name, then, then);
+    rename(blank.name(), name, () -> then.accept(blank.sizeBytes), () -> then.accept(0));
   }
 
   /**
@@ -202,9 +243,58 @@ final class BlankFiles {
     return !space.isTooSmall(sizeBytes) && !space.isTooLarge(sizeBytes);
   }
 
-  private Blank removeAt(int index) {
-    Blank blank = blanks.remove(index);
-    space.blankBytes -= blank.sizeBytes;
+  /** The oldest that fits. On a tight disk any size does, and the largest are left for last. */
+  private @Nullable Blank find(int minBytes) {
+    var enough = blanks.stream().filter(blank -> blank.sizeBytes >= minBytes);
+    if (space.isTight()) {
+      return enough.min(Comparator.comparingInt(Blank::sizeBytes)).orElse(null);
+    }
+    // A file that was made for one large value is too large for anything else.
+    return enough
+        .filter(blank -> fits(blank.sizeBytes) || blank.sizeBytes == Space.wholeBlocks(minBytes))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable Blank find(int minBytes, int keptFiles) {
+    Blank blank = find(minBytes);
+    return blank != null
+            && reserve(space.unplacedBytes(0), other -> !other.equals(blank)).spareFiles()
+                >= keptFiles
+        ? blank
+        : null;
+  }
+
+  private boolean isSurplus(Blank blank) {
+    return holdReserve(other -> !other.equals(blank))
+        && (space.isTight() || !fits(blank.sizeBytes) || readyFiles() > READY_FILES);
+  }
+
+  private boolean holdReserve(Predicate<Blank> counts) {
+    Predicate<Blank> suits = counts.and(blank -> space.suitsReserve(blank.sizeBytes));
+    return reserve(space.heldRunBytes(), suits).spareFiles() >= space.workingFiles();
+  }
+
+  private long readyFiles() {
+    return blanks.stream().filter(blank -> fits(blank.sizeBytes)).count();
+  }
+
+  private Reserve reserve(long runBytes, Predicate<Blank> counts) {
+    return Reserve.of(
+        blanks.stream().filter(counts).mapToInt(Blank::sizeBytes), runBytes, space.leastBytes());
+  }
+
+  private void noteLack() {
+    int spare = reserve(space.imageFileBytes(), _ -> true).spareFiles();
+    space.lackingBytes = (long) Math.max(0, space.workingFiles() - spare) * space.leastBytes();
+  }
+
+  private @Nullable Blank remove(@Nullable Blank blank) {
+    if (blank != null) {
+      blanks.remove(blank);
+      space.blankBytes -= blank.sizeBytes;
+      noteLack();
+    }
     return blank;
   }
 }

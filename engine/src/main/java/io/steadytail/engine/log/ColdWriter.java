@@ -74,12 +74,18 @@ public final class ColdWriter {
   /**
    * Writes and syncs the oldest values. After a failure they are still waiting.
    *
-   * @param patient whether to wait for space, and not fail for lack of it
+   * @param cleaning whether the values are held elsewhere. One that fits in no file is left there
    */
-  public void writeSome(Pace pace, boolean patient, Runnable done, Runnable failed) {
+  public void writeSome(Pace pace, boolean cleaning, Runnable done, Runnable failed) {
     int needed = device.sectorsFor(storedBytes(waiting.getFirst()));
     if (segment != null && hasRoom(segment, needed)) {
       write(segment, pace, done, failed);
+      return;
+    }
+    int fileBytes = (Label.SECTORS + needed) * Sectors.BYTES;
+    if (cleaning && supply.isTooLargeToMove(fileBytes)) {
+      waitingBytes -= storedBytes(waiting.removeFirst());
+      device.soon(done);
       return;
     }
     if (segment != null) {
@@ -87,13 +93,14 @@ public final class ColdWriter {
     }
     leaveSegment();
     supply.takeCold(
-        (Label.SECTORS + needed) * Sectors.BYTES,
+        fileBytes,
+        cleaning,
         taken -> {
           segment = taken;
           sector = Label.SECTORS;
           write(taken, pace, done, failed);
         },
-        patient ? null : failed);
+        failed);
   }
 
   /** Between writes, forgets what is waiting. */

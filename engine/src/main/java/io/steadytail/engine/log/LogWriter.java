@@ -170,6 +170,10 @@ public final class LogWriter {
     return pendingBytes >= 4L * settings.maxPendingBytes();
   }
 
+  public long pendingBytes() {
+    return pendingBytes;
+  }
+
   public long loggedBytes() {
     return loggedBytes;
   }

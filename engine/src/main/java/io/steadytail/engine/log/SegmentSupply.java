@@ -11,6 +11,7 @@ import io.steadytail.engine.log.BlankFiles.Blank;
 import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cold one takes a blank if there are plenty, and is otherwise a new file that grows as it is
  * written. Nothing is replayed from it and no commit waits for it, so prewriting would buy nothing.
+ *
+ * <p>On a tight disk nobody but a run may take the files that an image needs: see {@link Reserve}.
  */
 public final class SegmentSupply {
   private static final int SPARES = 2;
   private static final int BEYOND_REACH = Manifest.MAX_SEGMENT_BYTES / Sectors.BYTES;
 
-  private record ColdWaiter(int minBytes, Consumer<Segment> done) {}
+  /** The spare file that cleaning leaves to the log, which must take its moves. */
+  private static final int KEPT_FROM_CLEANING = 1;
 
-  private final ArrayDeque<ColdWaiter> coldWaiters = new ArrayDeque<>();
   private final ArrayDeque<Segment> spares = new ArrayDeque<>();
   private final Device device;
   private final Catalog catalog;
@@ -37,6 +40,7 @@ public final class SegmentSupply {
   private final BlankFiles blanks;
   private int sparesComing;
   private int hotNeedBytes;
+  private int runsUnderWay;
 
   private @Nullable Runnable hotWaiter;
 
@@ -65,24 +69,57 @@ public final class SegmentSupply {
   /**
    * Each writer makes one request at a time.
    *
-   * @param noRoom if given, it runs where the request would have to wait for space
+   * @param cleaning whether it will free more than it takes, so that it may draw on the reserve
+   * @param noRoom runs where the request would have to wait for space
    */
-  void takeCold(int minBytes, Consumer<Segment> done, @Nullable Runnable noRoom) {
-    Blank blank = blanks.count() > space.ballastFiles() ? blanks.take(minBytes) : null;
+  void takeCold(int minBytes, boolean cleaning, Consumer<Segment> done, Runnable noRoom) {
+    Blank blank =
+        cleaning && space.isNearlyFull()
+            ? blanks.take(minBytes, KEPT_FROM_CLEANING)
+            : blanks.takeSurplus(minBytes);
     if (blank != null) {
       list(blank, false, done);
-    } else if (space.isNearlyFull() && noRoom != null) {
-      noRoom.run();
+      replenish();
     } else if (space.isNearlyFull()) {
       // Only a file that has its space already is sure to take what cleaning moves.
-      coldWaiters.add(new ColdWaiter(minBytes, done));
-      replenish();
+      if (cleaning && hasRoomToMake(minBytes)) {
+        blanks.make(minBytes, this::replenish);
+      }
+      noRoom.run();
     } else {
       blanks.create(
           Label.SECTORS * Sectors.BYTES,
           empty -> list(empty, false, done),
-          () -> space.measure(() -> takeCold(minBytes, done, noRoom)));
+          () -> space.measure(() -> takeCold(minBytes, cleaning, done, noRoom)));
     }
+  }
+
+  /** Whether cleaning might wait for good for a file this large. */
+  boolean isTooLargeToMove(int minBytes) {
+    return minBytes > space.minSegmentBytes()
+        && space.isNearlyFull()
+        && !blanks.has(minBytes, KEPT_FROM_CLEANING)
+        && !hasRoomToMake(minBytes);
+  }
+
+  /** The most that cleaning can move before it has freed anything. */
+  public long movableBytes() {
+    return space.isFull() && !hasRoomToMake(0) ? blanks.reserve(0).spareBytes() : Long.MAX_VALUE;
+  }
+
+  /** Whether a tight disk can take this much more, and still clean. */
+  public boolean canSpare(long bytes) {
+    return blanks.reserve(bytes).spareFiles() > KEPT_FROM_CLEANING;
+  }
+
+  /** Whether an image would fit. */
+  public boolean holdsImage() {
+    return !space.isTight() || blanks.reserve(0).spareFiles() >= 0;
+  }
+
+  /** Counts a run whose writing begins (1) or ends (-1). The log waits for what it will free. */
+  public void countRun(int sign) {
+    runsUnderWay += sign;
   }
 
   /** Recycles the segments that nothing needs. */
@@ -98,18 +135,22 @@ public final class SegmentSupply {
     }
   }
 
-  /** On a full disk, puts a blank file under a name, so that writing there needs no free space. */
-  public void lendIfFull(String name, long minBytes, Runnable then) {
-    if (space.isFull() && minBytes <= Manifest.MAX_SEGMENT_BYTES) {
-      blanks.lend(name, (int) minBytes, then);
+  /**
+   * On a tight disk, puts a blank file under a name, so that writing there needs no free space.
+   *
+   * @param then hears its size, or zero if there is none
+   */
+  public void lendIfTight(String name, long wantedBytes, IntConsumer then) {
+    if (space.isTight()) {
+      blanks.lend(name, wantedBytes, then);
     } else {
-      then.run();
+      then.accept(0);
     }
   }
 
   /** Deletes a file, unless the disk is so full that its space might never be had again. */
   public void release(String name) {
-    if (space.isFull()) {
+    if (space.isTight()) {
       blanks.adopt(name, space.minSegmentBytes(), this::replenish);
     } else {
       device.delete(name);
@@ -131,6 +172,11 @@ public final class SegmentSupply {
     return space.isFull() && spares.isEmpty();
   }
 
+  /** Whether the log has no file to go on in. The rest of its present one is kept for states. */
+  public boolean isSpent() {
+    return isShort() && sparesComing == 0;
+  }
+
   public void tick() {
     for (Segment unfit : spares.stream().filter(this::isUnfit).toList()) {
       spares.remove(unfit);
@@ -139,11 +185,17 @@ public final class SegmentSupply {
       unfit.sealedAt = Label.SECTORS;
     }
     blanks.trim();
+    catalog.files.keepRoomForRows(blanks.count());
     replenish();
+    // Nothing is about to free a file, so only more deletes can. The last one is left for a flush.
+    boolean stuck = spares.size() + sparesComing == 0 && runsUnderWay == 0 && !blanks.isAdopting();
+    if (stuck && space.isTight() && (blanks.count() > 1 || hotWaiter != null)) {
+      addSpare(blanks.takeAny(hotNeedBytes));
+    }
   }
 
   public boolean isUnfit(Segment segment) {
-    return segment.suspect || (space.isTooLarge(segment.sizeBytes()) && !space.isFull());
+    return segment.suspect || (space.isTooLarge(segment.sizeBytes()) && !space.isTight());
   }
 
   private boolean isEmpty(Segment segment) {
@@ -165,39 +217,24 @@ public final class SegmentSupply {
   }
 
   private void replenish() {
-    if (hotWaiter != null) {
-      addSpares(1);
-    }
-    Blank cold =
-        coldWaiters.isEmpty() || isShort() ? null : takeBlank(coldWaiters.getFirst().minBytes);
-    if (cold != null) {
-      list(cold, false, coldWaiters.removeFirst().done);
-    }
     int wanted = space.isFull() ? 1 : SPARES;
-    addSpares(wanted);
-    if (!space.hasRoomForBlank()) {
-      return;
+    while (spares.size() + sparesComing < wanted && blanks.has(hotNeedBytes, 0)) {
+      addSpare(blanks.take(hotNeedBytes, 0));
     }
-    if (spares.size() + sparesComing < wanted) {
-      blanks.make(hotNeedBytes, this::replenish);
-    } else if (!coldWaiters.isEmpty()) {
-      blanks.make(coldWaiters.getFirst().minBytes, this::replenish);
-    } else if (blanks.count() < space.ballastFiles() && !space.isFull()) {
-      blanks.make(0, this::replenish);
+    boolean lacksSpare = spares.size() + sparesComing < wanted;
+    int minBytes = lacksSpare ? hotNeedBytes : 0;
+    if (space.hasRoomFor(Math.max(minBytes, space.leastBytes()))
+        && (lacksSpare || blanks.areTooFew())) {
+      blanks.make(minBytes, this::replenish);
     }
   }
 
-  /** On a full disk the last one is kept for a flush, without which no log could be used again. */
-  private @Nullable Blank takeBlank(int minBytes) {
-    return space.isFull() && blanks.count() == 1 ? null : blanks.take(minBytes);
+  private boolean hasRoomToMake(int minBytes) {
+    return space.hasRoomFor(space.imageFileBytes() + Math.max(minBytes, space.leastBytes()));
   }
 
-  private void addSpares(int wanted) {
-    while (spares.size() + sparesComing < wanted) {
-      Blank blank = takeBlank(hotNeedBytes);
-      if (blank == null) {
-        return;
-      }
+  private void addSpare(@Nullable Blank blank) {
+    if (blank != null) {
       sparesComing++;
       list(blank, true, this::spareReady);
     }

@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 
 /** How large segments should be, and whether the disk has room to spare. */
 public final class Space {
+  private static final int WORKING_FILES = 6;
   private static final int BLOCK_BYTES = 4096;
   private static final int RUN_BYTES_PER_ENTRY = 36;
 
@@ -31,6 +32,9 @@ public final class Space {
   /** Prewritten files that hold nothing. */
   long blankBytes;
 
+  /** What they lack for an image and {@link #workingFiles}. */
+  long lackingBytes;
+
   public Space(Device device, EngineSettings settings, Tally live, LongSupplier stateBytes) {
     this.stateBytes = stateBytes;
     this.device = device;
@@ -41,7 +45,7 @@ public final class Space {
 
   /** Small for a small, idle store; large enough to make changing segments rare in a busy one. */
   public int segmentBytes() {
-    long wanted = Math.max(live.liveBytes() / 64, recentBytes / 2);
+    long wanted = Math.max(Math.max(live.liveBytes() / 64, imageBytes() / 16), recentBytes / 2);
     int usual = Math.clamp(wanted, leastBytes(), settings.maxSegmentBytes());
     return wholeBlocks(Math.max(usual, 2 * largestWriteBytes));
   }
@@ -52,12 +56,31 @@ public final class Space {
         segmentBytes(), (int) Math.min(recentAheadBytes / 2, settings.maxSegmentBytes()));
   }
 
-  /**
-   * The blank files that a disk with no free byte needs: two for runs, and one for the log, whose
-   * spares may take values before the disk is known to be full.
-   */
-  int ballastFiles() {
-    return live.values() == 0 ? 2 : 3;
+  /** The blank files beside those for an image: two each for the log, small runs and cleaning. */
+  int workingFiles() {
+    return live.entries() == 0 ? WORKING_FILES - 2 : WORKING_FILES;
+  }
+
+  /** The most that an image takes in files. */
+  public long imageFileBytes() {
+    return imageBytes() / 4 * 5;
+  }
+
+  /** What is held for runs: an image, and the flushes that come before the next one. */
+  long heldRunBytes() {
+    return imageFileBytes() + Math.min(imageBytes() / 2, settings.maxTailBytes());
+  }
+
+  /** The part of an image and of further runs for which there is no free space. */
+  long unplacedBytes(long furtherBytes) {
+    return imageFileBytes() + furtherBytes - freeBytes;
+  }
+
+  /** Smaller files would make too many runs, and larger ones hold too much of the disk. */
+  boolean suitsReserve(int sizeBytes) {
+    long least = Math.clamp(imageBytes() / 48, leastBytes(), settings.maxSegmentBytes());
+    long most = Math.min(4L * segmentBytes(), segmentBytes() * 5L / 4 + 4 * recentBytes);
+    return isTight() || (sizeBytes >= least / 4 * 3 && sizeBytes <= most);
   }
 
   int minSegmentBytes() {
@@ -75,12 +98,25 @@ public final class Space {
 
   /** What is left is kept for tombstones, states, cleaning and merging. */
   public boolean isFull() {
-    return freeBytes + blankBytes < reserveBytes();
+    return freeBytes + blankBytes < reserveBytes()
+        || (lackingBytes > 0 && !hasRoomFor(lackingBytes));
   }
 
-  /** The last free bytes are left to runs, which are what lets the log's files be used again. */
-  boolean hasRoomForBlank() {
-    return freeBytes >= 2L * leastBytes() + imageBytes();
+  /** Whether the store lives in the files that it owns, since no new one is sure to fit. */
+  public boolean isTight() {
+    return freeBytes < reserveBytes() || isFull();
+  }
+
+  /** The last free bytes are left to the manifest and to the node's other files. */
+  boolean hasRoomFor(long bytes) {
+    return freeBytes >= bytes + leastBytes();
+  }
+
+  /** What the blank files may add up to before any is given back. */
+  long keptBlankBytes(int surplusFactor) {
+    long kept =
+        heldRunBytes() + (workingFiles() - 2L) * segmentBytes() + surplusFactor * maxBlankBytes();
+    return isTight() ? Math.max(kept, reserveBytes() + 3L * segmentBytes()) : kept;
   }
 
   /**
@@ -104,7 +140,7 @@ public final class Space {
   }
 
   public boolean isNearlyFull() {
-    return freeBytes + blankBytes < 2 * reserveBytes();
+    return freeBytes + blankBytes < 2 * reserveBytes() || isTight();
   }
 
   /** What a passing file may take, without making the disk nearly full. */
@@ -144,7 +180,8 @@ public final class Space {
   int takeBlankBytes(int neededBytes) {
     int usual = Math.max(Math.min(segmentBytes(), rampBytes), 2 * largestWriteBytes);
     raiseRamp(rampBytes / 2);
-    return wholeBlocks(Math.max(isFull() ? leastBytes() : usual, neededBytes));
+    int size = isTight() ? (int) Math.max(leastBytes(), Math.min(usual, freeBytes / 4)) : usual;
+    return wholeBlocks(Math.max(size, neededBytes));
   }
 
   boolean isTooSmall(int sizeBytes) {
@@ -156,12 +193,12 @@ public final class Space {
     return sizeBytes > 4L * segmentBytes();
   }
 
-  long maxBlankBytes() {
+  private long maxBlankBytes() {
     return Math.max(2L * segmentBytes() + 2 * recentBytes, live.liveBytes() / 10);
   }
 
-  /** On a full disk a file must take a run, and any run may hold every state. */
-  private int leastBytes() {
+  /** Every state may be saved at once, which should not take many files. */
+  int leastBytes() {
     return Math.clamp(
         4 * stateBytes.getAsLong(), settings.minSegmentBytes(), settings.maxSegmentBytes());
   }
@@ -198,7 +235,7 @@ public final class Space {
   }
 
   private long reserveBytes() {
-    return 6L * segmentBytes() + 2 * imageBytes();
+    return (WORKING_FILES + 2L) * segmentBytes() + 2 * imageBytes();
   }
 
   static int wholeBlocks(int bytes) {

@@ -15,7 +15,10 @@ import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one run: a label, then blocks of one size, each a length and whole changes. */
+/**
+ * Writes one run: a label, then blocks of one size, each a length and whole changes. What doesn't
+ * fit in its file is left in the contents, for a further run.
+ */
 final class RunWriter {
   /** With buffered I/O, this keeps the final sync short. */
   private static final int BLOCKS_PER_SYNC = 16;
@@ -31,6 +34,7 @@ final class RunWriter {
   private final ByteBuffer block;
   private Run run;
   private int blocks;
+  private int fileSectors;
 
   /**
    * @param done gets null after a disk error
@@ -56,7 +60,8 @@ final class RunWriter {
     return run.name();
   }
 
-  void start() {
+  void start(int fileBytes) {
+    fileSectors = fileBytes / Sectors.BYTES;
     device.open(
         run.name(),
         file -> label.write(device, file, pace, () -> nextBlock(file), failure(file)),
@@ -73,7 +78,7 @@ final class RunWriter {
     pace.step(
         step == 1 ? write : Cost.CPU_ONLY,
         () -> {
-          int limit = block.capacity() * step / STEPS_PER_BLOCK;
+          int limit = roomBytes() * step / STEPS_PER_BLOCK;
           contents.fill(block.limit(limit));
           if (step == STEPS_PER_BLOCK || contents.isDone()) {
             writeBlock(file);
@@ -83,9 +88,13 @@ final class RunWriter {
         });
   }
 
+  private int roomBytes() {
+    return Math.min(run.blockSectors(), fileSectors - run.endSector()) * Sectors.PAYLOAD;
+  }
+
   private void writeBlock(DiskFile file) {
     block.putInt(0, block.position() - Integer.BYTES);
-    boolean last = contents.isDone();
+    boolean last = contents.isDone() || run.endSector() + run.blockSectors() >= fileSectors;
     int length = last ? block.position() : block.capacity();
     int sector = run.endSector();
     int end = sector + device.sectorsFor(length);

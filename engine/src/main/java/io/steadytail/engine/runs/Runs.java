@@ -3,6 +3,7 @@ package io.steadytail.engine.runs;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.format.Catalog;
+import io.steadytail.engine.format.Manifest;
 import io.steadytail.engine.format.Manifest.Checkpoint;
 import io.steadytail.engine.format.Manifest.Run;
 import io.steadytail.engine.index.Index;
@@ -12,6 +13,7 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.Space;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +27,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only a restart reads runs, so their number never slows a lookup. A merge reads none either:
  * the index already is their merged form. Flushes go on while a merge is held back.
+ *
+ * <p>Either may write several runs in a row, with one sequence number, so that on a full disk it
+ * can use whatever blank files there are.
  */
 public final class Runs {
   private static final int MAX_RUNS = 256;
   private static final int MAX_EDITS = 65_536;
   private static final double MAX_SIZE_OVER_IMAGE = 1.5;
+
+  /** A larger file could not become a blank one. */
+  private static final int MAX_FILE_BYTES = Manifest.MAX_SEGMENT_BYTES;
 
   /** What a run was made from: edits, and the entries past a sequence number. */
   private record Interval(long afterSequence, Edits edits) {
@@ -49,9 +57,10 @@ public final class Runs {
   private final Space space;
   private Map<Integer, byte[]> flushedStates = Map.of();
 
-  /** The newest run's, unless a merge covers it. */
+  /** The newest run's, unless a merge covers it or it is one of several. */
   private @Nullable Interval newest;
 
+  private int imageRuns = 1;
   private long flushedLogBytes;
   private boolean flushing;
   private boolean replacing;
@@ -81,7 +90,9 @@ public final class Runs {
   public void loaded() {
     var edits = memtable.takeEdits();
     int count = catalog.runs.size();
-    newest = count < 2 ? null : new Interval(catalog.runs.get(count - 2).sequence(), edits);
+    long before = count < 2 ? 0 : catalog.runs.get(count - 2).sequence();
+    boolean standsAlone = count >= 2 && before < catalog.runs.getLast().sequence();
+    newest = standsAlone ? new Interval(before, edits) : null;
     flushedStates = memtable.copyOfStates();
   }
 
@@ -94,8 +105,12 @@ public final class Runs {
   }
 
   public long sizeBytes() {
+    return sizeOf(catalog.runs);
+  }
+
+  private static long sizeOf(List<Run> runs) {
     long bytes = 0;
-    for (Run run : catalog.runs) {
+    for (Run run : runs) {
       bytes += run.sizeBytes();
     }
     return bytes;
@@ -112,7 +127,7 @@ public final class Runs {
   public double mergePressure() {
     double limit =
         MAX_SIZE_OVER_IMAGE * space.imageBytes() + settings.minSegmentBytes() + spareBytes();
-    return Math.max(sizeBytes() / limit, (double) catalog.runs.size() / MAX_RUNS);
+    return Math.max(sizeBytes() / limit, (catalog.runs.size() - imageRuns + 1.0) / MAX_RUNS);
   }
 
   /**
@@ -141,52 +156,93 @@ public final class Runs {
     if (flushing) {
       return;
     }
+    // On a tight disk a run takes a whole blank file, so it replaces the last while that has room.
+    boolean replaces =
+        space.isTight()
+            && newest != null
+            && catalog.runs.getLast().sizeBytes() < space.segmentBytes() / 2;
+    long mostBytes = tailBytes() + (replaces ? catalog.runs.getLast().sizeBytes() : 0);
+    boolean isShort = space.isTight() && !supply.canSpare(mostBytes);
+    if (isShort && merging) {
+      return; // The merge needs the blank files, and will free more.
+    }
+    if (isShort && supply.holdsImage()) {
+      flushImage(done);
+    } else {
+      flushChanges(replaces, done);
+    }
+  }
+
+  private void flushChanges(boolean replacesLast, Runnable done) {
+    var fresh = new Interval(catalog.checkpoint.sequence(), memtable.takeEdits());
+    Interval last = replacesLast ? newest : null;
+    Interval interval = last == null ? fresh : last.then(fresh);
+    long sequence = memtable.sequence();
+    flush(
+        () -> new RunContents(index, interval.edits, interval.afterSequence, sequence),
+        last == null ? List.of() : List.of(catalog.runs.getLast()),
+        0,
+        runs -> newest = runs.size() == 1 ? interval : null,
+        done);
+  }
+
+  /** A flush and a merge in one, which needs room for the image alone. */
+  private void flushImage(Runnable done) {
+    memtable.takeEdits();
+    newest = null;
+    var states = memtable.copyOfStates();
+    long sequence = memtable.sequence();
+    flush(
+        () -> RunContents.image(index, states, sequence),
+        List.copyOf(catalog.runs),
+        space.imageFileBytes(),
+        runs -> imageRuns = runs.size(),
+        done);
+  }
+
+  private void flush(
+      Supplier<RunContents> contents,
+      List<Run> replaced,
+      long expectedBytes,
+      Consumer<List<Run>> listed,
+      Runnable done) {
     flushing = true;
+    replacing = !replaced.isEmpty();
     Checkpoint next = log.checkpoint(memtable.sequence());
     long logBytes = log.loggedBytes();
-    var fresh = new Interval(catalog.checkpoint.sequence(), memtable.takeEdits());
-    // On a full disk a run takes a whole blank file, so it replaces the last while that has room.
-    Interval last =
-        space.isFull()
-                && catalog.runs.size() > 1
-                && catalog.runs.getLast().sizeBytes() < space.segmentBytes() / 2
-            ? newest
-            : null;
-    Interval interval = last == null ? fresh : last.then(fresh);
-    Run replaced = last == null ? null : catalog.runs.getLast();
-    replacing = replaced != null;
     var states = memtable.copyOfStates();
     write(
-        () -> new RunContents(index, interval.edits, interval.afterSequence, next.sequence()),
+        contents,
         device.pressing(),
-        0,
-        run -> {
-          device.counters.flushedBytes += run.sizeBytes();
-          catalog.runs.remove(replaced);
-          catalog.runs.add(run);
+        expectedBytes,
+        runs -> {
+          device.counters.flushedBytes += sizeOf(runs);
+          catalog.runs.removeAll(replaced);
+          catalog.runs.addAll(runs);
           replacing = false;
-          newest = interval;
+          listed.accept(runs);
           catalog.checkpoint = next;
           flushedStates = states;
           flushedLogBytes = logBytes;
           catalog.save(
               () -> {
                 flushing = false;
-                if (replaced != null) {
-                  release(replaced);
-                }
+                replaced.forEach(this::release);
                 done.run();
               });
         });
   }
 
   public void mergeIfDue() {
-    boolean due = hasDamaged() || (catalog.runs.size() > 1 && mergePressure() >= 1);
-    if (merging || replacing || !due || catalog.runs.isEmpty()) {
+    boolean due = hasDamaged() || (catalog.runs.size() > imageRuns && mergePressure() >= 1);
+    // On a tight disk, a flush that is under way may yet take the files that were counted on.
+    boolean fits = !(flushing && space.isTight()) && due && supply.holdsImage();
+    if (merging || replacing || !fits || catalog.runs.isEmpty()) {
       return;
     }
     merging = true;
-    replaceAll(device.paced(Work.COMPACTION), () -> merging = false);
+    replaceAll(
+        space.isFull() ? device.pressing() : device.paced(Work.COMPACTION), () -> merging = false);
   }
 
   /** Makes what recovery could read the whole of the store, so that no later one reads more. */
@@ -205,11 +261,12 @@ public final class Runs {
     write(
         () -> RunContents.image(index, states, sequence),
         pace,
-        (long) (MAX_SIZE_OVER_IMAGE * space.imageBytes()),
-        run -> {
-          device.counters.mergedBytes += run.sizeBytes();
+        space.imageFileBytes(),
+        runs -> {
+          device.counters.mergedBytes += sizeOf(runs);
           catalog.runs.subList(0, replaced.size()).clear();
-          catalog.runs.addFirst(run);
+          catalog.runs.addAll(0, runs);
+          imageRuns = runs.size();
           catalog.save(
               () -> {
                 replaced.forEach(this::release);
@@ -227,26 +284,56 @@ public final class Runs {
   /**
    * Tries until it succeeds. A run shows removals early, so it counts only once they are durable.
    *
-   * @param fileBytes the least size of a blank file that is worth borrowing for it
+   * @param expectedBytes chooses among the blank files
    */
   private void write(
-      Supplier<RunContents> contents, Pace pace, long fileBytes, Consumer<Run> done) {
+      Supplier<RunContents> contents, Pace pace, long expectedBytes, Consumer<List<Run>> done) {
+    supply.countRun(1);
+    var written = new ArrayList<Run>();
+    writeRest(
+        contents.get(),
+        pace,
+        expectedBytes,
+        written,
+        whole -> {
+          supply.countRun(-1);
+          if (whole) {
+            log.whenRemovalsDurable(() -> done.accept(written));
+          } else {
+            written.forEach(this::release);
+            device.after(
+                settings.tickNanos() / 2, () -> write(contents, pace, expectedBytes, done));
+          }
+        });
+  }
+
+  private void writeRest(
+      RunContents contents,
+      Pace pace,
+      long expectedBytes,
+      List<Run> written,
+      Consumer<Boolean> done) {
     int blockSectors = Math.max(4096, settings.sliceBytes() / 2) / Sectors.BYTES;
     var writer =
         new RunWriter(
             device,
             catalog,
             blockSectors,
-            contents.get(),
+            contents,
             pace,
             run -> {
-              if (run == null) {
-                device.after(
-                    settings.tickNanos() / 2, () -> write(contents, pace, fileBytes, done));
+              if (run != null) {
+                written.add(run);
+              }
+              if (run == null || contents.isDone()) {
+                done.accept(run != null);
               } else {
-                log.whenRemovalsDurable(() -> done.accept(run));
+                writeRest(contents, pace, expectedBytes - run.sizeBytes(), written, done);
               }
             });
-    supply.lendIfFull(writer.fileName(), fileBytes, writer::start);
+    supply.lendIfTight(
+        writer.fileName(),
+        Math.max(0, expectedBytes),
+        lentBytes -> writer.start(lentBytes == 0 ? MAX_FILE_BYTES : lentBytes));
   }
 }

@@ -9,6 +9,7 @@ import io.steadytail.engine.Store;
 import io.steadytail.replica.peer.KeyCopy;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,12 +68,14 @@ public final class HeldRecords {
   }
 
   public Store.Put put(Item record, Work work) {
-    return store.put(id, record, work);
+    return closing(record.key(), () -> store.put(id, record, work));
   }
 
   /** Stores the item, and only then the record (C7). */
   public Store.Put put(KeyCopy copy, Work work) {
-    Store.Put put = copy.item() == null ? Store.Put.ACCEPTED : partition.put(copy.item(), work);
+    Item item = copy.item();
+    Store.Put put =
+        item == null ? Store.Put.ACCEPTED : closing(item.key(), () -> partition.put(item, work));
     return put != Store.Put.ACCEPTED || copy.record() == null ? put : put(copy.record(), work);
   }
 
@@ -90,6 +93,11 @@ public final class HeldRecords {
   /** For a known-bad disk, whose items may have fallen behind its records. */
   public void dropAll() {
     store.replication().drop(id);
+  }
+
+  /** An open record may keep its key from being read, so a full disk must let its round end. */
+  private Store.Put closing(byte[] key, Supplier<Store.Put> put) {
+    return isOpen(get(key)) ? store.drawingOnReserve(put) : put.get();
   }
 
   private void read(int from, byte[] key, Work work, Reading reading, Consumer<Item> found) {

@@ -1,5 +1,6 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Store;
@@ -47,9 +48,10 @@ final class WriteBacks {
         new Body.Fetch(List.of(settle.key()), Work.FOREGROUND),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Items fetched) {
-            fetched
-                .items()
-                .forEach(item -> partition.take(item, answer.standing(), Work.FOREGROUND));
+            for (Item item : fetched.items()) {
+              store.drawingOnReserve(
+                  () -> partition.take(item, answer.standing(), Work.FOREGROUND));
+            }
           }
           holdups.commitAndThen(then);
         });

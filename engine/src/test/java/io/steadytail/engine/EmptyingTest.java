@@ -1,0 +1,142 @@
+package io.steadytail.engine;
+
+import static io.steadytail.engine.StoreRig.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Store.Put;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another program takes a disk's last byte, and nine keys in ten are then deleted. */
+class EmptyingTest {
+  private static final int PARTITIONS = 16;
+  private static final int LARGE_BYTES = 4 << 20;
+
+  private final List<Integer> lengths = new ArrayList<>();
+  private StoreRig rig;
+  private Random random;
+
+  @AfterEach
+  void freeMemory() {
+    rig.kill();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void ordinaryValues(int seed) {
+    store(seed, 20_000, _ -> 1000);
+    fillDisk(false);
+    deleteMost();
+    awaitRoomForValues();
+  }
+
+  @Test
+  void valuesSmallerThanTheirKeys() {
+    store(1, 60_000, _ -> 16);
+    fillDisk(true);
+    deleteMost();
+  }
+
+  @Test
+  void aValueThatFitsNoBlankFile() {
+    store(1, 20_000, key -> key % 5000 == 0 ? LARGE_BYTES : 1000);
+    rig.rest(240);
+    fillDisk(false);
+    deleteMost();
+    awaitRoomForValues();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void mixedSizes(int seed) {
+    int usual = 4 << seed;
+    store(seed, 12_000, _ -> random.nextInt(random.nextInt(2000) == 0 ? LARGE_BYTES : usual));
+    fillDisk(seed % 2 == 0);
+    deleteMost();
+  }
+
+  @Test
+  void cleaningOfTinyValuesComesToRest() {
+    store(1, 150_000, _ -> 1);
+    rig.disk.capacity(rig.disk.usedBytes() + (8 << 20));
+    rig.rest(60);
+    long moved = rig.store.stats().movedBytes();
+    rig.rest(30);
+
+    assertThat(moved).isPositive();
+    assertThat(rig.store.stats().movedBytes()).as("moved at rest").isEqualTo(moved);
+  }
+
+  private void store(int seed, int keys, IntUnaryOperator length) {
+    random = new Random(seed);
+    rig = new StoreRig(seed);
+    rig.settings = EngineSettings.defaults(1 << 20, 64 << 20);
+    rig.open();
+    for (int key = 0; key < keys; key++) {
+      lengths.add(length.applyAsInt(key));
+      rig.put(key % PARTITIONS, name(key), value(key, lengths.get(key)));
+      if (key % 100 == 99) {
+        rig.sync();
+        rig.world.runFor(Duration.ofMillis(50));
+      }
+    }
+    rig.rest(5);
+  }
+
+  /** The store first gives back its surplus files, and those are taken too. */
+  private void fillDisk(boolean takesWhatIsFreed) {
+    for (int round = 0; round < 4; round++) {
+      rig.disk.capacity(takesWhatIsFreed ? 0 : rig.disk.usedBytes());
+      rig.rest(2);
+    }
+  }
+
+  private void deleteMost() {
+    var doomed = new ArrayList<Integer>();
+    for (int key = 0; key < lengths.size(); key++) {
+      if (key % 10 != 0) {
+        doomed.add(key);
+      }
+    }
+    Collections.shuffle(doomed, random);
+    for (int key : doomed) {
+      rig.await(() -> rig.store.room(false, true) == Put.ACCEPTED);
+      assertThat(rig.store.put(key % PARTITIONS, rig.item(name(key), null), Work.FOREGROUND))
+          .isEqualTo(Put.ACCEPTED);
+      if (random.nextInt(20) == 0) {
+        rig.store.replication().putState(key % PARTITIONS, value(key, 300));
+        rig.sync();
+        rig.world.runFor(Duration.ofMillis(5));
+        assertThat(rig.store.trouble().stopsLog()).as("the log is stuck").isFalse();
+      }
+      if (random.nextInt(8000) == 0) {
+        rig.sync();
+        rig.powerCycle();
+      }
+    }
+    rig.sync();
+    rig.powerCycle();
+    assertThat(rig.store.integrity().hasLostKeys()).isFalse();
+    for (int key = 0; key < lengths.size(); key++) {
+      assertThat(rig.read(key % PARTITIONS, name(key)))
+          .isEqualTo(key % 10 == 0 ? value(key, lengths.get(key)) : null);
+    }
+  }
+
+  private void awaitRoomForValues() {
+    rig.await(() -> rig.store.room(true, false) == Put.ACCEPTED);
+  }
+
+  private static String name(int key) {
+    return "rider:%032d".formatted(key);
+  }
+}

@@ -1,0 +1,59 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.engine.Trouble;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
+import java.util.List;
+
+/** What was under way as the disks filled must not keep a key from being read or deleted. */
+class FullDiskScenariosTest extends RoundScene {
+  @Scenario
+  void aReadWritesBackToAFullDisk() {
+    put(KEY);
+    stopRepair();
+    String newer = putOnlyOn(a, KEY);
+    fillEveryDisk();
+
+    assertThat(saved(tryRead(a, b, KEY)).value()).isEqualTo(newer);
+  }
+
+  @Scenario
+  void aRoundThatPinnedAKeyIsClosedOnFullDisks() {
+    saved(client.put(KEY, 20, new Expiry.After(8000), PATIENT, NOTHING));
+    Gate lost = stop(PROPOSAL);
+    Write append = startAppend(a);
+    lost.awaitCatch();
+    append.client().crash();
+    fillEveryDisk();
+    lost.lift();
+    pass(10_000);
+
+    assertThat(saved(tryRead(b, c, KEY)).value()).isNull();
+    delete(KEY);
+  }
+
+  @Scenario
+  void aReadOfALargeValueThatOneFullDiskAloneHoldsIsAnswered() throws Exception {
+    put(KEY);
+    stopRepair();
+    Gate lost = stop(Request.Write.class).to(b, c);
+    finish(client.put(KEY, 200_000, Expiry.NEVER, Duration.ofMillis(300), NOTHING));
+    lost.lift();
+    assertThat(entryOn(a, KEY).valueBytes()).isGreaterThanOrEqualTo(200_000);
+    fillEveryDisk();
+
+    KnownBug.expectFailure("the deadline passed", () -> saved(tryRead(a, b, KEY)));
+  }
+
+  private void fillEveryDisk() {
+    List<SimNode> nodes = List.of(a, b, c);
+    nodes.forEach(node -> dataOf(node).capacity(0));
+    await(() -> nodes.stream().allMatch(node -> node.storeOf(0).trouble() == Trouble.DISK_FULL));
+    pass(2000);
+  }
+}
