@@ -79,6 +79,21 @@ class RandomFaultsTest {
   }
 
   @Test
+  void crashesOnADiskWithNoFreeByteLoseNothing() {
+    eachRound(
+        work -> {
+          work.run(work.random.nextInt(300));
+          work.rig.rest(2);
+          work.rig.disk.capacity(0);
+          work.rig.rest(2);
+          work.run(work.random.nextInt(600));
+          crashAndCheck(work);
+          work.rig.disk.heal();
+          work.rig.rest(2);
+        });
+  }
+
+  @Test
   void damageIsNeverSilentAndNeverGivesAWrongValue() {
     eachRound(
         work -> {
