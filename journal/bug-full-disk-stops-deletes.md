@@ -11,7 +11,7 @@ Independent testers (models) of the disks and of the core found six cases on rea
 | Overwritten keys could not be read | The write-back was a value, and was refused |
 | Keys with a pin could not be read or deleted | So were the steps that end the round |
 
-Reading also suggested that tiny values are cleaned for ever on a nearly full disk, since each cold write ends in padding that looked like garbage.
+A lead from reading also proved true: tiny values were cleaned for ever on a nearly full disk, since each cold write ends in padding that looked like garbage.
 
 ## The fix
 

@@ -24,6 +24,7 @@ class EmptyingTest {
   private final List<Integer> lengths = new ArrayList<>();
   private StoreRig rig;
   private Random random;
+  private String names = "rider:%032d";
 
   @AfterEach
   void freeMemory() {
@@ -66,8 +67,9 @@ class EmptyingTest {
 
   @Test
   void cleaningOfTinyValuesComesToRest() {
+    names = "%d";
     store(1, 150_000, _ -> 1);
-    rig.disk.capacity(rig.disk.usedBytes() + (8 << 20));
+    fillDisk(true);
     rig.rest(60);
     long moved = rig.store.stats().movedBytes();
     rig.rest(30);
@@ -136,7 +138,7 @@ class EmptyingTest {
     rig.await(() -> rig.store.room(true, false) == Put.ACCEPTED);
   }
 
-  private static String name(int key) {
-    return "rider:%032d".formatted(key);
+  private String name(int key) {
+    return names.formatted(key);
   }
 }
