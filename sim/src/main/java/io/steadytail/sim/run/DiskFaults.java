@@ -228,6 +228,10 @@ final class DiskFaults {
       chaos.note("rollback", node + describe(node, folders) + " to " + backup.taken);
       node.crash();
       folders.forEach(disk -> disk.rollBack(backup.folders.get(node.disks().indexOf(disk))));
+      if (taken.size() % 2 == 0 && folders.contains(node.disks().getLast())) {
+        node.noteCopiedFiles();
+        chaos.cluster.coverage().count("rollback: by copying files");
+      }
       chaos.undoLater(node::start);
     }
   }
