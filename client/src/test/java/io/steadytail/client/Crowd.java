@@ -1,0 +1,83 @@
+package io.steadytail.client;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Many coordinators, on replicas that serve 4,000 requests a second each and never say "busy". */
+final class Crowd {
+  /** A write is eight requests. */
+  static final int WRITES_A_SECOND = 1_500;
+
+  /** A read is two. */
+  static final int READS_A_SECOND = 6_000;
+
+  final Rig rig = new Rig(CoordinatorSettings.defaults());
+  int served;
+  int uncertain;
+  int timedOut;
+
+  private final List<Coordinator> clients;
+  private int keys;
+
+  Crowd(int size) {
+    rig.voters().forEach(node -> node.nanosPerRequest = 250_000);
+    clients = IntStream.range(0, size).mapToObj(this::newClient).toList();
+    rig.world.runFor(Duration.ofMillis(10));
+  }
+
+  /** Puts a new key through the next client, and tells whether it was saved. */
+  void put(Consumer<Boolean> then) {
+    next().put(key(), new byte[1], Expiry.NEVER, rig.deadline(), counted(then));
+  }
+
+  void read() {
+    next().read(key(), true, rig.deadline(), counted(_ -> {}));
+  }
+
+  /** Starts calls at a steady rate, whatever becomes of them. The counts start again with it. */
+  void offer(int perSecond, int seconds, Runnable call) {
+    served = 0;
+    uncertain = 0;
+    timedOut = 0;
+    for (int i = 0; i < perSecond * seconds; i++) {
+      call.run();
+      rig.world.runFor(Duration.ofSeconds(1).dividedBy(perSecond));
+    }
+  }
+
+  private Coordinator newClient(int number) {
+    SimLoop loop = rig.world.newLoop();
+    var links = rig.network.attach(loop, "client-" + number);
+    return new Coordinator(loop, links, rig.maps, CoordinatorSettings.defaults());
+  }
+
+  private Coordinator next() {
+    return clients.get(++keys % clients.size());
+  }
+
+  private byte[] key() {
+    return Rig.bytes("key" + keys);
+  }
+
+  private <T> Outcome<T> counted(Consumer<Boolean> then) {
+    return new Outcome<>() {
+      @Override
+      public void succeeded(T result) {
+        served++;
+        then.accept(true);
+      }
+
+      @Override
+      public void failed(Failure failure, String reason) {
+        uncertain += failure == Failure.UNCERTAIN ? 1 : 0;
+        timedOut += reason.startsWith("the deadline passed") ? 1 : 0;
+        then.accept(false);
+      }
+    };
+  }
+}

@@ -1,0 +1,23 @@
+# Requests are refused while background work still runs
+
+**Open.** No cure has been built.
+
+**Found by** reading the promises against [the controls](controls.md), by the benchmark of [a rebuild](replacing-a-node.md), and by an independent tester (a model) who flooded a node with background reads.
+
+**How it showed.** A rebuild with uniform keys failed 3,199 reads. A flood of background reads slowed `SET` to 370 ms, and the node kept shedding after it had ended.
+
+**Causes.** In each, background work shares a limit with clients' requests, and has an equal claim to it.
+
+| Where | Cause | In the test | The cure to try |
+|---|---|---|---|
+| A replica's waiting requests | `Votes.readInTurn` counts a background read in `Holdups` while the scheduler holds it back. At 32,768, writes are declined too | A write is declined as busy | Give background reads a small bound of their own |
+| The same | From 512, the shard reports a full queue. That holds background work at its floor, so the queue drains slowly. A read stays in it past its deadline | 600 reads whose callers left 2 s ago make a write report a full queue | The same, and drop those that are overdue |
+| A client's operations in progress | `Context.enter` counts background and other calls alike | Background reads fill the limit, and a read is refused | Admit background calls only up to half of it |
+| A disk short of reads | Floors keep a quarter of the room that the model finds, and never fall to nothing | At 95% of 3,000 reads a second, none is refused. With a peer to serve, 644 are in 20 s, while 4,016 values are copied. At 90% it is 97, and at 80% none | Suspend repair's reads while clients' are refused. That delays a third copy, so it needs a bound in time |
+
+**Tests,** all expected to fail, in the table's order: `BackgroundFloodTest.noWriteIsRefusedForBackgroundReadsThatWait` and `backgroundReadsThatNobodyAwaitsAnyMoreShedNothing`,
+`KnownOverloadsTest.aClientsBackgroundWorkLeavesRoomForItsOtherCalls`, and `KnownPacingBugsTest.aRebuildTakesNoReadThatClientsNeedFromASmallDisk`.
+
+**Not shown.** The tests check counters, so the 370 ms itself was not reproduced. The failed rebuild also had its cores 97% busy, so the disk may not have been its only cause.
+Two more breaches are known from reading, and have no test. A queue that fills without warning stops hedges only as it first refuses (`Ladder.jumpToHedges`). And one client refuses for its own backlog
+while nodes still take hedges, since they go by most clients' reports (`Admission.clientWaited`).

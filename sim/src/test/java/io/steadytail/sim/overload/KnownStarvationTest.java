@@ -1,0 +1,158 @@
+package io.steadytail.sim.overload;
+
+import static io.steadytail.sim.overload.StarvedCluster.NOTHING;
+import static io.steadytail.sim.overload.StarvedCluster.failures;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimCluster;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Open bugs of overload, on whole nodes. Each test first shows that the same cluster keeps the
+ * promise without the bug's trigger.
+ */
+class KnownStarvationTest {
+
+  /** See journal/bug-moves-starve-conditional-writes.md. */
+  @Test
+  void growingFailsNoRequest() throws Exception {
+    assertThat(failures(busyWhileJoining(0))).isZero();
+
+    long failed = failures(busyWhileJoining(4));
+    KnownBug.expectFailure(
+        "failed requests", () -> assertThat(failed).as("failed requests").isZero());
+  }
+
+  /** See journal/bug-crowd-swamps-replicas.md, also for the next. */
+  @Test
+  void tooManyConditionalWritesAreRefusedAndReadsGoOn() throws Exception {
+    StarvedCluster calm = new StarvedCluster(1);
+    assertThat(failures(readsBeside(calm, client -> calm.put(client, NOTHING)))).isZero();
+
+    StarvedCluster starved = new StarvedCluster(1);
+    long failed = failures(readsBeside(starved, client -> starved.increment(client, NOTHING)));
+    KnownBug.expectFailure("failed reads", () -> assertThat(failed).as("failed reads").isZero());
+  }
+
+  @Test
+  void aCrowdsWritesAreSavedOrRefused() throws Exception {
+    assertThat(failures(putsOfACrowd(600))).isZero();
+
+    long uncertain =
+        putsOfACrowd(2_500).stream().filter(put -> put.result() == Result.UNCERTAIN).count();
+    KnownBug.expectFailure(
+        "uncertain writes", () -> assertThat(uncertain).as("uncertain writes").isZero());
+  }
+
+  /** See journal/bug-slow-clients-hold-recovery-back.md. */
+  @Test
+  void droppedWritesGetTheirThirdCopyThoughClientsAreFarAway() throws Exception {
+    assertThat(lackingAfterABurst(1)).isZero();
+
+    long lacking = lackingAfterABurst(60);
+    KnownBug.expectFailure(
+        "writes on two disks", () -> assertThat(lacking).as("writes on two disks").isZero());
+  }
+
+  /** Forty-eight callers each read, put or increment as soon as their last call has ended. */
+  private static List<Operation> busyWhileJoining(int nodes) {
+    StarvedCluster starved = new StarvedCluster(16);
+    SimClient client = starved.newClient();
+    starved.shareOneCore(300);
+    List<Operation> calls = new ArrayList<>();
+    for (int i = 0; i < 48; i++) {
+      keepCalling(starved, client, calls);
+    }
+    starved.pass(2);
+    for (int i = 0; i < nodes; i++) {
+      starved.cluster.addNode();
+    }
+    starved.pass(16);
+    return calls;
+  }
+
+  private static void keepCalling(StarvedCluster starved, SimClient client, List<Operation> calls) {
+    Runnable again = () -> keepCalling(starved, client, calls);
+    calls.add(
+        switch (calls.size() % 3) {
+          case 0 -> starved.get(client, again);
+          case 1 -> starved.put(client, again);
+          default -> starved.increment(client, again);
+        });
+  }
+
+  private static List<Operation> readsBeside(StarvedCluster starved, Consumer<SimClient> write) {
+    SimClient reader = starved.newClient();
+    SimClient writer = starved.newClient();
+    starved.shareOneCore(200);
+    List<Operation> reads = new ArrayList<>();
+    starved.offer(
+        100,
+        6,
+        () -> {
+          reads.add(starved.get(reader, NOTHING));
+          for (int i = 0; i < 6; i++) {
+            write.accept(writer);
+          }
+        });
+    return reads;
+  }
+
+  /** The core can save about 1,200 puts a second. */
+  private static List<Operation> putsOfACrowd(int perSecond) {
+    StarvedCluster starved = new StarvedCluster(1);
+    List<SimClient> crowd = Stream.generate(starved::newClient).limit(12).toList();
+    starved.shareOneCore(100);
+    List<Operation> puts = new ArrayList<>();
+    starved.offer(
+        perSecond, 3, () -> puts.add(starved.put(crowd.get(puts.size() % crowd.size()), NOTHING)));
+    return puts;
+  }
+
+  /**
+   * One node misses a burst. Then all are idle for four seconds, but for their clients' reports.
+   */
+  private static long lackingAfterABurst(int clientsTailMillis) {
+    StarvedCluster idle = new StarvedCluster(1);
+    SimCluster cluster = idle.cluster;
+    SimClient client = idle.newClient();
+    SimNode behind = cluster.members().getLast();
+    var reporter = cluster.network().attach(cluster.world().newLoop(), "reporter");
+    List<Link> links =
+        cluster.map().members().values().stream()
+            .map(
+                member ->
+                    reporter.connect(new Endpoint(member.host(), member.port(), 0), (_, _) -> {}))
+            .toList();
+    cluster.world().await(() -> links.stream().allMatch(Link::isUp));
+
+    cluster
+        .network()
+        .addFilter(
+            (_, to, message, _) ->
+                !(message instanceof Request.Write && to.host().equals(behind.name())));
+    List<Operation> puts = new ArrayList<>();
+    idle.offer(1_000, 2, () -> puts.add(idle.put(client, 8 << 10, NOTHING)));
+
+    Message report = new Request.Latency(clientsTailMillis * 1000);
+    idle.offer(50, 4, () -> links.forEach(link -> link.send(report)));
+    assertThat(failures(puts)).isZero();
+    return puts.stream()
+        .filter(put -> behind.storeOf(0).get(0, put.key().getBytes(UTF_8)) == null)
+        .count();
+  }
+}
