@@ -16,8 +16,10 @@ import java.util.stream.Stream;
 public final class TestCluster implements AutoCloseable {
   public static final String HOST = "127.0.0.1";
 
-  private static final int FIRST_PORT = Integer.getInteger("test.port", 10_000);
-  private static final int PORT_BLOCKS = 28;
+  /** Above the ports that the released clusters' maps fix. */
+  private static final int FIRST_PORT = Integer.getInteger("test.port", 10_300);
+
+  private static final int PORT_BLOCKS = 70;
 
   /** No block is dealt twice, since a stopped cluster's ports look free. */
   private static final AtomicInteger NEXT_BLOCK = new AtomicInteger();
