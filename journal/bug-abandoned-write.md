@@ -13,8 +13,8 @@ The command lay in the socket with the client's FIN behind it, and ran as if it 
 Once a write's version is [reserved](bug-failed-write-outranks-later.md), and before its value is sent, it asks whether its caller still waits. A caller that leaves after that finds the reservation,
 so no pause can come between. For a Redis connection `Presence` asks the kernel, from whichever loop coordinates the key. Conditional writes ask too.
 
-A client that half-closes sends the same FIN as one that gives up, and RESP has no byte that could be sent to tell them apart. So a FIN is trusted for 200 ms if it came within 5 ms of the last data,
-and for good once a reply that followed it has drawn no reset.
+A client that half-closes sends the same FIN as one that gives up, and RESP has no byte that could be sent to tell them apart. So a FIN that came within 5 ms of the last command is trusted
+while neither the loop (`Pulse`) nor the replicas are late. Any FIN is trusted once a reply that followed it has drawn no reset.
 
 ## What can't be cured
 
@@ -25,12 +25,14 @@ A client that closes directly after its last byte looks like a half-close until 
 
 - Asking when the command starts leaves a gap for a pause. A break in `sim/teeth/reservations.txt` shows it.
 - Noting the FIN only when the input ends missed the first reply of a new connection, and refused a half-closed client's later writes. The kernel is now also asked before a reply while other commands wait.
+- The first form trusted a prompt FIN for 200 ms, by the kernel's times alone. An independent tester (a model) of the fix broke it three ways. A TLS close is itself data, so a client that gave up looked prompt,
+  and deleted keys came back after a pause. A half-closed `FLUSHDB` or large `MSET` was cut short after 200 ms. And on a hot key, a gone client's put took the puts that shared it down with it. Those now start over.
 
 ## Tests
 
-`GoneClientTest`, on real sockets. `aPutWhoseCallerHasGoneDoesNotUndoALaterDelete` and the scenario after it. In random seeds, a paused client's callers now go away.
+`GoneClientTest`, on real sockets, and `SharedPutsTest.callersWhoStillWaitAreNotRefusedWithAnOwnerWhoHasGone`. `aPutWhoseCallerHasGoneDoesNotUndoALaterDelete` and the scenario after it. In random seeds, a paused client's callers now go away.
 
 ## Cost
 
-One system call for each Redis write, and one for each flush of a pipeline. A client that half-closes is refused if the node is more than 200 ms late with its first reply,
-or if it half-closes some time after its last command and that has yet to start.
+One system call for each Redis write, and one for each flush of a pipeline. A timer wakes each Redis loop 40 times a second. A client that half-closes is refused if the node is late: by 75 ms, or by the 10 ms or so after which its FIN is sent again.
+It is also refused if it half-closes some time after its last command and that has yet to start.

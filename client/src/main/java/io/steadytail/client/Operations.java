@@ -37,6 +37,9 @@ public interface Operations {
 
   /** Hears how an operation ended. It succeeds or fails once, maybe within the call. */
   interface Outcome<T extends @Nullable Object> {
+    /** The reason for failing a write that is not {@link #isAwaited awaited}. */
+    String GONE = "its client had closed the connection";
+
     void succeeded(T result);
 
     void failed(Failure failure, String reason);

@@ -53,6 +53,40 @@ final class SharedPuts {
     }
   }
 
+  /** Passes everything on to a caller. */
+  private static class Relay implements Outcome<Boolean> {
+    private final Outcome<Boolean> caller;
+
+    Relay(Outcome<Boolean> caller) {
+      this.caller = caller;
+    }
+
+    @Override
+    public void succeeded(Boolean existed) {
+      caller.succeeded(existed);
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {
+      caller.failed(failure, reason);
+    }
+
+    @Override
+    public void waited(String account) {
+      caller.waited(account);
+    }
+
+    @Override
+    public boolean holdsUpReads() {
+      return caller.holdsUpReads();
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return caller.isAwaited();
+    }
+  }
+
   /** The puts of one key that are under way. */
   private final class Flight {
     private final OwnKey key;
@@ -64,7 +98,6 @@ final class SharedPuts {
       this.key = key;
     }
 
-    /** Keeps only the value of the caller who will own the shared put. */
     void await(Put put, Outcome<Boolean> outcome) {
       if (last != null) {
         onShared.run();
@@ -73,7 +106,7 @@ final class SharedPuts {
         last = put;
       }
       waiting++;
-      next.add(new Caller<>(put.deadlineNanos(), outcome));
+      next.add(new Caller<>(put.deadlineNanos(), again(put, outcome)));
     }
 
     void start(Put put, Outcome<Boolean> outcome) {
@@ -83,34 +116,33 @@ final class SharedPuts {
           put.value(),
           put.expiry(),
           put.deadlineNanos(),
-          new Outcome<>() {
+          new Relay(outcome) {
             @Override
             public void succeeded(Boolean existed) {
               onPutEnded(number);
-              outcome.succeeded(existed);
+              super.succeeded(existed);
             }
 
             @Override
             public void failed(Failure failure, String reason) {
               onPutEnded(number);
-              outcome.failed(failure, reason);
-            }
-
-            @Override
-            public void waited(String account) {
-              outcome.waited(account);
-            }
-
-            @Override
-            public boolean holdsUpReads() {
-              return outcome.holdsUpReads();
-            }
-
-            @Override
-            public boolean isAwaited() {
-              return outcome.isAwaited();
+              super.failed(failure, reason);
             }
           });
+    }
+
+    /** Starts over if the shared put is refused only because its owner has gone. */
+    private Outcome<Boolean> again(Put put, Outcome<Boolean> outcome) {
+      return new Relay(outcome) {
+        @Override
+        public void failed(Failure failure, String reason) {
+          if (failure == Failure.REFUSED && reason.equals(Outcome.GONE) && isAwaited()) {
+            put(key.bytes(), put.value(), put.expiry(), put.deadlineNanos(), outcome);
+          } else {
+            super.failed(failure, reason);
+          }
+        }
+      };
     }
 
     private void onPutEnded(long number) {

@@ -70,7 +70,7 @@ final class Sharers<T extends @Nullable Object> implements Outcome<T> {
     return callers.stream().anyMatch(caller -> caller.outcome().holdsUpReads());
   }
 
-  /** Only the owner's value is sent, so the others are refused along with one that has gone. */
+  /** Only the owner's value is sent, so nobody else can stand for it. */
   @Override
   public boolean isAwaited() {
     return callers.getLast().outcome().isAwaited();

@@ -9,8 +9,10 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ class SharedPutsTest {
   private final Map<String, Outcome<Boolean>> sent = new LinkedHashMap<>();
   private final Map<String, Expiry> expiries = new TreeMap<>();
   private final Map<String, String> heard = new TreeMap<>();
+  private final Set<String> gone = new HashSet<>();
   private final SharedPuts puts =
       new SharedPuts(
           world.newLoop(),
@@ -93,6 +96,19 @@ class SharedPutsTest {
     assertThat(sent).containsKey("b");
   }
 
+  @Test
+  void callersWhoStillWaitAreNotRefusedWithAnOwnerWhoHasGone() {
+    put("stays", 100);
+    put("goes", 100);
+    succeed("early0");
+    gone.add("goes");
+    sent.get("goes").failed(Failure.REFUSED, Outcome.GONE);
+    world.runFor(Duration.ZERO);
+    succeed("stays");
+
+    assertThat(heard).containsEntry("goes", "REFUSED").containsEntry("stays", "saved");
+  }
+
   private void succeed(String value) {
     sent.get(value).succeeded(true);
     world.runFor(Duration.ZERO);
@@ -113,6 +129,11 @@ class SharedPutsTest {
           @Override
           public void failed(Failure failure, String reason) {
             heard.put(value, failure.name());
+          }
+
+          @Override
+          public boolean isAwaited() {
+            return !gone.contains(value);
           }
         });
   }

@@ -12,6 +12,7 @@ import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.Presence;
+import io.steadytail.transport.Pulse;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -73,14 +74,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private @Nullable String refusal;
 
   Connection(
-      Channel channel, Loop loop, Operations operations, Session session, Admission admission) {
+      Channel channel,
+      Loop loop,
+      Operations operations,
+      Session session,
+      Admission admission,
+      Pulse pulse) {
     this.channel = channel;
     this.loop = loop;
     this.session = session;
     this.ticket = admission.open(this);
     this.stalls = new StallWatch(loop, this::onStall);
     this.linger = new Linger(channel, loop);
-    this.presence = new Presence(channel);
+    this.presence = new Presence(channel, pulse);
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
         new Pipeline(
@@ -88,7 +94,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             operations,
             ticket,
             session::speaksResp3,
-            presence::isThere,
+            presence::awaits,
             this::wake,
             slow -> session.logSlow(slow, client));
     this.intake = new Intake(session, pipeline, ticket);
@@ -161,6 +167,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       stalls.moved(bytes.readableBytes());
       intake.add(bytes);
       pipeline.onInput();
+      presence.onInput();
       reads++;
       if (refusal != null) {
         refuseInput(refusal);

@@ -15,6 +15,7 @@ import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.NettyLoop;
+import io.steadytail.transport.Pulse;
 import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -32,6 +33,7 @@ public final class RedisFront {
   private final Operations operations;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Admission admission;
+  private final Pulse pulse;
   private final Function<Deal, Host> hosts;
   private final Host nodePort;
   private long lastId;
@@ -55,6 +57,7 @@ public final class RedisFront {
     this.loop = loop;
     this.operations = operations;
     admission = new Admission(loop);
+    pulse = new Pulse(loop);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
     var walks = new WalkPace(loop);
@@ -93,7 +96,7 @@ public final class RedisFront {
     var session =
         new Session(
             host, ++lastId, (InetSocketAddress) channel.localAddress(), Visitor.of(channel));
-    var connection = new Connection(channel, loop, operations, session, admission);
+    var connection = new Connection(channel, loop, operations, session, admission, pulse);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     channel.pipeline().addLast(connection);

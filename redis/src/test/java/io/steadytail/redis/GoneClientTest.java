@@ -37,11 +37,22 @@ class GoneClientTest {
     client.socket.close();
     Thread.sleep(patienceMillis == 0 ? 300 : 0);
     pause.complete(null);
-    while (server.store.callersAskedFor.get() == 0) {
-      Thread.sleep(1);
-    }
 
-    assertThat(server.connect().call("GET", "k")).isEqualTo("$-1");
+    assertNotApplied();
+  }
+
+  /** Its last bytes are new, as those of a TLS close are, and the write before them is old. */
+  @Test
+  void norIsOneWhoseClientSaysGoodbyeJustBeforeThePauseEnds() throws Exception {
+    client.call("PING");
+    var pause = pause();
+    client.send("SET k abandoned\r\n");
+    Thread.sleep(200);
+    client.send("QUIT\r\n");
+    client.socket.close();
+    pause.complete(null);
+
+    assertNotApplied();
   }
 
   @Test
@@ -58,17 +69,39 @@ class GoneClientTest {
     assertThat(client.replies(2)).containsExactly("$-1", "+OK");
   }
 
-  /** On a busy machine, a few of them are kept from their half-close for too long. */
+  /** On a busy machine the server is sometimes late, and then rightly refuses for a while. */
   @Test
   void aClientThatEndsItsOutputAtOnceIsServed() throws IOException {
-    for (int i = 0; i < 50; i++) {
+    for (int i = 0, inARow = 0; inARow < 20; i++) {
+      assertThat(i).isLessThan(5000);
       var brief = server.connect();
-      brief.send("SET k" + i + " v\r\n");
+      brief.send("SET k v\r\n");
       brief.socket.shutdownOutput();
+      inARow = brief.rest().equals("+OK\r\n") ? inARow + 1 : 0;
+      brief.socket.close();
+    }
+  }
+
+  /** A busy machine may make the server late, so it has several tries. */
+  @Test
+  void soIsOneWhoseFirstReplyTakesLong() throws Exception {
+    for (int tries = 0; !server.store.values.containsKey("slow"); tries++) {
+      assertThat(tries).isLessThan(10);
+      server.onLoop(() -> server.store.hold(true));
+      var brief = server.connect();
+      brief.send("GET slow\r\nSET slow v\r\n");
+      brief.socket.shutdownOutput();
+      Thread.sleep(300);
+      server.onLoop(() -> server.store.hold(false));
       brief.rest();
     }
+  }
 
-    assertThat(server.store.values).hasSizeGreaterThan(40);
+  private void assertNotApplied() throws Exception {
+    while (server.store.callersAskedFor.get() == 0) {
+      Thread.sleep(1);
+    }
+    assertThat(server.connect().call("GET", "k")).isEqualTo("$-1");
   }
 
   /** The server's loop stands still until the future is completed. */

@@ -4,38 +4,53 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.handler.ssl.SslHandler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whether the client of a connection still waits for its replies. It asks the kernel, since after a
- * pause the process reads a command before it reads the close that followed. Any thread may call.
+ * pause the process reads a command before it reads the close that followed.
  *
  * <p>A client that has given up and one that has only ended its output both send a FIN. The second
- * sends it right behind its last command, and takes a reply without resetting the connection.
+ * sends it right behind its last command, and takes a reply without resetting the connection. Until
+ * it has taken one, it is trusted only while neither this loop nor the replicas are late.
  */
 public final class Presence {
   private static final int ESTABLISHED = 1;
   private static final int CLOSE_WAIT = 8;
+  private static final long MILLI = 1_000_000;
 
   /** A FIN that comes later than this after the last command is a client's timeout. */
   private static final long PROMPT_MILLIS = 5;
 
-  /** So long after a prompt FIN, its client is trusted with no proof. */
-  private static final long FRESH_MILLIS = 200;
+  private static final long TIMELY_NANOS = 200 * MILLI;
 
-  private static final long RESET_SLACK_MICROS = 10_000;
+  /** For so long after a stall, a command that was read then may still be running. */
+  private static final long UNDATED_NANOS = 2000 * MILLI;
+
+  private static final long RESET_SLACK_NANOS = 10 * MILLI;
 
   private final Channel channel;
+  private final Pulse pulse;
+  private final boolean secure;
+
+  // Times are those of System.nanoTime(), which every thread can read.
+  private volatile long inputNanos = System.nanoTime();
+  private volatile long stalledNanos = inputNanos - 2 * UNDATED_NANOS;
   private volatile boolean ended;
+  private long endedNanos;
   private boolean prompt;
   private boolean replied;
   private long repliedNanos;
 
-  public Presence(Channel channel) {
+  public Presence(Channel channel, Pulse pulse) {
     this.channel = channel;
+    this.pulse = pulse;
+    secure = channel.pipeline().get(SslHandler.class) != null;
   }
 
-  public synchronized boolean isThere() {
+  /** For an operation that began at that time. Any thread may ask. */
+  public synchronized boolean awaits(long beganNanos) {
     if (!(channel instanceof EpollSocketChannel socket)) {
       return channel.isActive();
     }
@@ -43,14 +58,25 @@ public final class Presence {
     if (info == null || info.state() != CLOSE_WAIT) {
       return info != null && info.state() == ESTABLISHED;
     }
+    long now = System.nanoTime();
     if (!ended) {
       ended = true;
       // The FIN is the last acknowledgement that came.
-      prompt = info.lastDataRecv() - info.lastAckRecv() <= PROMPT_MILLIS;
+      endedNanos = now - info.lastAckRecv() * MILLI;
+      prompt =
+          info.lastDataRecv() - info.lastAckRecv() <= PROMPT_MILLIS
+              && info.lastDataRecv() * MILLI <= TIMELY_NANOS;
     }
-    long resetMicros = 2 * info.rtt() + RESET_SLACK_MICROS;
-    return (prompt && info.lastDataRecv() <= FRESH_MILLIS)
-        || (replied && (System.nanoTime() - repliedNanos) / 1000 > resetMicros);
+    return (hasEndedAtOnce() && now - beganNanos <= TIMELY_NANOS)
+        || (replied && now - repliedNanos > 2000 * info.rtt() + RESET_SLACK_NANOS);
+  }
+
+  /** Commands have been read. */
+  public void onInput() {
+    inputNanos = System.nanoTime();
+    if (pulse.isAfterAStall()) {
+      stalledNanos = inputNanos;
+    }
   }
 
   /**
@@ -58,7 +84,7 @@ public final class Presence {
    * reply that follows the FIN proves anything, and its acknowledgement hides when the FIN came.
    */
   public void look() {
-    isThere();
+    awaits(System.nanoTime());
   }
 
   /** The kernel has taken a reply. */
@@ -66,6 +92,13 @@ public final class Presence {
     if (ended) {
       noteReply();
     }
+  }
+
+  /** The kernel dates only the last bytes, and under TLS those are the close itself. */
+  private boolean hasEndedAtOnce() {
+    return prompt
+        && inputNanos - stalledNanos > UNDATED_NANOS
+        && (!secure || endedNanos - inputNanos <= 2 * PROMPT_MILLIS * MILLI);
   }
 
   private synchronized void noteReply() {

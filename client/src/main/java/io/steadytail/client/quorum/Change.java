@@ -197,7 +197,7 @@ public final class Change {
 
     @Override
     public void failed(Failure failure, String reason) {
-      if (failure == Failure.REFUSED && reason.equals(Operation.GONE)) {
+      if (failure == Failure.REFUSED && reason.equals(Outcome.GONE)) {
         batch.onVoided();
       } else {
         batch.failed(failure, reason);

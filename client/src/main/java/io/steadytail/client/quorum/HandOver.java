@@ -129,7 +129,7 @@ final class HandOver extends Operation<Seen> {
     } else if (leftNanos(now) <= 0 || isTooLateToBegin(now)) {
       fail(Failure.REFUSED, hasQueued ? CROWDED : "the deadline passed before its round began");
     } else if (!isAwaited()) {
-      fail(Failure.REFUSED, GONE);
+      fail(Failure.REFUSED, Outcome.GONE);
     } else {
       confirmed = asked;
       listener.onConfirming(asked.value());

@@ -26,8 +26,6 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   static final long SLOW_NANOS = 5 * MILLI;
 
-  static final String GONE = "its client had closed the connection";
-
   /** A node that has just started or woken hears the other clocks within this. */
   private static final long CLOCKS_PATIENCE_NANOS = 300 * MILLI;
 

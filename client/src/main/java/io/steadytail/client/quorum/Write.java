@@ -245,7 +245,7 @@ public final class Write extends Operation<Boolean> {
   /** Fails it if not. */
   private boolean mayGoOn(long now) {
     if (!isAwaited()) {
-      fail(Failure.REFUSED, GONE);
+      fail(Failure.REFUSED, Outcome.GONE);
     } else if (!sent && leftNanos(now) < marginNanos) {
       fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline");
     }

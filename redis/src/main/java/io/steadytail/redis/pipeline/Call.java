@@ -3,8 +3,8 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its arrival until its reply is written. */
@@ -43,8 +43,8 @@ public abstract sealed class Call
   /** Its connection has lately sent reads behind unanswered writes. */
   boolean aheadOfReads;
 
-  /** Set as it starts. The loop that coordinates its key asks it. */
-  BooleanSupplier clientWaits = () -> true;
+  /** Set as it starts. The loop that coordinates its key asks it, with an operation's start. */
+  LongPredicate clientWaits = _ -> true;
 
   /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
@@ -157,6 +157,8 @@ public abstract sealed class Call
 
   /** Hears how one of this call's operations ended. */
   abstract class Step<T extends @Nullable Object> implements Outcome<T> {
+    private final long beganNanos = writes ? System.nanoTime() : 0;
+
     @Override
     public final void waited(String what) {
       account = what;
@@ -169,7 +171,7 @@ public abstract sealed class Call
 
     @Override
     public final boolean isAwaited() {
-      return clientWaits.getAsBoolean();
+      return clientWaits.test(beganNanos);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public final class Pipeline {
   private final Operations operations;
   private final Room room;
   private final BooleanSupplier resp3;
-  private final BooleanSupplier clientWaits;
+  private final LongPredicate clientWaits;
   private final Runnable onProgress;
   private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
@@ -78,7 +79,7 @@ public final class Pipeline {
       Operations operations,
       Room room,
       BooleanSupplier resp3,
-      BooleanSupplier clientWaits,
+      LongPredicate clientWaits,
       Runnable onProgress,
       Consumer<SlowLog.Command> onSlow) {
     this.onSlow = onSlow;

@@ -174,6 +174,7 @@ public final class WalkCall extends Call {
     /** One page's. If any fails, the page is listed again. */
     private final class Deletes implements Outcome<Boolean> {
       private final ScanPage page;
+      private final long beganNanos = System.nanoTime();
       private int running;
       private @Nullable Failure failure;
       private String reason = "";
@@ -190,7 +191,7 @@ public final class WalkCall extends Call {
 
       @Override
       public boolean isAwaited() {
-        return clientWaits.getAsBoolean();
+        return clientWaits.test(beganNanos);
       }
 
       @Override
