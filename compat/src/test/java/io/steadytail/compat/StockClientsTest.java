@@ -145,7 +145,14 @@ class StockClientsTest {
   @Order(4)
   @Test
   void ioredisKeepsTheOrderOfAKeysCommandsAfterARestart() throws Exception {
-    KnownBug.expectFailure("deleted keys that exist", () -> assertAreGone(churn(idle), idle));
+    // A key's two commands race only if they are close together, and either may win.
+    KnownBug.expectFailure(
+        "deleted keys that exist",
+        () -> {
+          for (int round = 0; round < 100; round++) {
+            assertAreGone(churn(idle, 15), idle);
+          }
+        });
   }
 
   /** Its pipelines also pass the limit of a loop's work, so some commands meet an overload. */
@@ -205,7 +212,11 @@ class StockClientsTest {
   }
 
   private static List<String> churn(Client client) throws IOException {
-    var keys = IntStream.range(0, 1500).mapToObj(i -> client.name + ":churn:" + i).toList();
+    return churn(client, 1500);
+  }
+
+  private static List<String> churn(Client client, int count) throws IOException {
+    var keys = IntStream.range(0, count).mapToObj(i -> client.name + ":churn:" + i).toList();
     return ((List<?>) client.driver.call("churn", keys)).stream().map(String::valueOf).toList();
   }
 
