@@ -40,6 +40,10 @@ Whole simulated nodes on one shared core do the same. Beside 600 puts a second n
 
 The risks are refusals where only a neighbour is slow, unfairness between near and far clients, and lost throughput on long links. Each needs real runs.
 
+**An attempt that was not kept** had one window for a whole client, cut every 100 ms while its quickest replies took over 100 ms, and the rule for sending a value. Both spikes then left no write uncertain,
+and the retrying crowd recovered. But 2,536 of the 256 clients' reads still timed out. The reader beside the increments failed 331 reads instead of 108, probably because its small window was cut like the flooder's large one.
+It also refused calls while the cluster grew, and broke `WriteTest.aShortBusySpellFailsNoWriteOfAQuietClient`. So a window must spare light clients, and the rule for values may need to leave pauses out.
+
 **Tests,** all expected to fail. In `KnownOverloadsTest`: `aSpikeOfWritesIsSavedOrRefused`, `aSpikeEndsThoughClientsRetryAtOnce` and `tooManyReadsAreRefusedInTimeHoweverManyClientsShareThem`.
 In `KnownStarvationTest`: `aCrowdsWritesAreSavedOrRefused` and `tooManyConditionalWritesAreRefusedAndReadsGoOn`.
 

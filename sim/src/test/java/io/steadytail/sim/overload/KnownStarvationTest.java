@@ -68,7 +68,7 @@ class KnownStarvationTest {
         "writes on two disks", () -> assertThat(lacking).as("writes on two disks").isZero());
   }
 
-  /** Forty-eight callers each read, put or increment as soon as their last call has ended. */
+  /** Forty-eight callers each read, put or increment 1 ms after their last call has ended. */
   private static List<Operation> busyWhileJoining(int nodes) {
     StarvedCluster starved = new StarvedCluster(16);
     SimClient client = starved.newClient();
@@ -86,7 +86,9 @@ class KnownStarvationTest {
   }
 
   private static void keepCalling(StarvedCluster starved, SimClient client, List<Operation> calls) {
-    Runnable again = () -> keepCalling(starved, client, calls);
+    // Time must pass between calls, even if each is refused at once.
+    Runnable again =
+        () -> client.loop().schedule(1_000_000, () -> keepCalling(starved, client, calls));
     calls.add(
         switch (calls.size() % 3) {
           case 0 -> starved.get(client, again);
