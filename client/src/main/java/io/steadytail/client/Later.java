@@ -18,6 +18,11 @@ record Later<T extends @Nullable Object>(NettyLoop loop, Outcome<T> callback)
     tell(() -> callback.failed(failure, reason));
   }
 
+  @Override
+  public boolean isAwaited() {
+    return callback.isAwaited();
+  }
+
   /** A call that is refused at once is still on its caller's thread. */
   private void tell(Runnable telling) {
     if (loop.inLoop()) {

@@ -192,6 +192,31 @@ class SteadytailClientTest {
   }
 
   @Test
+  void aWriteWhoseCallbackNoLongerWaitsIsRefused() {
+    var heard = new CompletableFuture<String>();
+    var gone =
+        new Operations.Outcome<Boolean>() {
+          @Override
+          public void succeeded(Boolean existed) {
+            heard.complete("saved");
+          }
+
+          @Override
+          public void failed(Operations.Failure failure, String reason) {
+            heard.complete(reason);
+          }
+
+          @Override
+          public boolean isAwaited() {
+            return false;
+          }
+        };
+    client.operations().delete(KEY, System.nanoTime() + Duration.ofMinutes(1).toNanos(), gone);
+
+    assertThat(heard.join()).isEqualTo(Operations.Outcome.GONE);
+  }
+
+  @Test
   void aMultiGetKeepsOrderAndGaps() {
     List<byte[]> keys = IntStream.range(0, 1000).mapToObj(i -> bytes("key-" + i)).toList();
     IntStream.range(0, 500)
