@@ -14,7 +14,7 @@ Once a write's version is [reserved](bug-failed-write-outranks-later.md), and be
 so no pause can come between. For a Redis connection `Presence` asks the kernel, from whichever loop coordinates the key. Conditional writes ask too.
 
 A client that half-closes sends the same FIN as one that gives up, and RESP has no byte that could be sent to tell them apart. So a FIN that came within 5 ms of the last command is trusted
-while neither the loop (`Pulse`) nor the replicas are late. Any FIN is trusted once a reply that followed it has drawn no reset.
+while neither the loop (`Pulse`) nor the replicas are late. Any FIN is trusted once a reply that followed it has been acknowledged.
 
 ## What can't be cured
 
@@ -27,6 +27,7 @@ A client that closes directly after its last byte looks like a half-close until 
 - Noting the FIN only when the input ends missed the first reply of a new connection, and refused a half-closed client's later writes. The kernel is now also asked before a reply while other commands wait.
 - The first form trusted a prompt FIN for 200 ms, by the kernel's times alone. An independent tester (a model) of the fix broke it three ways. A TLS close is itself data, so a client that gave up looked prompt,
   and deleted keys came back after a pause. A half-closed `FLUSHDB` or large `MSET` was cut short after 200 ms. And on a hot key, a gone client's put took the puts that shared it down with it. Those now start over.
+- It also took a reply that drew no reset for proof of life. Another tester showed a client's host leaving the network, and 499 of 500 deleted keys coming back. Only an acknowledgement counts now, and a client once judged gone stays so.
 
 ## Tests
 

@@ -55,6 +55,23 @@ class GoneClientTest {
     assertNotApplied();
   }
 
+  /** It stands for a proxy that takes the replies of a client that has left. */
+  @Test
+  void oneThatWasJudgedGoneIsNotBroughtBackByTakingTheRefusal() throws Exception {
+    client.call("PING");
+    server.onLoop(() -> server.store.hold(true));
+    var pause = pause();
+    client.send("SET {slow}first v\r\nSET slow v\r\n");
+    Thread.sleep(100);
+    client.socket.shutdownOutput();
+    pause.complete(null);
+    assertThat(client.reply()).startsWith("-REFUSED");
+    Thread.sleep(100);
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.reply()).startsWith("-REFUSED");
+  }
+
   @Test
   void aClientThatHasOnlyEndedItsOutputIsServedForAsLongAsItTakesReplies() throws Exception {
     server.onLoop(() -> server.store.hold(true));

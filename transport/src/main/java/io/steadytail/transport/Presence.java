@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * pause the process reads a command before it reads the close that followed.
  *
  * <p>A client that has given up and one that has only ended its output both send a FIN. The second
- * sends it right behind its last command, and takes a reply without resetting the connection. Until
- * it has taken one, it is trusted only while neither this loop nor the replicas are late.
+ * sends it right behind its last command, and acknowledges a reply that follows. Until it has, it
+ * is trusted only while neither this loop nor the replicas are late.
  */
 public final class Presence {
   private static final int ESTABLISHED = 1;
@@ -28,7 +28,8 @@ public final class Presence {
   /** For so long after a stall, a command that was read then may still be running. */
   private static final long UNDATED_NANOS = 2000 * MILLI;
 
-  private static final long RESET_SLACK_NANOS = 10 * MILLI;
+  /** The longest tick of the kernel's times. */
+  private static final long TICK_NANOS = 10 * MILLI;
 
   private final Channel channel;
   private final Pulse pulse;
@@ -41,6 +42,8 @@ public final class Presence {
   private long endedNanos;
   private boolean prompt;
   private boolean replied;
+  private boolean tookReply;
+  private boolean gone;
   private long repliedNanos;
 
   public Presence(Channel channel, Pulse pulse) {
@@ -49,26 +52,10 @@ public final class Presence {
     secure = channel.pipeline().get(SslHandler.class) != null;
   }
 
-  /** For an operation that began at that time. Any thread may ask. */
+  /** For an operation that began at that time. Any thread may ask. A no is final. */
   public synchronized boolean awaits(long beganNanos) {
-    if (!(channel instanceof EpollSocketChannel socket)) {
-      return channel.isActive();
-    }
-    EpollTcpInfo info = infoOf(socket);
-    if (info == null || info.state() != CLOSE_WAIT) {
-      return info != null && info.state() == ESTABLISHED;
-    }
-    long now = System.nanoTime();
-    if (!ended) {
-      ended = true;
-      // The FIN is the last acknowledgement that came.
-      endedNanos = now - info.lastAckRecv() * MILLI;
-      prompt =
-          info.lastDataRecv() - info.lastAckRecv() <= PROMPT_MILLIS
-              && info.lastDataRecv() * MILLI <= TIMELY_NANOS;
-    }
-    return (hasEndedAtOnce() && now - beganNanos <= TIMELY_NANOS)
-        || (replied && now - repliedNanos > 2000 * info.rtt() + RESET_SLACK_NANOS);
+    gone = gone || !seemsToAwait(beganNanos);
+    return !gone;
   }
 
   /** Commands have been read. */
@@ -83,8 +70,8 @@ public final class Presence {
    * Notes a FIN. Call it when the input ends, and before a reply while other commands wait: only a
    * reply that follows the FIN proves anything, and its acknowledgement hides when the FIN came.
    */
-  public void look() {
-    awaits(System.nanoTime());
+  public synchronized void look() {
+    seemsToAwait(System.nanoTime());
   }
 
   /** The kernel has taken a reply. */
@@ -92,6 +79,28 @@ public final class Presence {
     if (ended) {
       noteReply();
     }
+  }
+
+  private boolean seemsToAwait(long beganNanos) {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return channel.isActive();
+    }
+    EpollTcpInfo info = infoOf(socket);
+    if (info == null || info.state() != CLOSE_WAIT) {
+      return info != null && info.state() == ESTABLISHED;
+    }
+    long now = System.nanoTime();
+    long heardNanos = now - info.lastAckRecv() * MILLI;
+    if (!ended) {
+      ended = true;
+      // The FIN is the last acknowledgement that came.
+      endedNanos = heardNanos;
+      prompt =
+          info.lastDataRecv() - info.lastAckRecv() <= PROMPT_MILLIS
+              && info.lastDataRecv() * MILLI <= TIMELY_NANOS;
+    }
+    tookReply |= replied && (info.unacked() == 0 || heardNanos - repliedNanos > TICK_NANOS);
+    return tookReply || (hasEndedAtOnce() && now - beganNanos <= TIMELY_NANOS);
   }
 
   /** The kernel dates only the last bytes, and under TLS those are the close itself. */
