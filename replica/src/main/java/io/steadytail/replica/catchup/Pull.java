@@ -142,7 +142,9 @@ final class Pull {
       done.accept(lossAccepted ? null : answer.standing());
     } else {
       shard.counters().add(Event.REPAIR_KEYS_LISTED, listing.entries().size());
-      partition.reservations.inherit(listing.stranded());
+      if (listing.last()) {
+        partition.reservations.inherit(listing.stranded(), answer.standing());
+      }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (listOnly == null) {
         fetchNext(page);

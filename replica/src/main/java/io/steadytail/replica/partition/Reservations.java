@@ -3,6 +3,8 @@ package io.steadytail.replica.partition;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.replica.partition.ReservedVersions.Reserved;
+import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Watermarks;
 import java.util.function.Predicate;
@@ -114,8 +116,22 @@ public final class Reservations {
     return stranded(MOST_LISTED_BYTES);
   }
 
-  /** They are saved with the step of catch-up or of the seal that the listing is for. */
-  public void inherit(Stranded ofPeer) {
+  /**
+   * Takes those of a peer's last page. They are saved with the step of catch-up or of the seal that
+   * the listing is for.
+   */
+  public void inherit(Stranded ofPeer, Standing peer) {
+    Fence own = partition.state.fence;
+    if (partition.holdsEveryWrite()) {
+      // It knows them all, and a partner that has just started may overstate them.
+      return;
+    }
+    if (peer.holdsEveryWrite()
+        && peer.fence().term() == own.term()
+        && peer.fence().out() == own.out()) {
+      // A sealed partner can name those that did not fit in the saved state.
+      stranded.forgetRest();
+    }
     stranded.addAll(ofPeer, partition.shard.now());
   }
 
@@ -129,7 +145,7 @@ public final class Reservations {
     open.removeKeys(this::isHeld);
     Stranded all = open.list(Integer.MAX_VALUE);
     open.clear();
-    inherit(all);
+    stranded.addAll(all, partition.shard.now());
   }
 
   Stranded toSave() {

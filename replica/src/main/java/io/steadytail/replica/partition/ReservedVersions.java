@@ -95,6 +95,10 @@ final class ReservedVersions {
     }
   }
 
+  void forgetRest() {
+    rest = null;
+  }
+
   void clear() {
     removeUpTo(Long.MAX_VALUE);
   }

@@ -11,6 +11,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -229,6 +230,28 @@ class FailedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void manySuchKeysHoldUpNoOtherKeyThroughARestartOfEach() {
+    strandManyKeys();
+    for (SimNode node : List.of(b, c)) {
+      restart(node);
+      awaitWhole(b, c);
+    }
+
+    assertRefused(finish(client.change("key199", TAKE, SECOND, NOTHING)));
+    saved(take(SECOND));
+  }
+
+  @Scenario
+  void norThroughARestartOfBothAtOnce() throws Exception {
+    strandManyKeys();
+    restart(b);
+    restart(c);
+    awaitWhole(b, c);
+
+    KnownBug.expectFailure("may yet take effect", () -> saved(take(SECOND)));
+  }
+
+  @Scenario
   void suchAKeyIsFreedOnceTheNodeIsBackWithoutThePut() {
     put(KEY);
     Gate repair = stopRepair();
@@ -298,6 +321,17 @@ class FailedWriteScenariosTest extends Scene {
     unlucky.crash();
     a.crash();
     repair.lift();
+    awaitSeal(b, c);
+  }
+
+  /** More of them than a partition's saved state can name. */
+  private void strandManyKeys() {
+    SimClient unlucky = newClient();
+    stop(Request.Write.class).from(unlucky);
+    IntStream.range(0, 200).forEach(i -> startPut(unlucky, "key" + i));
+    pass(20);
+    unlucky.crash();
+    a.crash();
     awaitSeal(b, c);
   }
 
