@@ -1,10 +1,12 @@
 package io.steadytail.redis;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,12 +103,15 @@ class GoneClientTest {
 
   /** A busy machine may make the server late, so it has several tries. */
   @Test
-  void soIsOneWhoseFirstReplyTakesLong() throws Exception {
-    for (int tries = 0; !server.store.values.containsKey("slow"); tries++) {
+  void soIsOneWhoseOnlyCommandTakesLong() throws Exception {
+    String pairs =
+        IntStream.range(0, 2000).mapToObj(i -> " slowSync" + i + " v").collect(joining());
+    for (int tries = 0; server.store.values.size() < 2000; tries++) {
       assertThat(tries).isLessThan(10);
+      server.store.values.clear();
       server.onLoop(() -> server.store.hold(true));
       var brief = server.connect();
-      brief.send("GET slow\r\nSET slow v\r\n");
+      brief.send("MSET" + pairs + "\r\n");
       brief.socket.shutdownOutput();
       Thread.sleep(300);
       server.onLoop(() -> server.store.hold(false));

@@ -82,11 +82,13 @@ final class MemoryOperations implements Operations {
       outcome.failed(failure, "injected");
       return;
     }
+    // For such a key it is the sync that is slow, which comes after the asking.
+    boolean askedFirst = asksForCallers && text(key).startsWith("slowSync") && outcome.isAwaited();
     later(
         text(key),
         outcome,
         () -> {
-          if (asksForCallers && !outcome.isAwaited()) {
+          if (asksForCallers && !askedFirst && !outcome.isAwaited()) {
             outcome.failed(Failure.REFUSED, "gone");
           } else {
             outcome.succeeded(values.put(text(key), value) != null);
