@@ -31,6 +31,10 @@ final class Admission {
   private static final long WORK_BYTES = 16 << 20;
 
   private static final long MEMORY_BYTES = 24 << 20;
+
+  /** The part of the memory that may be set aside for values that have yet to be seen. */
+  private static final long ASIDE_BYTES = 20 << 20;
+
   private static final long RESERVE_FOR_SMALL_BYTES = 16 << 20;
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
@@ -44,6 +48,9 @@ final class Admission {
    */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** How often a wait to set memory aside is extended, while those ahead are being served. */
+  private static final int MAX_EXTENSIONS = 15;
+
   private static final long QUIET_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Loop loop;
@@ -52,11 +59,15 @@ final class Admission {
   /** Writes that wait for slow disks leave half of the work to reads. */
   private final Line writes = new Line(WORK_BYTES / 2);
 
+  /** Most of what is set aside is never used, so nobody else should have to wait behind it. */
+  private final Line aside = new Line(ASIDE_BYTES);
+
   private final Line memory = new Line(MEMORY_BYTES);
   private final BufferBudget buffers = new BufferBudget(HARD_LIMIT_BYTES);
   private final BufferBudget input = new BufferBudget(INPUT_BYTES);
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
+  private long asideServed;
 
   /** What a connection does when it is told to. Each may be called from another's turn. */
   interface Holder {
@@ -99,6 +110,7 @@ final class Admission {
     private final BufferBudget.Account buffered;
     private BufferBudget.Account queued = input.open(this::shed);
     private long heldBytes;
+    private long asideBytes;
     private boolean awaitsClient;
     private boolean tookCommand;
     private boolean closed;
@@ -123,12 +135,36 @@ final class Admission {
       }
     }
 
+    /** Whether a command may set memory aside, or else waits in line. It asks this first. */
+    boolean maySetAside() {
+      boolean hadTurn = line != null && line != aside;
+      return (aside.freeBytes() > 0 && (hadTurn || aside.isNext(this))) || await(aside, 0);
+    }
+
+    @Override
+    public void setAside(int bytes) {
+      holdAside(bytes);
+    }
+
+    @Override
+    public void endAside(int bytes, boolean served) {
+      asideServed += served ? 1 : 0;
+      holdAside(-bytes);
+    }
+
+    private void holdAside(long moreBytes) {
+      if (!closed) {
+        asideBytes += moreBytes;
+        aside.hold(moreBytes);
+      }
+    }
+
     /**
      * Whether a command may start, or else waits in line. One that is {@code alone} on its
      * connection passes the pipelines.
      *
-     * <p>The lines come in the order writes, work, memory. One who waits in a later line has had
-     * its turn in the earlier ones. Otherwise their heads would send each other to the back for
+     * <p>The lines come in the order aside, writes, work, memory. One who waits in a later line has
+     * had its turn in the earlier ones. Otherwise their heads would send each other to the back for
      * ever.
      */
     boolean mayWork(boolean writing, boolean alone) {
@@ -205,14 +241,23 @@ final class Admission {
       stoppedThisTurn = true;
       if (patience == null) {
         long shares = next == memory ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES) : 1;
-        patience = loop.schedule(PATIENCE_NANOS * Math.clamp(shares, 1, 64), this::expire);
+        bePatient(PATIENCE_NANOS * Math.clamp(shares, 1, 64), next == aside ? MAX_EXTENSIONS : 0);
       }
       return false;
     }
 
-    private void expire() {
-      overdue = true;
-      holder.wake();
+    private void bePatient(long nanos, int extensions) {
+      long servedBefore = asideServed;
+      Runnable expire =
+          () -> {
+            if (extensions > 0 && asideServed > servedBefore) {
+              bePatient(nanos, extensions - 1);
+            } else {
+              overdue = true;
+              holder.wake();
+            }
+          };
+      patience = loop.schedule(nanos, expire);
     }
 
     private void served(long bytes) {
@@ -233,7 +278,7 @@ final class Admission {
     boolean endTurn() {
       boolean refuse = stoppedThisTurn && overdue;
       if (refuse) {
-        warn(line == memory ? "memory" : line == writes ? "other writes" : "other commands");
+        warn(line == work ? "other commands" : line == memory ? "memory" : "other writes");
       }
       if (refuse || !stoppedThisTurn) {
         stopWaiting();
@@ -269,7 +314,11 @@ final class Admission {
     }
 
     boolean othersWaitForMemory() {
-      return memory.waiters() > (line == memory ? 1 : 0);
+      return othersWaitIn(memory) || (asideBytes > 0 && othersWaitIn(aside));
+    }
+
+    private boolean othersWaitIn(Line some) {
+      return some.waiters() > (line == some ? 1 : 0);
     }
 
     /** Whether it must send its replies before it takes another command. */
@@ -319,6 +368,7 @@ final class Admission {
     }
 
     void close() {
+      holdAside(-asideBytes);
       closed = true;
       stopWaiting();
       hold(0, 0);

@@ -137,7 +137,8 @@ final class Intake {
   private boolean findRoom(Call call) {
     long more = pipeline.bytesFor(call) - grantedBytes;
     boolean granted = grantedBytes > 0 && more <= Admission.SMALL_BYTES;
-    return (!call.needsReplicas() || ticket.mayWork(call.writes(), pipeline.isEmpty()))
+    return (call.asideBytes() == 0 || ticket.maySetAside())
+        && (!call.needsReplicas() || ticket.mayWork(call.writes(), pipeline.isEmpty()))
         && (granted || ticket.takeOrQueue(more));
   }
 

@@ -228,6 +228,25 @@ class LimitsTest {
   }
 
   @Test
+  void writesThatReturnValuesAndFindNoQuorumHoldUpNeitherReadsNorTheirOwnErrors() throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    List<TestServer.Client> sessions = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      sessions.add(server.connect());
+      sessions.getLast().send("GETEX slow" + i + " EX 100\r\n");
+    }
+    eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(20));
+    assertThat(client.call(("MGET" + " k".repeat(100)).split(" ")))
+        .isEqualTo(Collections.nCopies(100, "$-1").toString());
+    assertThat(sessions.getLast().reply()).startsWith("-REFUSED");
+
+    server.onLoop(() -> server.store.hold(false));
+    for (int i = 0; i < 60; i++) {
+      assertThat(client.call("GETEX", "k", "EX", "100")).isEqualTo("$-1");
+    }
+  }
+
+  @Test
   void aConditionalWriteThatShowsAValueTooLargeToChangeWaitsForRoom() throws Exception {
     client.call("SET", "slow", LARGEST);
     server.onLoop(() -> server.store.hold(true));

@@ -144,6 +144,11 @@ public abstract sealed class Call
 
   /** The room to keep for the values that it will bring into memory. */
   int bytesToCome(Pipeline pipeline) {
+    return asideBytes();
+  }
+
+  /** The room to keep for the worst case, if it can't run again after too low a guess. */
+  public int asideBytes() {
     return 0;
   }
 

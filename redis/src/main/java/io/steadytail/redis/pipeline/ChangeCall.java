@@ -83,7 +83,7 @@ public final class ChangeCall extends Call {
 
   /** A value can't be dropped and read again once its key has changed, so the largest must fit. */
   @Override
-  int bytesToCome(Pipeline pipeline) {
+  public int asideBytes() {
     return values * Limits.MAX_CHANGED_VALUE_BYTES;
   }
 

@@ -150,6 +150,9 @@ public final class Pipeline {
     call.reservedBytes = call.bytesToCome(this);
     call.heldBytes += call.reservedBytes;
     heldBytes += call.heldBytes;
+    if (call.asideBytes() > 0) {
+      room.setAside(call.asideBytes());
+    }
     if (!call.waitsForHead && order.enter(call)) {
       makeReady(call);
     }
@@ -377,6 +380,9 @@ public final class Pipeline {
     }
     call.finishedNanos = loop.nowNanos();
     endWork(call);
+    if (call.asideBytes() > 0) {
+      room.endAside(call.asideBytes(), !Failures.isRefusedOrUncertain(reply));
+    }
     if (call.writes) {
       recentValueBytes -= recentValueBytes / 8; // Or one large read would narrow it for ever.
     }

@@ -8,6 +8,12 @@ public interface Room {
   /** Takes the bytes, or else waits in line. The connection is woken when it should ask again. */
   boolean takeOrQueue(long bytes);
 
+  /** Says that so much of the memory that a command took is its {@link Call#asideBytes}. */
+  void setAside(int bytes);
+
+  /** That command has ended. It was {@code served} unless it was refused or is uncertain. */
+  void endAside(int bytes, boolean served);
+
   /** Counts a command's work in as it starts, and out, by a negative amount, as it ends. */
   void work(boolean writing, int moreBytes);
 }
