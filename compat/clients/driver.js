@@ -1,10 +1,10 @@
-// Drives node-redis or ioredis for the shared checks: node driver.js LIBRARY MODE PORT
+// Drives node-redis or ioredis for the shared checks: node driver.js LIBRARY MODE PORT [REFRESH_MS]
 // Each input line is a JSON list of a command and its arguments. Each output line is the answer.
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import Redis from "ioredis";
 
-const [library, mode, port] = process.argv.slice(2);
+const [library, mode, port, refreshMillis] = process.argv.slice(2);
 const host = "127.0.0.1";
 const cluster = mode === "cluster";
 const ignore = () => {}; // Connection errors also reach the commands that they fail.
@@ -32,7 +32,8 @@ async function nodeRedis() {
 }
 
 function ioredis() {
-  const client = cluster ? new Redis.Cluster([{ host, port }]) : new Redis({ host, port });
+  const options = refreshMillis ? { slotsRefreshInterval: Number(refreshMillis) } : {};
+  const client = cluster ? new Redis.Cluster([{ host, port }], options) : new Redis({ host, port });
   client.on("error", ignore);
   return {
     call: (name, args) => client[name](...args),

@@ -3,10 +3,12 @@ package io.steadytail.compat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.steadytail.testkit.process.TestCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.RedisClusterClient;
@@ -18,6 +20,12 @@ record JedisDriver(UnifiedJedis jedis) implements Driver {
   static Driver open(boolean cluster, int port) {
     var node = new HostAndPort(TestCluster.HOST, port);
     return new JedisDriver(cluster ? RedisClusterClient.create(node) : RedisClient.create(node));
+  }
+
+  static Driver openRefreshing(int port, Duration period) {
+    var nodes = Set.of(new HostAndPort(TestCluster.HOST, port));
+    return new JedisDriver(
+        RedisClusterClient.builder().nodes(nodes).topologyRefreshPeriod(period).build());
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisFuture;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.ScanIterator;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.async.RedisClusterAsyncCommands;
 import io.lettuce.core.cluster.api.sync.RedisClusterCommands;
@@ -24,15 +26,30 @@ record LettuceDriver(
     implements Driver {
 
   static Driver open(boolean cluster, int port) {
-    var uri = RedisURI.Builder.redis(TestCluster.HOST, port).withTimeout(Duration.ofSeconds(5));
     if (cluster) {
-      var client = RedisClusterClient.create(uri.build());
-      var connection = client.connect();
-      return new LettuceDriver(client, connection.sync(), connection.async());
+      return connect(RedisClusterClient.create(uri(port)));
     }
-    var client = RedisClient.create(uri.build());
+    var client = RedisClient.create(uri(port));
     var connection = client.connect();
     return new LettuceDriver(client, connection.sync(), connection.async());
+  }
+
+  static Driver openRefreshing(int port, Duration period) {
+    var client = RedisClusterClient.create(uri(port));
+    var refresh = ClusterTopologyRefreshOptions.builder().enablePeriodicRefresh(period).build();
+    client.setOptions(ClusterClientOptions.builder().topologyRefreshOptions(refresh).build());
+    return connect(client);
+  }
+
+  private static Driver connect(RedisClusterClient client) {
+    var connection = client.connect();
+    return new LettuceDriver(client, connection.sync(), connection.async());
+  }
+
+  private static RedisURI uri(int port) {
+    return RedisURI.Builder.redis(TestCluster.HOST, port)
+        .withTimeout(Duration.ofSeconds(5))
+        .build();
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -41,15 +42,21 @@ import org.junit.jupiter.api.io.TempDir;
 class StockClientsTest {
   private static final int SHARDS = 2;
   private static final int SHARD_PORT_STEP = 600;
+  private static final Duration REFRESH = Duration.ofSeconds(1);
 
   private record Client(String name, boolean cluster, Driver driver) {
     /** Enough keys to reach every node, in many slots. */
     List<String> keys() {
       return IntStream.range(0, 200).mapToObj(i -> name + ":kept:" + i).toList();
     }
+
+    long serversOf(long nodes) {
+      return name.endsWith("shards") ? nodes * SHARDS : nodes;
+    }
   }
 
   private final List<Client> clients = new ArrayList<>();
+  private final AtomicInteger churns = new AtomicInteger();
   private TestCluster cluster;
   private Process gateway;
 
@@ -82,7 +89,7 @@ class StockClientsTest {
   private void addEveryLibrary(String mode, String label) throws IOException {
     boolean aware = !mode.equals("plain");
     String script = aware ? "cluster" : "plain";
-    int port = cluster.port + (mode.equals("shards") ? SHARD_PORT_STEP : 0);
+    int port = portFor(mode);
     add("jedis", label, JedisDriver.open(aware, port));
     add("lettuce", label, LettuceDriver.open(aware, port));
     for (String library : List.of("node-redis", "ioredis")) {
@@ -93,6 +100,23 @@ class StockClientsTest {
         label,
         ScriptDriver.open("/usr/bin/python3", "clients/driver.py", script, port));
     add("redis-cli", label, new CliDriver(aware, port));
+  }
+
+  /** The libraries that can refresh their topology, set as the manual recommends. */
+  private void addRefreshingLibraries(String mode) throws IOException {
+    String label = "refreshing-" + mode;
+    int port = portFor(mode);
+    add("jedis", label, JedisDriver.openRefreshing(port, REFRESH));
+    add("lettuce", label, LettuceDriver.openRefreshing(port, REFRESH));
+    add(
+        "ioredis",
+        label,
+        ScriptDriver.open(
+            "node", "clients/driver.js", "ioredis", "cluster", port, REFRESH.toMillis()));
+  }
+
+  private int portFor(String mode) {
+    return cluster.port + (mode.equals("shards") ? SHARD_PORT_STEP : 0);
   }
 
   @AfterAll
@@ -114,9 +138,7 @@ class StockClientsTest {
         clients.stream(),
         client -> {
           sharedChecks(client.driver, client.name + ":first:");
-          for (String key : client.keys()) {
-            assertThat(client.driver.call("set", key, "value of " + key)).isEqualTo("OK");
-          }
+          writesEveryKey(client);
         });
   }
 
@@ -138,6 +160,7 @@ class StockClientsTest {
         client -> {
           readsEveryKeyAgain(client);
           sharedChecks(client.driver, client.name + ":second:");
+          readsEveryKey(client);
         });
   }
 
@@ -169,23 +192,43 @@ class StockClientsTest {
         var _ = Outage.begin(cluster)) {
       for (Client client : clients) {
         if (!(client.driver instanceof CliDriver)) {
-          deleted.put(client, threads.submit(() -> churn(client)));
+          deleted.put(client, threads.submit(() -> churn(client, 1500)));
         }
       }
       Thread.sleep(1800);
     }
+    assertThat(deleted.values())
+        .as("confirmed deletes of the pipelines that met the outage")
+        .anySatisfy(keys -> assertThat(keys.get()).isNotEmpty());
     return each(
         deleted.keySet().stream(), client -> assertAreGone(deleted.get(client).get(), client));
   }
 
   @Order(6)
   @TestFactory
-  Stream<DynamicTest> noReadFailsAsANodeJoins() throws Exception {
+  Stream<DynamicTest> refreshingClientsLearnOfANewNodeAndNoReadFails() throws Exception {
     for (Client client : clients) {
-      readsEveryKeyAgain(client);
+      readsEveryKeyAgain(client); // The outage has broken some connections.
+    }
+    int earlier = clients.size();
+    addRefreshingLibraries("cluster");
+    addRefreshingLibraries("shards");
+    List<Client> refreshing = List.copyOf(clients.subList(earlier, clients.size()));
+    for (Client client : refreshing) {
+      writesEveryKey(client);
+      assertThat(client.driver.call("nodes")).as(client.name).isEqualTo(client.serversOf(3));
     }
     cluster.up("--nodes", 4);
-    return each(clients.stream(), StockClientsTest::readsEveryKey);
+    return each(
+        clients.stream(),
+        client -> {
+          while (refreshing.contains(client)
+              && !client.driver.call("nodes").equals(client.serversOf(4))) {
+            assertThat(Thread.interrupted()).as("out of time to learn of the node").isFalse();
+            readsEveryKey(client);
+          }
+          readsEveryKey(client);
+        });
   }
 
   @Order(7)
@@ -206,27 +249,36 @@ class StockClientsTest {
           for (String key : client.keys().subList(0, 50)) {
             assertThat(client.driver.call("set", key, "v")).isEqualTo("OK");
           }
-          long servers = client.name.endsWith("shards") ? 4 * SHARDS : 4;
-          assertThat(client.driver.call("nodes")).isEqualTo(servers);
+          assertThat(client.driver.call("nodes")).isEqualTo(client.serversOf(4));
         });
   }
 
-  private static List<String> churn(Client client) throws IOException {
-    return churn(client, 1500);
-  }
-
-  private static List<String> churn(Client client, int count) throws IOException {
-    var keys = IntStream.range(0, count).mapToObj(i -> client.name + ":churn:" + i).toList();
+  /** Sets new keys and then deletes them. Returns those whose delete was confirmed. */
+  private List<String> churn(Client client, int count) throws IOException {
+    String prefix = client.name + ":churn:" + churns.incrementAndGet() + ":";
+    var keys = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
     return ((List<?>) client.driver.call("churn", keys)).stream().map(String::valueOf).toList();
   }
 
   private void assertAreGone(List<String> deleted, Client by) throws Exception {
-    // An overload may have refused every delete.
-    List<String> keys = deleted.isEmpty() ? churn(by) : deleted;
+    // An overload may rightly refuse every delete, but not for ever.
+    List<String> keys = deleted.isEmpty() ? eventually(() -> someDeletedBy(by)) : deleted;
     Driver witness = clients.getFirst().driver;
     assertThat(eventually(() -> witness.call("exists", keys)))
         .as("deleted keys that exist")
         .isEqualTo(0L);
+  }
+
+  private List<String> someDeletedBy(Client client) throws IOException {
+    List<String> deleted = churn(client, 1500);
+    assertThat(deleted).as("confirmed deletes").isNotEmpty();
+    return deleted;
+  }
+
+  private static void writesEveryKey(Client client) throws IOException {
+    for (String key : client.keys()) {
+      assertThat(client.driver.call("set", key, "value of " + key)).isEqualTo("OK");
+    }
   }
 
   private static void sharedChecks(Driver redis, String prefix) throws IOException {

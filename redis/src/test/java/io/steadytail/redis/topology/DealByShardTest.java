@@ -10,12 +10,14 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.redis.resp.Resp;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +31,7 @@ class DealByShardTest {
   void everySlotGoesToTheShardOfANodeThatHoldsIt() {
     ClusterMap map = cluster(7, 4);
     Topology topology = dealWithout(map);
+    BitSet own = ownSlots(topology);
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       int partition = slot / SLOTS_EACH;
       assertThat(addressOf(topology, slot))
@@ -36,6 +39,7 @@ class DealByShardTest {
               map.placements().get(partition).members().stream()
                   .map(id -> "host" + id + ":" + (7010 + 10 * (partition % 4)))
                   .toList());
+      assertThat(own.get(slot)).isEqualTo(addressOf(topology, slot).equals("host1:7020"));
     }
   }
 
@@ -78,10 +82,7 @@ class DealByShardTest {
 
   @Test
   void eachShardIsOneNodeWithAnIdOfItsOwn() {
-    List<String> lines =
-        new String(((Resp.Verbatim) dealWithout(cluster(3, 4)).nodes()).text(), UTF_8)
-            .lines()
-            .toList();
+    List<String> lines = nodeLines(dealWithout(cluster(3, 4)));
     assertThat(lines.stream().map(line -> line.split(" ", 2)[0]))
         .hasSize(12)
         .doesNotHaveDuplicates()
@@ -91,6 +92,21 @@ class DealByShardTest {
         .singleElement()
         .asString()
         .contains(" host1:7020@");
+  }
+
+  private static List<String> nodeLines(Topology topology) {
+    return new String(((Resp.Verbatim) topology.nodes()).text(), UTF_8).lines().toList();
+  }
+
+  /** Those that {@code CLUSTER NODES} lists for "myself". */
+  private static BitSet ownSlots(Topology topology) {
+    var own = new BitSet();
+    nodeLines(topology).stream()
+        .filter(line -> line.contains("myself"))
+        .flatMap(line -> Stream.of(line.split(" ")).skip(8))
+        .map(range -> range.split("-", 2))
+        .forEach(ends -> own.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[1]) + 1));
+    return own;
   }
 
   private static Topology dealWithout(ClusterMap map, Integer... down) {
