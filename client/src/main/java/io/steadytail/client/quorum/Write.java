@@ -127,7 +127,7 @@ public final class Write extends Operation<Boolean> {
       if (versions.quorum() != 0) {
         seats.avoidOutvoted(now);
         Basis basis = Basis.of(versions, elapsedNanos(now));
-        if (basis.time().settled() || !(expiry instanceof Expiry.After)) {
+        if (!needsClocksToAgree(basis)) {
           chooseVersion(basis, now);
         }
       }
@@ -250,6 +250,13 @@ public final class Write extends Operation<Boolean> {
       fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline");
     }
     return !isDone();
+  }
+
+  /** A life starts at the time, and a delete answers whether the key existed (R7). */
+  private boolean needsClocksToAgree(Basis basis) {
+    return value == null
+        ? basis.existenceDisputed()
+        : expiry instanceof Expiry.After && !basis.time().settled();
   }
 
   private void chooseVersion(Basis basis, long now) {

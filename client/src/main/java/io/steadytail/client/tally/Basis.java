@@ -8,19 +8,24 @@ import io.steadytail.protocol.quorum.Time;
  *
  * @param counter the new version's, or a negative number if the key's can't be raised
  * @param era the lowest of the replies' (R7)
+ * @param existenceDisputed whether the key's value has expired by only one of two clocks, which
+ *     leaves {@code existed} without meaning
  * @param time when a life that is given as a duration starts
  */
-public record Basis(long counter, int era, boolean existed, Time time) {
+public record Basis(long counter, int era, boolean existed, boolean existenceDisputed, Time time) {
   public static Basis of(Votes<Held> votes, long spanNanos) {
     Held one = votes.one();
     Held other = votes.other();
     Held newer = one.version().isAtLeast(other.version()) ? one : other;
     long found = Math.max(newer.version().counter(), Math.max(one.floor(), other.floor()));
     Time time = Times.of(votes, Held::time, spanNanos);
+    boolean hasValue = newer.valueBytes() >= 0;
+    boolean mayHaveExpired = ReadTally.mayHaveExpired(newer, time);
     return new Basis(
         found == Long.MAX_VALUE ? -1 : found + 1,
         Math.min(one.stamp().era(), other.stamp().era()),
-        newer.valueBytes() >= 0 && !(time.settled() && ReadTally.mayHaveExpired(newer, time)),
+        hasValue && !mayHaveExpired,
+        hasValue && mayHaveExpired && !time.settled(),
         time);
   }
 }

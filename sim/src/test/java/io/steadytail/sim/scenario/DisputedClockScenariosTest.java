@@ -92,6 +92,18 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   @Scenario
+  void aDeleteDoesNotCountAValueOnTheWordOfOneSlowClock() {
+    saved(startPut(new Expiry.After(500)));
+    c.crash();
+    a.setClockErrorMillis(-HOUR_MILLIS);
+    pass(600);
+
+    assertRefused(finish(client.delete(KEY, PATIENT, NOTHING)));
+    saved(startPut(new Expiry.At(cluster.world().wallMillis() + HOUR_MILLIS)));
+    delete(KEY);
+  }
+
+  @Scenario
   void theThirdReplicaSettlesWhatOneCannot() {
     stop(PeerMessage.Pong.class).to(a);
     a.setClockErrorMillis(DAY_MILLIS);
