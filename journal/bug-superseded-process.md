@@ -29,6 +29,7 @@ could follow the other's opening of it before anyone had heard of the successor.
 
 **What remains.** A process that no peer with the bid ever talks to is an old copy of a disk. It can form no quorum, unless a second disk is lost
 ([rival members](rival-members.md#no-design-cures-the-rest)). One that froze before its first fence wins on thawing, and the successor ends and must be restarted. That is safe.
+So does [one that restarts while it is cut off](bug-cut-off-restart-ends-successor.md).
 
 **Tests.** `TwinScenariosTest`, `WrongClusterTest.aReplacedMachineThatStartsAgainLeavesItsSuccessorAlone`, the seeds' fault "frozen node replaced",
 `faults run --faults twin`, and `sim/teeth/identity.txt`.

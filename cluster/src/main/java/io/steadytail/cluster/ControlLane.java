@@ -200,6 +200,7 @@ public final class ControlLane implements Receiver {
             admission.clusterId(),
             seats.token(),
             seats.seat(),
+            participant != null,
             led,
             site.settings().partitions()));
   }

@@ -25,10 +25,14 @@ final class FolderCheck {
   private static final Duration RETRY = Duration.ofMillis(300);
   private static final int SEEDS_CHECKED = 5;
 
+  /** Time for a cluster to elect a leader, whose call ends the check. */
+  private static final int ROUNDS_ON_A_MEMBERS_WORD = 100;
+
   private final Loop loop;
   private final Network network;
   private final Member self;
   private final List<Endpoint> asked;
+  private int roundsOutnumbered;
   private boolean ended;
 
   FolderCheck(Loop loop, Network network, Member self, List<Endpoint> seeds) {
@@ -71,16 +75,18 @@ final class FolderCheck {
     UUID own = saved.map().clusterId();
     List<Description> ours = inCluster(own, witnesses);
     List<Description> strangers = witnesses.stream().filter(node -> !ours.contains(node)).toList();
-    // A lone stranger without a leader may be the misplaced one, so it is not enough.
-    if (strangers.size() > ours.size()
-        && (2 * strangers.size() > asked.size() || strangers.stream().anyMatch(Description::led))) {
+    boolean inPlace = saved.member().isPlacedLike(self);
+    // The seeds may be stale. Two misplaced folders that are both starting prove nothing of that.
+    boolean vouchedFor = inPlace && ours.stream().anyMatch(Description::admitted);
+    if (outnumber(strangers, ours)
+        && (!vouchedFor || ++roundsOutnumbered > ROUNDS_ON_A_MEMBERS_WORD)) {
       refused.accept(
-          "this folder belongs to another cluster: it is from %s, and the seeds are in %s"
+          ("this folder belongs to another cluster: it is from %s, and the seeds are in %s."
+                  + " If the seeds are out of date, correct them and keep the folder")
               .formatted(own, strangers.getFirst().clusterId()));
       return;
     }
-    boolean passes =
-        confirms(ours) || saved.member().isPlacedLike(self) || ours.size() > strangers.size();
+    boolean passes = confirms(ours) || inPlace || ours.size() > strangers.size();
     if (passes) {
       passed.accept(
           ours.stream().filter(Description::led).map(Description::self).findFirst().orElse(null));
@@ -88,6 +94,12 @@ final class FolderCheck {
     if (!confirms(ours)) {
       loop.schedule(RETRY.toNanos(), () -> start(saved, passes ? _ -> {} : passed, refused));
     }
+  }
+
+  /** A lone stranger without a leader may be the misplaced one, so it is not enough. */
+  private boolean outnumber(List<Description> strangers, List<Description> ours) {
+    return strangers.size() > ours.size()
+        && (2 * strangers.size() > asked.size() || strangers.stream().anyMatch(Description::led));
   }
 
   /** Whether the other seeds could not outnumber these. */

@@ -45,6 +45,7 @@ public sealed interface Control extends Message {
    *
    * @param token random, new at each start, and spent when the node takes a seat
    * @param seat the one that it holds now
+   * @param admitted whether it has passed its own checks, and runs as a member
    * @param led whether it has lately heard from a leader
    * @param partitions how many its settings give a new cluster
    */
@@ -53,6 +54,7 @@ public sealed interface Control extends Message {
       @JsonSetter(nulls = Nulls.SET) @Nullable UUID clusterId,
       long token,
       @JsonSetter(nulls = Nulls.SET) @Nullable Seat seat,
+      boolean admitted,
       boolean led,
       int partitions)
       implements Control {}

@@ -25,6 +25,9 @@ final class Machine implements NodeListener {
   SimDisk shardDisk;
   EngineSettings engine = EngineSettings.tiny();
 
+  /** The name that it tells others to call, if that is not its host. */
+  String advertised;
+
   /** Whether it starts with a second lane, as on a machine with more cores. */
   boolean spareLane;
 
@@ -61,7 +64,7 @@ final class Machine implements NodeListener {
         new NodeSettings(
             name,
             zone,
-            host,
+            advertised == null ? host : advertised,
             PORT,
             seeds,
             founders,

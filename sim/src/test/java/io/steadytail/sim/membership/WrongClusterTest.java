@@ -7,6 +7,7 @@ import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,60 @@ class WrongClusterTest {
     centre.allBut(node).forEach(Machine::start);
     centre.runFor(5);
     assertThat(node.failure).startsWith("this folder belongs to another cluster");
+  }
+
+  @Test
+  void aMemberRestartsThoughMostOfItsSeedsHavePassedToAnotherCluster() {
+    centre.found(3);
+    List<Endpoint> seeds = mostlyStaleSeeds();
+
+    for (Machine node : centre.allBut(centre.node(0))) {
+      node.kill();
+      node.start(seeds, List.of());
+      centre.runFor(60);
+      assertThat(node.failure).isNull();
+      assertThat(node.started).isTrue();
+    }
+  }
+
+  @Test
+  void suchMembersAlsoRestartWhileTheirOneGoodSeedHasNoLeader() {
+    centre.found(3);
+    List<Endpoint> seeds = mostlyStaleSeeds();
+    centre.machines.forEach(Machine::kill);
+    centre.node(0).start();
+    centre.runFor(5);
+
+    centre.allBut(centre.node(0)).forEach(node -> node.start(seeds, List.of()));
+    centre.runFor(60);
+
+    assertThat(centre.machines).allMatch(machine -> machine.started);
+  }
+
+  @Test
+  void twoMisplacedFoldersDoNotStartOnEachOthersWord() {
+    centre.found(3);
+    List<Endpoint> seeds = new ArrayList<>(centre.seeds().subList(0, 2));
+    otherCluster("new-").forEach(machine -> seeds.add(machine.control()));
+    centre.machines.forEach(Machine::kill);
+    List<Machine> misplaced = centre.allBut(centre.node(2));
+
+    misplaced.forEach(node -> node.start(seeds, List.of()));
+    centre.runFor(5);
+
+    assertThat(misplaced).allMatch(node -> node.failure != null);
+  }
+
+  @Test
+  void aRunningSeedVouchesForAFolderOnlyUntilItsLeaderShouldHaveCalled() {
+    centre.found(5);
+    List<Endpoint> seeds = mostlyStaleSeeds();
+    centre.allBut(centre.node(0)).forEach(Machine::kill);
+
+    centre.node(1).start(seeds, List.of());
+    centre.runFor(60);
+
+    assertThat(centre.node(1).failure).startsWith("this folder belongs to another cluster");
   }
 
   @Test
@@ -154,6 +209,35 @@ class WrongClusterTest {
   }
 
   @Test
+  void aReplacedMachineThatStartsAgainWhileCutOffLeavesItsSuccessorAlone() throws Exception {
+    centre.found(3);
+    Machine old = centre.node(2);
+    old.kill();
+    Machine successor = new Machine(centre, old.name, old.zone);
+    successor.host = "elsewhere";
+    successor.advertised = old.host;
+    for (String asker : List.of("node-0", "node-1", old.host, successor.host)) {
+      centre.network.misroute(asker, old.host, successor.host);
+    }
+    successor.start();
+    centre.runFor(30);
+    assertThat(successor.started).isTrue();
+
+    List<Machine> rest = List.of(centre.node(0), centre.node(1), successor);
+    centre.split(List.of(old), rest);
+    old.start();
+    centre.runFor(10);
+    for (Machine other : rest) {
+      centre.network.mend(old.host, other.host);
+      centre.network.mend(other.host, old.host);
+    }
+    centre.runFor(30);
+
+    String reason = "has since been started as another process";
+    KnownBug.expectFailure(reason, () -> assertThat(successor.failure).isNull());
+  }
+
+  @Test
   void refusalsFromBeforeAnElectionAreNotHeldAgainstANodeThatHasMoved() {
     centre.found(3);
     Machine twin = new Machine(centre, "node-1", "zone-1");
@@ -187,6 +271,11 @@ class WrongClusterTest {
     centre.world.await(() -> others.stream().allMatch(machine -> machine.started));
     centre.runFor(5);
     return others;
+  }
+
+  private List<Endpoint> mostlyStaleSeeds() {
+    List<Machine> others = otherCluster("staging-");
+    return List.of(centre.node(0).control(), others.get(0).control(), others.get(1).control());
   }
 
   private List<Endpoint> seedsWith(Machine stale) {
