@@ -37,4 +37,4 @@ Three tests of the old design went with it: the margin, the excuse for skew, and
 ## Cost
 
 One more round trip for each plain write, and 16 messages in place of 10. The first write of a partition after each start waits for one more sync, and so do its reads at that moment.
-Data format 4, and wire version 3.
+With the release's other fixes, a crowd costs [about a tenth more CPU](../docs/performance.md) on the nodes. Data format 4, and wire version 3.

@@ -17,3 +17,7 @@
 **What was done.** The simulator has these faults again, after any write and without mending. `FileFaults` deals them to one node at a time, which must need no operator. `BeyondTheModel` deals them to all nodes at once, which must refuse rather than guess. The narrow fault stays too, and must cost nothing.
 
 **Tests.** `GarbledTailTest`, expected to fail.
+
+## The argument, checked
+
+An independent tester (a model) agreed that recovery alone can't cure it. A second sync or a second block for each batch would be safe, and its cost has not been measured.

@@ -12,3 +12,8 @@ the witness may have let B go on with A, and B's disk may since have been put ba
 a member's could lose writes. Dropping escrow would bring back the outage after [a crash during a rolling restart](orderly-stop.md).
 
 **Tests.** `KnownOutagesTest` has all three, as expected failures.
+
+## The argument, checked
+
+An independent tester (a model) found that it holds for reboots and for the witness, if only disks and peers count as evidence. It overstates a crash of the process alone: a position of the log
+that is kept outside the volume, in memory that a reboot clears, would tell that from a rollback. That has not been tried. Nor is the founder's outage shown to have no cure.

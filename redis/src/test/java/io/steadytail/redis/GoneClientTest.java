@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,26 @@ class GoneClientTest {
       server.onLoop(() -> server.store.hold(false));
       brief.rest();
     }
+  }
+
+  /** The FIN goes unacknowledged and is sent again, and so looks like one that came late. */
+  @Test
+  void soIsOneWhoseServerIsOnlyALittleLate() throws Exception {
+    KnownBug.expectFailure(
+        "REFUSED",
+        () -> {
+          for (int i = 0; i < 100; i++) {
+            var brief = server.connect();
+            brief.call("PING");
+            brief.call("PING");
+            var pause = pause();
+            brief.send("SET k v\r\n");
+            brief.socket.shutdownOutput();
+            Thread.sleep(35);
+            pause.complete(null);
+            assertThat(brief.reply()).isEqualTo("+OK");
+          }
+        });
   }
 
   private void assertNotApplied() throws Exception {
