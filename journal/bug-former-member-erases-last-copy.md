@@ -7,7 +7,7 @@ came back with an intact disk, and 197 of its 4,979 values were gone for good, w
 
 **Cause.** A leaver dropped its copy once the members said that they were whole. After an accepted loss, whole no longer means that they hold what it does.
 
-**Fix.** A replica that becomes whole through a loss records an `AcceptedLoss`: a rising mark, and the nodes whose copies it took in. That spreads with the watermarks, and
+**Fix.** A replica that becomes whole through a loss records an `AcceptedLoss`: a rising mark, and the copies that it took in. That spreads with the watermarks, and
 answers to inquiries carry it. A node that has items, hears of a mark above its own and is not on the list sets its copy aside, durably:
 
 - It is not dropped, and a drain waits for it. `status` counts its values, and names `node discard`, which alone erases it.

@@ -4,6 +4,7 @@ import static io.steadytail.cli.TestClients.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Every disk is damaged at once, on real processes. */
+/** Several disks are lost at once, on real processes. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES)
 class AcceptLossIT {
   private static final int KEYS = 1000;
@@ -52,10 +53,7 @@ class AcceptLossIT {
           }
           cluster.awaitHealthy();
         }
-        Shell.eventually(
-            () ->
-                assertThat(cluster.run("status").output())
-                    .contains("16 partitions", "accept-loss node-0 node-1 node-2"));
+        awaitStatus(cluster, "16 partitions", "accept-loss node-0 node-1 node-2");
 
         assertThat(cluster.run("accept-loss", "node-0", "node-1", "node-2").failed())
             .contains("16 partitions have only damaged or old copies", "--yes");
@@ -67,6 +65,54 @@ class AcceptLossIT {
         }
       }
     }
+  }
+
+  @Test
+  void aDiskThatTurnsUpAfterwardsUndoesNoConditionalWrite(@TempDir Path shelf) throws Exception {
+    try (var cluster = new TestCluster(dir)) {
+      cluster.up("--set", "partitions=16", "--set", "shards=1");
+      cluster.kill(2);
+      try (SteadytailClient client = TestClients.of(cluster)) {
+        for (int key = 0; key < FOLLOWERS; key++) {
+          client.put(bytes(key), bytes("lost"));
+          client.put(bytes(key), bytes("lost"));
+        }
+      }
+      cluster.kill(0, 1);
+      Files.move(cluster.folder(0), shelf.resolve("found"));
+      Files.move(cluster.folder(1), shelf.resolve("gone"));
+      for (int node = 2; node >= 0; node--) {
+        cluster.start(node);
+      }
+      awaitStatus(cluster, "16 partitions", "accept-loss node-0 node-1");
+      cluster.run("accept-loss", "--yes", "node-0", "node-1").succeeded();
+      cluster.awaitHealthy();
+
+      try (SteadytailClient client = TestClients.of(cluster)) {
+        for (int key = 0; key < FOLLOWERS; key++) {
+          assertThat(client.putIfAbsent(bytes(key), bytes("since"), Expiry.NEVER)).isTrue();
+        }
+        cluster.kill(0);
+        Files.move(cluster.folder(0), shelf.resolve("spare"));
+        Files.move(shelf.resolve("found"), cluster.folder(0));
+        cluster.start(0);
+        awaitStatus(cluster, "node-0 keeps 10 values unused", "node discard node-0");
+        assertValuesStand(client);
+        cluster.run("node", "discard", "node-0", "--yes").succeeded();
+        cluster.awaitHealthy();
+        assertValuesStand(client);
+      }
+    }
+  }
+
+  private static void assertValuesStand(SteadytailClient client) {
+    for (int key = 0; key < FOLLOWERS; key++) {
+      assertThat(client.get(bytes(key))).isEqualTo(bytes("since"));
+    }
+  }
+
+  private static void awaitStatus(TestCluster cluster, String... phrases) throws Exception {
+    Shell.eventually(() -> assertThat(cluster.run("status").output()).contains(phrases));
   }
 
   private void damageEveryLog(String text) throws Exception {

@@ -144,7 +144,7 @@ final class Holding {
     return state.setAside;
   }
 
-  /** On an operator's word. If the node has been given the partition again, it starts empty. */
+  /** On an operator's word. If the node is a holder, it starts empty. */
   void discardIfSetAside() {
     if (state.setAside) {
       // The drop is logged first, so no crash leaves the items without their mark.
@@ -330,7 +330,8 @@ final class Holding {
   }
 
   private boolean isLeftOut(Succession rules) {
-    return rules.wasLeftOutOfLoss(state.watermarks.loss()) && Holdings.hasItems(shard.store(), id);
+    return rules.wasLeftOutOfLoss(shard.store().replication(), state.watermarks.loss())
+        && Holdings.hasItems(shard.store(), id);
   }
 
   private void settleDoubts(Rivals rivals, boolean whole) {

@@ -122,7 +122,10 @@ final class Replica {
     learnEras(peer.eras());
     checkForMissedLoss(peer.watermarks().loss());
     partition.inherit(peer.watermarks());
-    checkForRollback(peer.cursor());
+    if (peer.watermarks().loss().mark() >= state.watermarks.loss().mark()) {
+      // A cursor from before a loss points into a disk that is gone. A reply shows a later one.
+      checkForRollback(peer.cursor());
+    }
     if (peer.reserved() > state.reserved) {
       state.reserve(peer.reserved());
       partition.save();
@@ -184,11 +187,13 @@ final class Replica {
     }
   }
 
-  /** A newcomer starts from what it kept, or copied before it went down. */
+  /**
+   * A member may have got a lost disk back, and a newcomer starts from what it kept or had copied.
+   * A conditional write ranks just above its base, so their items could undo those made since.
+   */
   private void checkForMissedLoss(AcceptedLoss loss) {
-    if (partition.isNewcomer()
-        && mayHoldOldItems
-        && loss.leftOut(partition.shard.self(), state.watermarks.loss())
+    if (mayHoldOldItems
+        && loss.leftOut(partition.shard.store().replication(), state.watermarks.loss())
         && Holdings.hasItems(partition.shard.store(), partition.id)) {
       state.setAside = true;
       state.markDamaged();

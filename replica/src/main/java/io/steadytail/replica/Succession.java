@@ -1,5 +1,6 @@
 package io.steadytail.replica;
 
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Placement.Phase;
 import io.steadytail.replica.peer.AcceptedLoss;
@@ -109,8 +110,8 @@ record Succession(
   }
 
   /** Whether a member says that the partition went on after a loss, without this node's copy. */
-  boolean wasLeftOutOfLoss(AcceptedLoss known) {
-    return answers.values().stream().anyMatch(answer -> answer.loss().leftOut(self, known));
+  boolean wasLeftOutOfLoss(Replication store, AcceptedLoss known) {
+    return answers.values().stream().anyMatch(answer -> answer.loss().leftOut(store, known));
   }
 
   /**

@@ -101,7 +101,11 @@ class PeerCodecFuzzTest {
             new PeerMessage.Verdict(8, true),
             new PeerMessage.Inquire(1, 7, 8, true),
             new PeerMessage.Moved(
-                7, 8, new Tenure(moving, 1, false), true, new AcceptedLoss(9, List.of(1, 4))));
+                7,
+                8,
+                new Tenure(moving, 1, false),
+                true,
+                new AcceptedLoss(9, List.of(new Position(1, 4)))));
     return Stream.concat(exchanges, others).map(PeerCodecFuzzTest::encode);
   }
 

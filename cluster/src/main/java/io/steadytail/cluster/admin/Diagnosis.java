@@ -208,7 +208,7 @@ final class Diagnosis {
     alike.values().forEach(group -> problems.add(describe(node, group)));
   }
 
-  /** Such copies harm nothing, until the map gives the node one of those partitions again. */
+  /** Such copies harm nothing, unless the map gives the node one of those partitions. */
   private void examineSetAside(Member node) {
     List<Behind> kept = census.setAside(node.id());
     if (!kept.isEmpty()) {
@@ -222,7 +222,7 @@ final class Diagnosis {
               .formatted(
                   node.name(),
                   kept.stream().mapToLong(Behind::heldKeys).sum(),
-                  inTheWay ? ", and so can't take those partitions again" : "");
+                  inTheWay ? ", and so can't serve those partitions" : "");
       String remedy =
           "some may be the last copies; to erase them: steadytail node discard " + node.name();
       (inTheWay ? problems : warnings).add(new Problem(what, kept.size(), null, remedy));

@@ -83,7 +83,7 @@ public final class CatchUp {
 
   /** Whether peers may count this disk: it has been checked for a rollback, or needs no check. */
   boolean mayBeListed() {
-    return !state.setAside && (diskChecked || state.bad || state.sealed);
+    return diskChecked || state.bad || state.sealed;
   }
 
   public void acceptLoss(Set<Integer> nodes) {
@@ -394,8 +394,11 @@ public final class CatchUp {
     if (rebuilt && coverage.isAccepted(shard.self())) {
       partition.inherit(state.watermarks.afterLoss(shard.loop().wallMillis()));
     }
-    salvage.record(plan, round.pulled());
+    boolean afterLoss = salvage.isCalledFor(plan, round.pulled());
     state.caughtUp(plan.rank(), plan.throughSeal());
+    if (afterLoss) {
+      salvage.record(round.heads());
+    }
     enter(new Whole(plan));
     coverage.forgetAcceptances();
     partition.starvedOf.clear();

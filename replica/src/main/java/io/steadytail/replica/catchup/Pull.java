@@ -59,6 +59,8 @@ final class Pull {
   /** Whether a value could not be had. The cursor then stays, so that repair asks for it again. */
   private boolean skipped;
 
+  private Position listedTo = Position.START;
+
   /** One listing, and the entries of it that have not been looked at yet. */
   private record Page(Standing standing, Body.Listing listing, Queue<Entry> left) {}
 
@@ -118,6 +120,11 @@ final class Pull {
     return skipped;
   }
 
+  /** A point in the source's history, once the pass has ended well. */
+  Position listedTo() {
+    return listedTo;
+  }
+
   private void call(Body body, Consumer<@Nullable Exchange> answered) {
     if (salvageable == null) {
       partition.call(source, body, answered);
@@ -136,7 +143,10 @@ final class Pull {
         || !wanted.getAsBoolean()
         || !(answer.body() instanceof Body.Listing listing)) {
       done.accept(null);
-    } else if (partition.missedPurge(answer.standing())) {
+      return;
+    }
+    listedTo = listing.next();
+    if (partition.missedPurge(answer.standing())) {
       // It counts as an empty disk, unless it may be the best that is left. Then we wait until it
       // has sifted itself, or our own emptiness would pass for a good copy's word (R11).
       done.accept(lossAccepted ? null : answer.standing());

@@ -1,6 +1,7 @@
 package io.steadytail.replica.catchup;
 
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Position;
 import io.steadytail.replica.partition.MissingKeys;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.SourceLoad;
@@ -20,6 +21,7 @@ final class Round {
   private final SourceLoad load;
   private final Coverage coverage;
   private final Map<Integer, Standing> pulled = new TreeMap<>();
+  private final Map<Integer, Pull> pulls = new TreeMap<>();
   private int turn;
 
   /** A source that fails at once is never busy, so after a failure each is tried in turn. */
@@ -51,12 +53,18 @@ final class Round {
     return pulled;
   }
 
+  /** How far each of those sources had got. */
+  List<Position> heads() {
+    return pulled.keySet().stream().map(pulls::get).map(Pull::listedTo).toList();
+  }
+
   List<Integer> remaining(List<Integer> sources) {
     return sources.stream().filter(node -> !pulled.containsKey(node)).toList();
   }
 
   void clear() {
     pulled.clear();
+    pulls.clear();
   }
 
   /** Some source must remain. */
@@ -64,7 +72,8 @@ final class Round {
     List<Integer> left = remaining(order.sources());
     int source = choose(left);
     load.began(source);
-    new Pull(
+    Pull pull =
+        new Pull(
             partition,
             source,
             order.work(),
@@ -83,8 +92,9 @@ final class Round {
                 }
               }
               listener.ended(source, counts);
-            })
-        .startBorrowingFrom(left.stream().filter(node -> node != source).toList());
+            });
+    pulls.put(source, pull);
+    pull.startBorrowingFrom(left.stream().filter(node -> node != source).toList());
   }
 
   private int choose(List<Integer> left) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.AcceptedLoss;
@@ -12,9 +13,9 @@ import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Peers;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Watermarks;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ final class Salvage {
   private final Partition partition;
   private final Coverage coverage;
   private final Map<Integer, Integer> passes = new TreeMap<>();
+  private final Map<Integer, Position> heads = new TreeMap<>();
   private @Nullable Pull pull;
 
   Salvage(Partition partition, Coverage coverage) {
@@ -44,6 +46,7 @@ final class Salvage {
 
   void clear() {
     passes.clear();
+    heads.clear();
   }
 
   /** The keepers that must still be pulled, given the last answers of the plan's sources. */
@@ -57,18 +60,20 @@ final class Salvage {
         .toList();
   }
 
-  /** Ends a catch-up: if it went on after a loss, records whose copies it has taken in. */
-  void record(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    if (isCalledFor(plan, pulled)) {
-      List<Integer> used =
-          Stream.of(Set.of(partition.shard.self()), pulled.keySet(), passes.keySet())
-              .flatMap(Set::stream)
-              .sorted()
-              .toList();
-      AcceptedLoss loss =
-          partition.state.watermarks.loss().next(partition.shard.loop().wallMillis(), used);
-      partition.inherit(new Watermarks(0, 0, loss));
-    }
+  /** Whether the catch-up goes on after a loss, given the last answers of the plan's sources. */
+  boolean isCalledFor(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
+    return partition.state.bad && !plan.throughSeal() && coverage.lostDisks(pulled).size() >= 2;
+  }
+
+  /** Ends such a catch-up, and records which copies it has taken in. */
+  void record(List<Position> ofSources) {
+    List<Position> used = new ArrayList<>(ofSources);
+    used.add(partition.shard.store().replication().head());
+    used.addAll(heads.values());
+    long now = partition.shard.loop().wallMillis();
+    // The new era is clean here only once a peer knows of it (R8).
+    partition.state.eras = partition.state.eras.inheriting(AcceptedLoss.erasAt(now));
+    partition.inherit(new Watermarks(0, 0, partition.state.watermarks.loss().next(now, used)));
   }
 
   /** Only an operator may then go on without its copy, by accepting the loss again. */
@@ -95,14 +100,11 @@ final class Salvage {
               boolean all = last != null && !requireNonNull(pull).hasSkipped();
               if (wanted.getAsBoolean() && last != null) {
                 passes.merge(keeper, all ? PASSES : 1, Integer::sum);
+                heads.put(keeper, requireNonNull(pull).listedTo());
               }
               done.accept(all);
             });
     pull.salvage(entry -> !anyGood || !mayBeDeleted(entry));
-  }
-
-  private boolean isCalledFor(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    return partition.state.bad && !plan.throughSeal() && coverage.lostDisks(pulled).size() >= 2;
   }
 
   /** A newcomer has just been fenced, so it runs, even if it was down when the command asked. */

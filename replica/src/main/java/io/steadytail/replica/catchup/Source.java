@@ -67,20 +67,37 @@ public final class Source {
   }
 
   public void serve(Link link, Partition partition, CatchUp catchUp, Exchange call) {
-    serve(link, new Copy(partition.id, call, partition, catchUp.mayBeListed()), call);
+    Copy copy = new Copy(partition.id, call, partition, catchUp.mayBeListed());
+    if (partition.state.setAside) {
+      serveAsEmpty(link, copy, call);
+    } else {
+      serve(link, copy, call);
+    }
   }
 
   /** Serves whatever the store has of the partition, after an accepted loss, or else nothing. */
   public void serveKeptCopy(Link link, Exchange call, boolean setAside) {
     Copy copy = new Copy(call.partition(), call, null, true);
     if (setAside) {
-      answer(
-          link,
-          copy,
-          call,
-          new Body.Listing(List.of(), List.of(), Stranded.NONE, Position.START, true));
+      serveAsEmpty(link, copy, call);
     } else {
       serve(link, copy, call);
+    }
+  }
+
+  /** A copy that is set aside counts as an empty disk, so that the others can restart. */
+  private void serveAsEmpty(Link link, Copy copy, Exchange call) {
+    Body.Answer nothing =
+        switch (call.body()) {
+          case Body.News _, Body.Answer _ -> null;
+          case Body.ListChanges _ ->
+              new Body.Listing(
+                  List.of(), List.of(), Stranded.NONE, store.replication().head(), true);
+          case Body.ListVersions _ -> new Body.Versions(List.of());
+          default -> new Body.Noted();
+        };
+    if (nothing != null && waiting < MAX_WAITING) {
+      paced(copy, call, Work.FOREGROUND, Cost.CPU_ONLY, () -> answer(link, copy, call, nothing));
     }
   }
 

@@ -74,7 +74,8 @@ public final class OwnIncarnation {
         life(),
         fenced,
         partition.reaches(receiver),
-        !fenced && partition.sources().stream().anyMatch(this::isLongSilent));
+        partition.state.setAside
+            || (!fenced && partition.sources().stream().anyMatch(this::isLongSilent)));
   }
 
   private boolean isLongSilent(int node) {

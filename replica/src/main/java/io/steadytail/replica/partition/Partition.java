@@ -12,6 +12,7 @@ import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Peer;
@@ -335,11 +336,13 @@ public final class Partition {
     Invariant.check(!isSaving(), "a standing shows only what is saved");
     Invariant.check(
         !whole || !(state.bad || state.eras.missedPurge()), "a whole replica has a good disk");
+    // A copy that is set aside shows no items, so nobody need wait for it to sift them.
+    Eras eras = state.setAside ? state.eras.withClean(state.eras.purged()) : state.eras;
     return new Standing(
         state.placement,
         state.fence,
         state.reserved,
-        state.eras,
+        eras,
         state.watermarks,
         state.bad,
         state.sealed,

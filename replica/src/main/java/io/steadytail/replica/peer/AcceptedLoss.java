@@ -1,5 +1,7 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.engine.Position;
+import io.steadytail.engine.Replication;
 import java.util.List;
 
 /**
@@ -8,22 +10,35 @@ import java.util.List;
  *
  * @param mark higher with each loss. It starts from the time, since every disk that knew of the
  *     last one may be gone
- * @param used the nodes whose copies were taken in
+ * @param used how far each copy that was taken in had got. A node's id would not do, since the node
+ *     may get back a disk that it did not have then
  */
-public record AcceptedLoss(long mark, List<Integer> used) {
+public record AcceptedLoss(long mark, List<Position> used) {
   public static final AcceptedLoss NONE = new AcceptedLoss(0, List.of());
 
   /** It must fit in a partition's state. A node that is left off only keeps its copy longer. */
   private static final int MAX_USED = 16;
 
-  public AcceptedLoss next(long unixMillis, List<Integer> nodes) {
+  /**
+   * @param copies the members' first
+   */
+  public AcceptedLoss next(long unixMillis, List<Position> copies) {
     return new AcceptedLoss(
-        Math.max(mark + 1, unixMillis), nodes.stream().distinct().limit(MAX_USED).toList());
+        Math.max(mark + 1, unixMillis), copies.stream().limit(MAX_USED).toList());
   }
 
-  /** Whether this loss went on without the copy of a node that last knew of {@code known}. */
-  public boolean leftOut(int node, AcceptedLoss known) {
-    return mark > known.mark && !used.contains(node);
+  /**
+   * The era that a partition moves on to. Purges may have been forgotten with the disks, and if one
+   * of those returns, the copies that went on must not seem to have missed them. Only the time is
+   * left to go by, and a step every 8 s outruns eras.
+   */
+  public static Eras erasAt(long unixMillis) {
+    return new Eras((int) (Math.clamp(unixMillis, 0, 1L << 42) >> 13), 0, 0, 0, 0, 0);
+  }
+
+  /** Whether this loss went on without a store's copy, which last knew of {@code known}. */
+  public boolean leftOut(Replication store, AcceptedLoss known) {
+    return mark > known.mark && used.stream().noneMatch(store::hasReached);
   }
 
   AcceptedLoss orLater(AcceptedLoss other) {

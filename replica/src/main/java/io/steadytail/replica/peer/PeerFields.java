@@ -54,11 +54,11 @@ public final class PeerFields {
   }
 
   static void writeLoss(ByteBuf out, AcceptedLoss loss) {
-    Wire.writeList(out.writeLong(loss.mark()), loss.used(), ByteBuf::writeInt);
+    Wire.writeList(out.writeLong(loss.mark()), loss.used(), PeerFields::writePosition);
   }
 
   static AcceptedLoss readLoss(ByteBuf in) {
-    return new AcceptedLoss(in.readLong(), Wire.readList(in, ByteBuf::readInt));
+    return new AcceptedLoss(in.readLong(), Wire.readList(in, PeerFields::readPosition));
   }
 
   public static void writeStranded(ByteBuf out, Stranded stranded) {

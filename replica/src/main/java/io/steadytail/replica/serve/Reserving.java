@@ -45,7 +45,8 @@ final class Reserving {
       return Reason.BAD_VERSION;
     }
     boolean lapsed = partition.reservations.hasLapsed(version);
-    if ((!lapsed && partition.isVoter() && write.fence() == partition.stamp().fence())
+    boolean takesWrites = partition.isVoter() && !partition.state.setAside;
+    if ((!lapsed && takesWrites && write.fence() == partition.stamp().fence())
         || hasAccepted(partition, key, version)) {
       return null;
     }

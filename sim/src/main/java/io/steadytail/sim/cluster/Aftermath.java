@@ -68,6 +68,28 @@ final class Aftermath {
     requireSuccess(readEveryKey(ONCE_SETTLED, true));
     cluster.awaitNo(cluster::whatSeatIsNotHealed);
     cluster.awaitNo(this::whatLingers);
+    returnAMissingDisk();
+  }
+
+  private void returnAMissingDisk() {
+    List<Integer> afterLoss = remains.keySet().stream().filter(this::wentOnAfterLoss).toList();
+    if (afterLoss.isEmpty() || cluster.missingDisks().areAllGone()) {
+      return;
+    }
+    cluster.awaitNo(convergence::whatIsNotSettled);
+    cluster.missingDisks().returnOne(afterLoss);
+    cluster.awaitNo(
+        () -> {
+          discardWhatIsSetAside();
+          return convergence.whatIsNotSettled();
+        });
+    cluster.missingDisks().checkNothingSpread();
+    requireSuccess(readEveryKey(ONCE_SETTLED, true));
+  }
+
+  private boolean wentOnAfterLoss(int partition) {
+    return wiretap.lastStandings(partition).values().stream()
+        .anyMatch(shown -> shown.watermarks().loss().mark() > 0);
   }
 
   private void heal() {

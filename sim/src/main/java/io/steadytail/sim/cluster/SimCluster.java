@@ -44,6 +44,7 @@ public final class SimCluster {
   private final Operator operator;
   private final Coverage coverage = new Coverage();
   private final Wiretap wiretap = new Wiretap(coverage);
+  private final MissingDisks missingDisks = new MissingDisks(this);
   private final List<SimNode> nodes = new ArrayList<>();
   private final NavigableMap<Long, ClusterMap> maps = new TreeMap<>();
 
@@ -108,6 +109,10 @@ public final class SimCluster {
         Generation.of(map().version()) - Generation.of(maps.firstKey()));
     coverage.count("run: events", world.eventsRun());
     coverage.count("run: virtual milliseconds", world.nowNanos() / 1_000_000);
+  }
+
+  public MissingDisks missingDisks() {
+    return missingDisks;
   }
 
   /** The nodes that are not retired, running or not. */

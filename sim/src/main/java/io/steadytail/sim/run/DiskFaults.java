@@ -170,7 +170,7 @@ final class DiskFaults {
   private void wipeShards(SimNode node) {
     chaos.note("wipe beyond the fault model", node);
     node.crash();
-    node.disks().stream().skip(1).forEach(SimDisk::wipe);
+    chaos.cluster.missingDisks().takeFrom(node);
     chaos.undoLater(node::start);
   }
 

@@ -4,36 +4,173 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.ShardStatus.Stage;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 
-/** A member's own disk turns up after its loss was accepted. */
+/** A member's own disk turns up after its loss was accepted (R11). */
 class ReturnAfterLossScenariosTest extends Scene {
-  private static final String UNDONE = "the value after the disk's return";
+  private String lost;
+  private Snapshot missing;
 
   @Scenario
-  void itUndoesNoConditionalWriteThatWasAcknowledgedSince() throws Exception {
-    c.crash();
-    awaitSeal(a, b);
-    put(KEY);
-    String lost = put(KEY);
-    Snapshot missing = dataOf(a).snapshot();
-    wipe(a);
-    wipe(b);
-    c.start();
-    await(() -> a.behind().stream().anyMatch(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR));
-    cluster.operator().acceptLoss(List.of(a, b));
-    awaitWhole(a, b, c);
-    cluster.history().excuseLoss(KEY);
-    saved(
-        client.change(
-            KEY, List.of(new Command.Append(client.newValue(KEY, 30))), PATIENT, NOTHING));
+  void itUndoesNoConditionalWriteThatWasAcknowledgedSince() {
+    loseWhatAAndBWrote();
+    append(KEY);
+    String since = valueOn(c, KEY);
     rollBack(a, missing);
     pass(2000);
 
-    KnownBug.expectFailure(UNDONE, () -> assertThat(valueOn(c, KEY)).as(UNDONE).isNotEqualTo(lost));
-    // So that the final reads, which are checked as well, don't meet it.
+    assertThat(valueOn(c, KEY)).isEqualTo(since).isNotEqualTo(lost);
+    discardCopyOfA();
+    assertEveryPairReads(KEY, since);
+  }
+
+  @Scenario
+  void itIsKeptAsItWasUntilItIsDiscardedAndTheOthersGoOn() {
+    loseWhatAAndBWrote();
+    Gate noSeal = stop(Gate.exchange(call -> call.standing().presence().mute()));
+    rollBack(a, missing);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    client = newClient();
     put(KEY);
+    String since = put(KEY);
+    noSeal.lift();
+    awaitSeal(b, c);
+    restart(a);
+    restart(b);
+    awaitWhole(b, c);
+
+    assertThat(read(b, c, KEY)).isEqualTo(since);
+    assertThat(valueOn(a, KEY)).isEqualTo(lost);
+    assertThat(status().problems())
+        .anyMatch(each -> each.remedy().endsWith("steadytail node discard " + a.name()));
+    discardCopyOfA();
+  }
+
+  @Scenario
+  void theOthersCanRestartAsItReturns() {
+    loseWhatAAndBWrote();
+    List.of(a, b, c).forEach(SimNode::crash);
+    rollBack(a, missing);
+    b.start();
+    c.start();
+    awaitWhole(b, c);
+
+    assertThat(read(b, c, KEY)).isNull();
+  }
+
+  @Scenario
+  void itRevivesNoKeyThatWasDeletedSince() {
+    loseWhatAAndBWrote();
+    append(KEY);
+    saved(client.change(KEY, List.of(new Command.Delete(null, false)), PATIENT, NOTHING));
+    awaitPurge(KEY);
+    rollBack(a, missing);
+    pass(2000);
+
+    assertThat(read(b, c, KEY)).isNull();
+    discardCopyOfA();
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void itsPurgesAndCursorsCostThreeNewDisksNothing() {
+    for (int i = 0; i < 3; i++) {
+      put("deleted");
+      delete("deleted");
+      awaitPurge("deleted");
+      restart(b);
+      awaitWhole(a, b, c);
+    }
+    put(KEY);
+    pass(2000);
+    missing = dataOf(a).snapshot();
+    acceptLossOf(a, b, c);
+    String since = put("since");
+    List.of(a, b, c).forEach(SimNode::crash);
+    rollBack(a, missing);
+    Gate oldDiskSpeaksFirst = stop(PeerMessage.Exchange.class).to(a);
+    b.start();
+    c.start();
+    pass(1000);
+    oldDiskSpeaksFirst.lift();
+    awaitWhole(b, c);
+
+    assertThat(read(b, c, KEY)).isNull();
+    assertThat(read(b, c, "since")).isEqualTo(since);
+  }
+
+  @Scenario
+  void aSecondLossNeitherWaitsForItNorUsesIt() {
+    loseWhatAAndBWrote();
+    put("deleted");
+    delete("deleted");
+    awaitPurge("deleted");
+    rollBack(a, missing);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    wipe(b);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(b, c);
+
+    assertThat(read(b, c, KEY)).isNull();
+    assertThat(valueOn(a, KEY)).isEqualTo(lost);
+  }
+
+  @Scenario
+  void aDiskThatWasUsedStaysInUseThoughItRestartsBeforeItHearsOfTheLoss() {
+    String value = put(KEY);
+    pass(200);
+    Gate untold = stop(Gate.exchange(call -> call.standing().watermarks().loss().mark() > 0)).to(c);
+    wipe(a);
+    wipe(b);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(a, b));
+    untold.awaitCatch();
+    Gate apart = stop(PeerMessage.class).to(c);
+    restart(c);
+    untold.lift();
+    apart.lift();
+    awaitWhole(a, b, c);
+
+    assertEveryPairReads(KEY, value);
+  }
+
+  private void loseWhatAAndBWrote() {
+    c.crash();
+    awaitSeal(a, b);
+    put(KEY);
+    lost = put(KEY);
+    missing = dataOf(a).snapshot();
+    acceptLossOf(a, b);
+  }
+
+  private void acceptLossOf(SimNode... nodes) {
+    for (SimNode node : nodes) {
+      node.crash();
+      dataOf(node).wipe();
+    }
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(nodes));
+    awaitWhole(a, b, c);
+    cluster.history().excuseLoss(KEY);
+  }
+
+  private void append(String key) {
+    var append = new Command.Append(client.newValue(key, 30));
+    saved(client.change(key, List.of(append), PATIENT, NOTHING));
+    pass(200);
+  }
+
+  private void discardCopyOfA() {
+    var _ = cluster.operator().admin().discardSetAside(a.name());
+    awaitWhole(a, b, c);
+  }
+
+  private static boolean isAt(SimNode node, Stage stage) {
+    return node.behind().stream().anyMatch(copy -> copy.stage() == stage);
   }
 }
