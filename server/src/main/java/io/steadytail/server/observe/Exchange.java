@@ -36,12 +36,20 @@ final class Exchange
   }
 
   /** Such as {@code GET /health}. A malformed request has none that anybody serves. */
-  String route() {
+  static String routeOf(HttpRequest request) {
     try {
-      return request.decoderResult().isSuccess() ? getMethod() + " " + getRequestPath() : "";
+      return request.decoderResult().isSuccess() ? request.method() + " " + pathOf(request) : "";
     } catch (IllegalArgumentException _) {
       return "";
     }
+  }
+
+  private static String pathOf(HttpRequest request) {
+    return Objects.toString(URI.create(request.uri()).getPath(), "");
+  }
+
+  String route() {
+    return routeOf(request);
   }
 
   void send(int status, String type, String text) {
@@ -70,7 +78,7 @@ final class Exchange
 
   @Override
   public String getRequestPath() {
-    return Objects.toString(URI.create(request.uri()).getPath(), "");
+    return pathOf(request);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.steadytail.server.observe;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -14,42 +13,30 @@ import java.util.SequencedSet;
 import java.util.function.Function;
 
 /**
- * Answers one request on each connection, on a virtual thread, and bounds the connections. At the
- * limit the oldest gives way, not the newest, so clients that send nothing, or never read, neither
- * use up the process's descriptors nor keep a health check out. One event loop owns it.
+ * Takes one request from each connection, and bounds the connections. At the limit an older one
+ * gives way, not the newest, so clients that send nothing, or never read, neither use up the
+ * process's descriptors nor keep a health check out. One event loop owns it.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes, and closing can't fail.
+@SuppressWarnings("FutureReturnValueIgnored") // Closing can't fail.
 final class HttpConnections extends ChannelInitializer<Channel> {
+  /** Half are for those that have asked, so that neither kind can push out the other. */
   static final int MAX_OPEN = 192;
 
-  private final Function<HttpRequest, FullHttpResponse> answers;
-
   private final SequencedSet<Channel> silent = new LinkedHashSet<>();
-  private final SequencedSet<Channel> asking = new LinkedHashSet<>();
+  private final Handlers handlers;
 
   HttpConnections(Function<HttpRequest, FullHttpResponse> answers) {
-    this.answers = answers;
+    handlers = new Handlers(MAX_OPEN / 2, answers);
   }
 
   @Override
   protected void initChannel(Channel channel) {
-    join(silent, channel);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              silent.remove(channel);
-              asking.remove(channel);
-            });
-    channel.pipeline().addLast(new HttpServerCodec(), new FirstRequest());
-  }
-
-  /** Each kind has half of the places, so that neither can push out the other. */
-  private static void join(SequencedSet<Channel> kind, Channel channel) {
-    if (kind.size() == MAX_OPEN / 2) {
-      kind.removeFirst().close();
+    if (silent.size() == MAX_OPEN / 2) {
+      silent.removeFirst().close();
     }
-    kind.add(channel);
+    silent.add(channel);
+    channel.closeFuture().addListener(_ -> silent.remove(channel));
+    channel.pipeline().addLast(new HttpServerCodec(), new FirstRequest());
   }
 
   private final class FirstRequest extends SimpleChannelInboundHandler<Object> {
@@ -57,14 +44,7 @@ final class HttpConnections extends ChannelInitializer<Channel> {
     protected void channelRead0(ChannelHandlerContext context, Object message) {
       Channel channel = context.channel();
       if (message instanceof HttpRequest request && silent.remove(channel)) {
-        join(asking, channel);
-        Thread.ofVirtual()
-            .name("http")
-            .start(
-                () ->
-                    channel
-                        .writeAndFlush(answers.apply(request))
-                        .addListener(ChannelFutureListener.CLOSE));
+        handlers.answer(channel, request);
       } else if (message instanceof HttpRequest) {
         // The codec keeps something for each request that is not answered.
         channel.config().setAutoRead(false);
