@@ -12,6 +12,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A link that a peer opened. It lasts as long as its socket.
@@ -27,6 +28,7 @@ final class AcceptedLink extends Connection implements Link {
   private final Receiver receiver;
   private final Rights rights;
   private long reassuredNanos;
+  private @Nullable SignIn awaitingAnswer;
 
   AcceptedLink(NettyNetwork network, Channel channel, Receiver receiver, Rights rights) {
     super(network, channel);
@@ -36,14 +38,32 @@ final class AcceptedLink extends Connection implements Link {
   }
 
   /** The welcome is this node's word that it is the one that the dialler wants (R10). */
-  void welcome(Hello hello, String name) {
+  void welcome(Hello hello, String name, @Nullable SignIn signIn) {
     if (!Endpoint.mayAnswer(name, hello.node())) {
       object("that address leads to " + name + ", not to " + hello.node());
     } else if (acceptCluster(hello.cluster())) {
       Frames.writeWelcome(output(), tellCluster(), rights);
       channel.pipeline().addLast(this);
+      if (signIn != null) {
+        signIn.askBy(() -> loop.execute(() -> askAgain(signIn)));
+      }
       loop.guarded(() -> receiver.onUp(this));
     }
+  }
+
+  private void askAgain(SignIn signIn) {
+    if (isOpen()) {
+      awaitingAnswer = signIn;
+      Frames.writeSignal(output(), Frames.SIGN_IN_AGAIN);
+    }
+  }
+
+  private void onSignIn(Credentials credentials) {
+    if (awaitingAnswer == null || !credentials.fitHandshake()) {
+      throw new IllegalArgumentException("a sign-in is too long, or was not asked for");
+    }
+    awaitingAnswer.onAnswer(credentials);
+    awaitingAnswer = null;
   }
 
   @Override
@@ -90,6 +110,7 @@ final class AcceptedLink extends Connection implements Link {
     switch (signal) {
       case Frames.PING -> Frames.writeSignal(output(), Frames.PONG);
       case Frames.NEXT_BATCH -> output.expectFlushIn(Frames.readNextBatchNanos(fields) * 3 / 2);
+      case Frames.SIGN_IN -> onSignIn(Hello.readCredentials(fields));
       default -> throw new IllegalArgumentException("unexpected signal " + signal);
     }
   }

@@ -286,7 +286,29 @@ final class DialledLink implements Link {
         case Frames.PONG -> unanswered = false;
         case Frames.REFUSED -> object(Frames.readRefusal(fields));
         case Frames.WELCOME -> onWelcome(fields);
+        case Frames.SIGN_IN_AGAIN -> signInAgain();
         default -> throw new IllegalArgumentException("unexpected signal " + signal);
+      }
+    }
+
+    /** As with the hello, only a node is told, and the password is looked up away from the loop. */
+    private void signInAgain() {
+      if (!welcomed || network.access().tls() == null) {
+        throw new IllegalArgumentException("a password is asked for out of turn");
+      }
+      SideThreads.DIALLING.execute(() -> loop.execute(prepareSignIn()));
+    }
+
+    private Runnable prepareSignIn() {
+      try {
+        Credentials latest = Objects.requireNonNull(network.access().credentials());
+        return () -> {
+          if (isOpen()) {
+            Frames.writeSignIn(output(), latest);
+          }
+        };
+      } catch (RuntimeException failure) {
+        return () -> object("there is no password to sign in with again: " + failure);
       }
     }
 

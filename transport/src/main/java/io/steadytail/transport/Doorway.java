@@ -32,6 +32,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   private final Supplier<Listener.@Nullable Front> fronts;
   private ByteBuf held = Unpooled.EMPTY_BUFFER;
   private Loop.@Nullable Timer deadline;
+  private @Nullable SignIn signIn;
   private boolean encrypted;
   private boolean decided;
   private boolean inputEnded;
@@ -143,9 +144,14 @@ final class Doorway extends ChannelInboundHandlerAdapter {
 
   private void checked(Hello hello, Credentials credentials, Optional<Rights> rights) {
     if (rights.isPresent()) {
-      listener
-          .standings()
-          .watch(channel, listener.authenticator().standing(credentials, rights.get()));
+      signIn =
+          new SignIn(
+              listener.loop(),
+              listener.authenticator(),
+              Visitor.of(channel),
+              credentials,
+              rights.get());
+      listener.standings().watch(channel, signIn::stands);
       toLane(hello, rights.get());
     } else {
       refuse("the user name or the password is wrong");
@@ -162,11 +168,11 @@ final class Doorway extends ChannelInboundHandlerAdapter {
         .admit(channel, hello.staff() && rights.include(Rights.ADMIN))) {
       refuse("it has too many clients");
     } else if (hello.lane() != Trunk.LANE) {
-      moveTo(lane.loop(), () -> lane.accept(channel, hello, rights, lane.listener()));
+      moveTo(lane.loop(), () -> lane.accept(channel, hello, rights, signIn, lane.listener()));
     } else if (channel.isActive()) {
       var session =
           lane.listener() == null ? null : new Session(channel, rights, lane, listener.shards());
-      moveTo(lane.loop(), () -> lane.accept(channel, hello, rights, session));
+      moveTo(lane.loop(), () -> lane.accept(channel, hello, rights, signIn, session));
     }
   }
 

@@ -34,6 +34,12 @@ final class Frames {
   /** The next batch of requests is about so many microseconds behind this one, in 16 bits. */
   static final int NEXT_BATCH = 7;
 
+  /** The dialler's password no longer gives it its rights. */
+  static final int SIGN_IN_AGAIN = 8;
+
+  /** The answer, with a name and a password as a hello has them. */
+  static final int SIGN_IN = 9;
+
   private static final UUID NO_CLUSTER = new UUID(0, 0);
 
   private Frames() {}
@@ -53,6 +59,12 @@ final class Frames {
 
   static Rights readRights(ByteBuf in) {
     return Rights.values()[in.readUnsignedByte()];
+  }
+
+  static void writeSignIn(ByteBuf out, Credentials credentials) {
+    int start = out.writerIndex();
+    Hello.writeCredentials(out.writeInt(0).writeByte(SIGNAL).writeByte(SIGN_IN), credentials);
+    out.setInt(start, out.writerIndex() - start - Integer.BYTES);
   }
 
   static void writePiece(ByteBuf out, byte[] value, int from, int length) {

@@ -34,8 +34,7 @@ record Hello(
     out.writeInt(lane);
     writeText(out, node);
     out.writeBoolean(staff);
-    writeText(out, credentials == null ? "" : credentials.user());
-    writeText(out, credentials == null ? "" : credentials.password());
+    writeCredentials(out, credentials == null ? new Credentials("", "") : credentials);
     return out.setShort(start + 1, out.writerIndex() - start - HEADER_BYTES);
   }
 
@@ -76,8 +75,17 @@ record Hello(
     int lane = in.readInt();
     String node = readText(in);
     boolean staff = in.readBoolean();
-    var credentials = new Credentials(readText(in), readText(in));
+    Credentials credentials = readCredentials(in);
     return new Hello(cluster, lane, node, staff, credentials.user().isEmpty() ? null : credentials);
+  }
+
+  static void writeCredentials(ByteBuf out, Credentials credentials) {
+    writeText(out, credentials.user());
+    writeText(out, credentials.password());
+  }
+
+  static Credentials readCredentials(ByteBuf in) {
+    return new Credentials(readText(in), readText(in));
   }
 
   private static void writeText(ByteBuf out, String text) {

@@ -216,11 +216,16 @@ public final class NettyNetwork implements Network {
 
   /** Takes over a connection that has moved to this loop. One that comes too early dials again. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void accept(Channel channel, Hello hello, Rights rights, @Nullable Receiver receiver) {
+  void accept(
+      Channel channel,
+      Hello hello,
+      Rights rights,
+      @Nullable SignIn signIn,
+      @Nullable Receiver receiver) {
     if (receiver == null) {
       channel.close();
     } else {
-      new AcceptedLink(this, channel, receiver, rights).welcome(hello, name);
+      new AcceptedLink(this, channel, receiver, rights).welcome(hello, name, signIn);
     }
   }
 
