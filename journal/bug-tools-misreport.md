@@ -7,7 +7,7 @@
 | `certs` replaced the authority's key after `ca.pem` was moved | It looked only for `ca.pem` | It makes an authority only if neither file exists, and says so | `CertsCommandTest` |
 | * `certs` signed with a key that is not `ca.pem`'s, or wrote one name twice | Nothing checked | It verifies what it signed, and refuses a repeated name | `CertsCommandTest` |
 | A node stopped on the certificate that `certs` gave it | Java's TLS matches no host with an underscore | `certs` refuses such a host for a node | `CertsCommandTest` |
-| Two runs of `user` at once lost one's change, and two of `certs` made two authorities | No lock | They take turns by a lock file | `TrueReportsIT` |
+| Two runs of `user` at once lost one's change, and two of `certs` made two authorities | No lock | They take turns by [a lock on the folder](bug-lock-file-shuts-out-owner.md) | `TrueReportsIT` |
 | `down` stopped nothing after its folder was renamed, or in the wrong folder, and exited with 0 | It knew a process by its config's path alone, and checked nothing after | It also goes by the data folder's lock, and fails while one is held or if there is no cluster | `TrueReportsIT` |
 | * `down` killed a node in the middle of an orderly stop | It waited 15 s, and a stop may take 35 | It waits 40 s, and says whom it kills | `TrueReportsIT` |
 | After a first `up` failed, a corrected one never founded the cluster | The first run counted as the founding | A note in the first node's folder lasts until a node has saved anything. A wipe takes it along, so wiped folders still found nothing | `TrueReportsIT` |

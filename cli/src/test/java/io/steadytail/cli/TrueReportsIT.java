@@ -1,9 +1,12 @@
 package io.steadytail.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -96,7 +99,9 @@ class TrueReportsIT {
   @Test
   void downFailsWhileANodeThatItCannotFindRuns() throws Exception {
     Files.writeString(scratch.resolve("cluster.properties"), "nodes=3\nport=1\n");
-    try (var _ = Exclusive.lock(scratch.resolve("node-1/lock"))) {
+    Path lock = Files.createDirectory(scratch.resolve("node-1")).resolve("lock");
+    try (var channel = FileChannel.open(lock, CREATE, WRITE);
+        var _ = channel.lock()) {
       assertThat(Shell.run(Shell.STEADYTAIL, "down", "--dir", scratch).failed())
           .contains("still running", "node-1");
     }
@@ -108,6 +113,25 @@ class TrueReportsIT {
         "cd \"$1\"; for n in a b c; do \"$0\" user $n read --password-file $n & done; wait";
     Shell.run("sh", "-c", script, Shell.STEADYTAIL, scratch).succeeded();
     assertThat(Files.readAllLines(scratch.resolve("users"))).hasSize(3);
+  }
+
+  /** A lock file would belong to whoever ran first, and a link's folder may be another's. */
+  @Test
+  void commandsTakeTurnsThroughLinksAndLeaveNothingThatCouldShutOutAnOwner() throws Exception {
+    String script =
+        """
+        cd "$1"; mkdir real links; ln -s ../real/users links/users
+        "$0" certs --out real a=localhost
+        "$0" user a read --users real/users --password-file a
+        "$0" user b read --users real/users --password-file b &
+        "$0" user c read --users links/users --password-file c; wait
+        """;
+    Shell.run("sh", "-ec", script, Shell.STEADYTAIL, scratch).succeeded();
+
+    assertThat(scratch.resolve("links").toFile().list()).containsOnly("users");
+    assertThat(scratch.resolve("real").toFile().list())
+        .containsOnly("users", "ca.pem", "ca.key", "a.pem", "a.key");
+    assertThat(Files.readAllLines(scratch.resolve("real/users"))).hasSize(3);
   }
 
   /** The shell spells the names, since this process may have no UTF-8 locale either. */

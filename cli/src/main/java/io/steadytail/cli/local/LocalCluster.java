@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.steadytail.cli.CommandFailure;
-import io.steadytail.cli.Exclusive;
+import io.steadytail.linux.FolderLock;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.transport.Access;
@@ -46,7 +46,7 @@ public record LocalCluster(
 
   /** Held while nodes are started or stopped. */
   static Closeable lock(Path dir) throws IOException {
-    return Exclusive.lock(dir.resolve("up.lock"));
+    return FolderLock.take(dir);
   }
 
   public static LocalCluster at(Path dir) {

@@ -1,8 +1,8 @@
 package io.steadytail.cli.secure;
 
 import io.steadytail.cli.CommandFailure;
-import io.steadytail.cli.Exclusive;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.linux.FolderLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -42,7 +42,7 @@ public final class CertsCommand implements Subcommand {
         throw new CommandFailure(holder + ": that name is given twice; write NAME=HOST,HOST");
       }
     }
-    try (var _ = Exclusive.lock(out.resolve(".ca.lock"))) {
+    try (var _ = FolderLock.take(out)) {
       var authority = Authority.in(out);
       for (String node : nodes) {
         issue(authority, node, true);

@@ -1,8 +1,8 @@
 package io.steadytail.cli.secure;
 
 import io.steadytail.cli.CommandFailure;
-import io.steadytail.cli.Exclusive;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.linux.FolderLock;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.server.security.Users;
@@ -45,7 +45,8 @@ public final class UserCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    try (var _ = Exclusive.lock(file.resolveSibling("." + file.getFileName() + ".lock"))) {
+    Path real = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+    try (var _ = FolderLock.take(real.resolveSibling("."))) {
       edit();
     }
     return 0;

@@ -41,6 +41,9 @@ public final class SecretFiles {
   private static void replace(Path file, String text, @Nullable PosixFileAttributes kept)
       throws IOException {
     Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
+    if (!Files.isWritable(folder)) {
+      throw new IOException("can't save " + file + ": that needs the right to write its folder");
+    }
     Path draft = Files.createTempFile(folder, ".draft", "");
     try (var entries = FileChannel.open(folder)) {
       Files.writeString(draft, text, WRITE, SYNC);
