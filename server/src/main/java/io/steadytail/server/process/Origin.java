@@ -29,11 +29,8 @@ final class Origin {
     if (!Files.exists(file)) {
       return false;
     }
-    String written = new String(Files.readAllBytes(file), US_ASCII);
-    String actual = creationOf(file);
-    return !written.equals(actual)
-        && !written.equals(text(UNKNOWN))
-        && !actual.equals(text(UNKNOWN));
+    // If only one of the two is unknown, the file has come from another file system.
+    return !new String(Files.readAllBytes(file), US_ASCII).equals(creationOf(file));
   }
 
   /** Makes the folder count as the original. It blocks. */
@@ -51,11 +48,7 @@ final class Origin {
   }
 
   private static String creationOf(Path file) throws IOException {
-    return text(Files.readAttributes(file, BasicFileAttributes.class).creationTime());
-  }
-
-  private static String text(FileTime time) {
-    return time.toMillis() + "\n";
+    return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis() + "\n";
   }
 
   private static void sync(Path path) throws IOException {

@@ -39,6 +39,24 @@ class OriginTest {
     assertThat(Origin.isCopy(copy)).isFalse();
   }
 
+  @Test
+  void aFolderFromAFileSystemWithoutTimesOfCreationGetsOneWhereThereAreSome() throws Exception {
+    Path probe = marked("probe").resolve(Origin.FILE);
+    assumeFalse(Files.readString(probe).equals("0\n"), "files here have no time of creation");
+    Path arrived = Files.createDirectory(dir.resolve("arrived"));
+    Path origin = Files.writeString(arrived.resolve(Origin.FILE), "0\n");
+    boolean arrivedAsCopy = Origin.isCopy(arrived);
+
+    Origin.mark(arrived);
+    Thread.sleep(50);
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    Files.copy(origin, copy.resolve(Origin.FILE), COPY_ATTRIBUTES);
+
+    assertThat(Origin.isCopy(copy)).as("a later copy").isTrue();
+    assertThat(Origin.isCopy(arrived)).isFalse();
+    assertThat(arrivedAsCopy).isTrue();
+  }
+
   private Path marked(String name) throws IOException {
     Path folder = Files.createDirectory(dir.resolve(name));
     Origin.mark(folder);
