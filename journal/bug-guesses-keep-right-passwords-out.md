@@ -9,9 +9,23 @@
 **Fix.** `HashQueue` ranks attempts: by whether the client has hung up, by how many attempts of its address wait or were wrong, and by how many of those were for its user. The best is hashed
 next, and the worst gives way when the queue is full. Made-up names share one count. Native clients are told why, and the process logs the address.
 
+An independent tester (a model) of this fix then sent each guess from another address, so that all ranked like the right one. Now made-up names go last, and ties go to the user with the fewest attempts from anywhere.
+
 **Not done.** Dropping the attempts of clients that have hung up would fail a client that sends its commands and half-closes. Saving the pairs that have passed would put a fast hash on disk.
 
 **Test.** `SecurityTest.aRightPasswordGoesAheadOfAFloodOfGuesses`.
 
-**Cost.** During a flood, the delay tells a name that exists from one that doesn't. A guesser with the client's address and user name, who keeps connections open, can't be told from it.
-That stays open: `aRightPasswordGoesAheadOfGuessesThatLookJustLikeIt` is expected to fail.
+**Cost.** During a flood, the delay tells a name that exists from one that doesn't.
+
+## Still open
+
+A guesser who has the user's name, keeps connections open, and uses the client's address or ever new ones, differs from the client only in the password. Any order that doesn't look at that treats both alike.
+`aRightPasswordGoesAheadOfGuessesThatLookJustLikeIt` and `aRightPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses` are expected to fail.
+
+| What could tell them apart | Verdict |
+|---|---|
+| A few bits of a fast hash in the users file | Lets the thief of that file skip the slow hash for nearly every guess |
+| The same, only for the random passwords that `user` draws | Safe, but it needs a new format of the file, and helps no password that exists or is chosen |
+| Addresses that have signed in before | Must outlive a restart, and doesn't help against the same address |
+| That a client sends the same pair again | So can a guesser |
+| A puzzle, or a token from an earlier sign-in | Redis clients can't answer with either |

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Decides whose password is hashed next, and whose is turned away, so that those who guess delay
  * only one another. Not thread-safe.
  *
- * <p>Visitors who have hung up come last. The others go first the fewer attempts their address has
- * made, and then the fewer it has made for their user. Attempts count if they wait, or have proved
+ * <p>Names that no user has come last, and before them visitors who have hung up. The others go
+ * first the fewer attempts their address has made, then the fewer it has made for their user, and
+ * then the fewer all addresses have made for that user. Attempts count if they wait, or have proved
  * wrong since the queue was last empty.
  */
 final class HashQueue<T> {
@@ -35,10 +36,16 @@ final class HashQueue<T> {
   private static final class Tally {
     private final Map<Optional<InetAddress>, Integer> byAddress = new HashMap<>();
     private final Map<Source, Integer> bySource = new HashMap<>();
+    private final Map<Optional<String>, Integer> byUser = new HashMap<>();
 
     void add(Source source) {
       byAddress.merge(Optional.ofNullable(source.address()), 1, Integer::sum);
       bySource.merge(source, 1, Integer::sum);
+      byUser.merge(Optional.ofNullable(source.user()), 1, Integer::sum);
+    }
+
+    int ofUser(Source source) {
+      return byUser.getOrDefault(Optional.ofNullable(source.user()), 0);
     }
 
     int ofAddress(Source source) {
@@ -63,11 +70,14 @@ final class HashQueue<T> {
   }
 
   /** Whether a visitor has hung up may change at any time, so it is read once for each choice. */
-  private record Rank(int index, boolean hasHungUp, int ofAddress, int ofSource) {
+  private record Rank(
+      int index, boolean isNobody, boolean hasHungUp, int ofAddress, int ofSource, int ofUser) {
     static final Comparator<Rank> BEST_FIRST =
-        comparing(Rank::hasHungUp)
+        comparing(Rank::isNobody)
+            .thenComparing(Rank::hasHungUp)
             .thenComparingInt(Rank::ofAddress)
             .thenComparingInt(Rank::ofSource)
+            .thenComparingInt(Rank::ofUser)
             .thenComparingInt(Rank::index);
   }
 
@@ -111,9 +121,11 @@ final class HashQueue<T> {
       ranks.add(
           new Rank(
               ranks.size(),
+              place.source.user() == null,
               place.visitor.hasHungUp().getAsBoolean(),
               wrong.ofAddress(place.source) + waiting.ofAddress(place.source),
-              wrong.of(place.source) + waiting.of(place.source)));
+              wrong.of(place.source) + waiting.of(place.source),
+              wrong.ofUser(place.source) + waiting.ofUser(place.source)));
     }
     return places.remove(ranks.stream().min(order).orElseThrow().index()).attempt;
   }

@@ -165,7 +165,9 @@ class SecurityTest {
     "127.0.0.2, matcher,   false",
     "127.0.0.1, matcher,   true",
     "127.0.0.1, default,   false",
-    "127.0.0.1, nobody-%d, false"
+    "127.0.0.1, nobody-%d, false",
+    "fd00::%x,  nobody-%d, false",
+    "fd00::%x,  default,   false"
   })
   void aRightPasswordGoesAheadOfAFloodOfGuesses(String address, String name, boolean hangsUp) {
     expectWelcomeAmidGuesses(address, name, hangsUp);
@@ -178,13 +180,20 @@ class SecurityTest {
         () -> expectWelcomeAmidGuesses("127.0.0.1", "matcher", false));
   }
 
+  @Test
+  void aRightPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses() throws Exception {
+    KnownBug.expectFailure(
+        "the right password's verdict",
+        () -> expectWelcomeAmidGuesses("fd00::%x", "matcher", false));
+  }
+
   private static void expectWelcomeAmidGuesses(String address, String name, boolean hangsUp) {
     var hashes = new ArrayDeque<Runnable>();
     var check =
         new PasswordCheck(Users.only("matcher", List.of(MATCHER.password())), null, hashes::add);
-    var guesser = new Visitor(InetAddress.ofLiteral(address), () -> hangsUp);
     IntConsumer guess =
         i -> {
+          var guesser = new Visitor(InetAddress.ofLiteral(address.formatted(i)), () -> hangsUp);
           var _ = check.authenticate(new Credentials(name.formatted(i), "" + i), guesser);
         };
 
