@@ -37,7 +37,7 @@ class TrueReportsIT {
       assertThat(cluster.redis(0, "get", "fare")).isEqualTo("12.50");
 
       aFolderNeverStandsForAnotherClusterOnItsPorts(copy);
-      aDrainThatLapsesIsRenewedWhileItsCommandWaits(cluster);
+      aWaitingDrainFailsOnceItIsCancelledOrForgotten(cluster);
 
       long[] pids = {cluster.pid(0), cluster.pid(1)};
       Files.move(cluster.dir, renamed.dir);
@@ -62,18 +62,29 @@ class TrueReportsIT {
     assertThat(stopped.run("status", "--check").failed()).contains("different cluster");
   }
 
-  private static void aDrainThatLapsesIsRenewedWhileItsCommandWaits(TestCluster cluster)
+  private static void aWaitingDrainFailsOnceItIsCancelledOrForgotten(TestCluster cluster)
       throws Exception {
     cluster.kill(2);
-    Process waiting = cluster.spawn("node", "drain", "node-0");
+    expectDrainToFail(
+        cluster, () -> cluster.run("node", "drain", "node-0", "--cancel").succeeded());
+    expectDrainToFail(
+        cluster,
+        () -> {
+          cluster.kill(0);
+          return cluster.run("up").succeeded();
+        });
+  }
+
+  private static void expectDrainToFail(TestCluster cluster, Callable<?> cause) throws Exception {
+    String draining = "\"draining\" ?: true";
+    Process waiting = cluster.spawn("node", "drain", "node-0", "--wait", 3600);
     try {
-      Callable<?> isDraining =
-          () ->
-              assertThat(cluster.run("status", "--json").output())
-                  .containsPattern("\"draining\" ?: true");
-      Shell.eventually(isDraining);
-      cluster.run("node", "drain", "node-0", "--cancel").succeeded();
-      Shell.eventually(isDraining);
+      Shell.eventually(
+          () -> assertThat(cluster.run("status", "--json").output()).containsPattern(draining));
+      cause.call();
+      Shell.eventually(() -> assertThat(waiting.isAlive()).as("the drain waits").isFalse());
+      assertThat(waiting.exitValue()).isEqualTo(1);
+      assertThat(cluster.run("status", "--json").output()).doesNotContainPattern(draining);
     } finally {
       waiting.destroyForcibly();
     }

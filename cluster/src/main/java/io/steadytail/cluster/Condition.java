@@ -73,8 +73,10 @@ final class Condition {
     done.put(partition, epoch);
   }
 
-  void drain(boolean on) {
-    drainEndNanos = site.loop().nowNanos() + (on ? DRAIN_LIFE_NANOS : 0);
+  void drain(boolean on, boolean renewal) {
+    if (!renewal || isDraining()) {
+      drainEndNanos = site.loop().nowNanos() + (on ? DRAIN_LIFE_NANOS : 0);
+    }
   }
 
   void onOutlook(Outlook heard) {

@@ -130,7 +130,7 @@ final class Participant {
       case Charter charter -> onCharter(charter);
       case Control.AskReport ask -> condition.report(ask.withFigures(), link::send);
       case Control.Drain drain -> {
-        condition.drain(drain.on());
+        condition.drain(drain.on(), drain.renewal());
         condition.report(false, link::send);
       }
       case Control.AskCopies _ when condition.isStarted() ->

@@ -3,6 +3,7 @@ package io.steadytail.cli.admin;
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,15 +44,16 @@ final class DrainCommand implements Callable<Integer> {
     }
     long deadlineNanos = System.nanoTime() + waitSeconds * 1_000_000_000L;
     List<String> shown = List.of();
-    boolean marked = true;
     while (true) {
       // The leader may have begun a handover just before it heard of the drain.
       Admin.pause();
       List<String> objections = admin.call(client -> client.objectionsToStopping(name));
-      // A drain lapses, and a restart forgets it. Only one that held throughout the check counts.
-      boolean held = marked;
-      marked = admin.call(client -> client.drain(name, true));
-      if (objections.isEmpty() && !(held && marked)) {
+      // The check counts only if the drain held throughout.
+      Optional<Boolean> held = admin.call(client -> client.renewDrain(name));
+      if (!held.orElse(true)) {
+        throw new CommandFailure(
+            name + " is no longer being drained: that was cancelled, or the node has restarted");
+      } else if (objections.isEmpty() && held.isEmpty()) {
         objections = List.of(name + " doesn't answer");
       }
       if (objections.isEmpty()) {

@@ -18,6 +18,7 @@ import io.steadytail.replica.ShardStatus.Behind;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -87,10 +88,20 @@ public final class AdminClient {
 
   /** Tells a node that it is about to be stopped, or no longer is. */
   public CompletableFuture<Boolean> drain(String name, boolean on) {
-    return afterCensus(
-            false,
-            now -> inquiry.ask(List.of(now.named(name)), new Control.Drain(on), Report.class))
-        .thenApply(answers -> !answers.isEmpty());
+    return tell(name, new Control.Drain(on, false)).thenApply(Optional::isPresent);
+  }
+
+  /**
+   * Prolongs a drain, unless it has been cancelled, forgotten in a restart, or has lapsed. Says
+   * whether it is still on, if the node answers.
+   */
+  public CompletableFuture<Optional<Boolean>> renewDrain(String name) {
+    return tell(name, new Control.Drain(true, true)).thenApply(said -> said.map(Report::draining));
+  }
+
+  private CompletableFuture<Optional<Report>> tell(String name, Control.Drain drain) {
+    return afterCensus(false, now -> inquiry.ask(List.of(now.named(name)), drain, Report.class))
+        .thenApply(answers -> answers.values().stream().findFirst());
   }
 
   /**

@@ -170,8 +170,12 @@ public sealed interface Control extends Message {
    */
   record Remove(NavigableSet<Integer> nodes, boolean giveUp, boolean relayed) implements Control {}
 
-  /** Says that the node is about to be stopped, or no longer is. Answered by {@link Report}. */
-  record Drain(boolean on) implements Control {}
+  /**
+   * Says that the node is about to be stopped, or no longer is. Answered by {@link Report}.
+   *
+   * @param renewal whether it counts only if a drain is still on
+   */
+  record Drain(boolean on, boolean renewal) implements Control {}
 
   /**
    * Answered by {@link Report}.

@@ -180,6 +180,19 @@ class GrowthAndLossTest {
   }
 
   @Test
+  void aDrainOutlivesItsTenMinutesOnlyWhileItIsRenewed() {
+    Datacentre centre = Datacentre.of(3);
+    centre.command(admin -> admin.drain("node-1", true));
+    for (int renewals = 0; renewals < 2; renewals++) {
+      centre.runFor(310);
+      assertThat(centre.command(admin -> admin.renewDrain("node-1")).orElseThrow()).isTrue();
+    }
+    centre.runFor(610);
+    assertThat(centre.command(admin -> admin.renewDrain("node-1")).orElseThrow()).isFalse();
+    assertThat(objections(centre)).isEmpty();
+  }
+
+  @Test
   void twoWipedDisksWaitUntilTheLossIsAcceptedByName() {
     Datacentre centre = Datacentre.of(3);
     for (Machine machine : centre.machines.subList(1, 3)) {
