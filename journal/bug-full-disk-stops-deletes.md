@@ -31,7 +31,7 @@ Only a replica that holds an open record draws on the reserve for a round. If ev
 ## Tests
 
 `EmptyingTest` fills disks with seeded mixes of sizes and deletes nine keys in ten, across power cuts. `FullDiskScenariosTest` has the write-back and the pin.
-The simulated disk has no copy-on-write, so btrfs was checked on a real file system only.
+The simulated disk has no copy-on-write, so `BtrfsTest` mounts a real one, where it may.
 
 ## Cost
 
@@ -42,4 +42,5 @@ It counts as full two segments sooner. Speed was not measured. Runs may now shar
 
 - A write-back or a round's end is still refused if its value is over 128 KiB, or once such writes have used up their share. The read then waits for room.
 - File systems that always copy on write take no write when full.
-- One survey of a segment of tiny values can still exceed its bound, by up to ten times.
+
+[More cases](bug-full-disk-jams-again.md) were found in this fix.

@@ -140,7 +140,8 @@ public final class LsmStore implements Store, AutoCloseable {
 
   @Override
   public Put room(boolean newKey, boolean tombstone) {
-    Put room = writes.room(newKey, tombstone, Work.FOREGROUND);
+    boolean passesFullDisk = tombstone && (!newKey || writes.admitsNewTombstone());
+    Put room = writes.room(newKey, passesFullDisk, Work.FOREGROUND);
     // The value's size is not known yet, and a later refusal would leave the outcome uncertain.
     boolean mayBeRefused = parts.ahead.isBackedUp(Work.FOREGROUND);
     return room == Put.ACCEPTED

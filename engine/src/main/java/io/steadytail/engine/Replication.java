@@ -1,6 +1,7 @@
 package io.steadytail.engine;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.core.Limits;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.ChangeCodec;
@@ -24,6 +25,9 @@ public final class Replication {
    * @param next where the next page starts: the head, if this one is {@code last}
    */
   public record Changes(List<Entry> entries, Position next, boolean last) {}
+
+  private static final int MAX_REMOVAL_BYTES =
+      ChangeCodec.maxBytes(new Change.Remove(0, new byte[Limits.MAX_KEY_BYTES], 0));
 
   private final Parts parts;
   private final Index index;
@@ -147,10 +151,13 @@ public final class Replication {
   }
 
   /**
-   * On a full disk, a purge and the flush that would make room for it could wait for each other.
+   * How many of so many entries may be purged now. A run counts only once the removals before it
+   * are in the log. On a full disk it may hold the last blank file, so they must fit in the files
+   * that the log has in hand.
    */
-  public boolean hasRoomToPurge() {
-    return !parts.supply.isShort();
+  public int roomToPurge(int entries) {
+    long bytes = parts.supply.assuredLogBytes() - parts.log.pendingBytes();
+    return Math.clamp(bytes / MAX_REMOVAL_BYTES, 0, entries);
   }
 
   /** Removes all of a partition's items and records, accepted ones too, but not its state. */

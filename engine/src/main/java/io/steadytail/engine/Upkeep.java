@@ -82,6 +82,7 @@ final class Upkeep {
     parts.cleaner.tick();
     ticksSinceFlush++;
     if (((parts.space.isFull() || ticksSinceFlush >= SOON_TICKS) && tailHoldsFinishedSegment())
+        || parts.supply.wantsImage()
         || (ticksSinceFlush >= EVENTUALLY_TICKS && parts.runs.tailBytes() > 0)) {
       flush();
     }

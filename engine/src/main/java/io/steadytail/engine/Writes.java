@@ -66,8 +66,10 @@ final class Writes {
     if (index.isTooFullToEnlarge(partition, item, work != Work.FOREGROUND)) {
       return Put.INDEX_FULL;
     }
-    boolean passesFullDisk = value == null || (drawsOnReserve && canSpare(valueBytes));
-    Put room = room(earlier == null && ref == Index.NONE, passesFullDisk, work);
+    boolean newKey = earlier == null && ref == Index.NONE;
+    boolean passesFullDisk =
+        value == null ? !newKey || takesNewTombstone() : drawsOnReserve && canSpare(valueBytes);
+    Put room = room(newKey, passesFullDisk, work);
     if (room == Put.BUSY && work == Work.FOREGROUND && !parts.log.isOverrun()) {
       room = Put.ACCEPTED;
     }
@@ -129,6 +131,18 @@ final class Writes {
     } else if (!(change instanceof Change.Remove || change instanceof Change.Drop)) {
       parts.memtable.apply(change);
     }
+  }
+
+  /** A tombstone for a new key frees nothing, and every image must hold it. */
+  boolean admitsNewTombstone() {
+    return !parts.space.isFull()
+        || (parts.space.letsImageGrow(parts.log.pendingBytes(), true) && !parts.supply.isStarved());
+  }
+
+  private boolean takesNewTombstone() {
+    return !parts.space.isFull()
+        || parts.space.letsImageGrow(parts.log.pendingBytes(), false)
+        || canSpare(0);
   }
 
   private boolean canSpare(int valueBytes) {

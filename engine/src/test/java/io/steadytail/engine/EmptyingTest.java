@@ -5,15 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
+import io.steadytail.engine.format.MalformedException;
+import io.steadytail.engine.format.Manifest;
+import io.steadytail.engine.format.Manifest.SegmentInfo;
+import io.steadytail.engine.io.Sectors;
+import io.steadytail.testkit.KnownBug;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program takes a disk's last byte, and nine keys in ten are then deleted. */
@@ -65,6 +74,76 @@ class EmptyingTest {
     deleteMost();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, true", "1000, false", "16, true", "16, false"})
+  void deletesOfAbsentKeysLeaveRoomForOthers(int valueBytes, boolean asCopies) {
+    store(1, 20_000, _ -> valueBytes);
+    fillDisk(true);
+    int taken = 0;
+    for (int key = 0; key < 60_000; key++) {
+      if (asCopies || rig.store.room(true, true) == Put.ACCEPTED) {
+        Put answer = rig.store.put(0, rig.item(name(-1 - key).repeat(4), null), Work.FOREGROUND);
+        assertThat(asCopies || answer == Put.ACCEPTED).as("what was admitted is taken").isTrue();
+        taken += answer == Put.ACCEPTED ? 1 : 0;
+      }
+      if (key % 50 == 0) {
+        rig.sync();
+        rig.world.runFor(Duration.ofMillis(20));
+      }
+    }
+
+    assertThat(taken).isGreaterThan(200);
+    deleteMost();
+  }
+
+  /** Release 0.2.0 kept three blank files, however many keys it held. */
+  @ParameterizedTest
+  @CsvSource({"1, 1000", "9, 500", "3, 200"})
+  void aDiskThatWasFullBeforeItHadAReserve(int seed, int valueBytes) throws Exception {
+    store(seed, 40_000, _ -> valueBytes);
+    fillDiskWithoutReserve();
+    deleteMost();
+    purge();
+    awaitRoomForValues();
+  }
+
+  /** Each delete then takes more room than it frees, and there is none for an image. */
+  @Test
+  void tinyValuesOnADiskThatWasFullBeforeItHadAReserve() throws Exception {
+    store(6, 40_000, _ -> 16);
+    fillDiskWithoutReserve();
+    KnownBug.expectFailure("trouble=DISK_FULL", this::deleteMost);
+
+    rig.disk.capacity(rig.disk.usedBytes() + 40_000 * 100);
+    deleteMost();
+  }
+
+  /** The image then holds the blank files, and counts only once the removals are in the log. */
+  @Test
+  void aPurgeThatBeginsAsAnImageEnds() {
+    names = "%0200d";
+    store(1, 40_000, _ -> 16);
+    fillDisk(false);
+    deleteMost();
+    BooleanSupplier imageIsEnding = () -> unlistedRuns() >= 12;
+    for (int key = 1; !imageIsEnding.getAsBoolean(); key++) {
+      assertThat(key).as("an image is written").isLessThan(200_000);
+      if (key % 10 != 0 && rig.store.room(false, true) == Put.ACCEPTED) {
+        rig.put(key % PARTITIONS, name(key % 40_000), null);
+      }
+      if (key % 100 == 0) {
+        rig.world.runUntil(imageIsEnding, Duration.ofMillis(50));
+      }
+    }
+    purge();
+    awaitRoomForValues();
+  }
+
+  private long unlistedRuns() {
+    return rig.disk.fileNames().stream().filter(name -> name.startsWith("run-")).count()
+        - rig.store.stats().runs();
+  }
+
   @Test
   void cleaningOfTinyValuesComesToRest() {
     names = "%d";
@@ -102,6 +181,13 @@ class EmptyingTest {
     }
   }
 
+  private void fillDiskWithoutReserve() throws MalformedException {
+    rig.kill();
+    blankFiles().stream().skip(3).forEach(rig.disk::remove);
+    rig.disk.capacity(rig.disk.usedBytes());
+    rig.open();
+  }
+
   private void deleteMost() {
     var doomed = new ArrayList<Integer>();
     for (int key = 0; key < lengths.size(); key++) {
@@ -132,6 +218,32 @@ class EmptyingTest {
       assertThat(rig.read(key % PARTITIONS, name(key)))
           .isEqualTo(key % 10 == 0 ? value(key, lengths.get(key)) : null);
     }
+  }
+
+  private void purge() {
+    Replication replication = rig.store.replication();
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      do {
+        rig.await(() -> replication.roomToPurge(256) > 0);
+      } while (replication.purgeTombstones(partition, Long.MAX_VALUE, replication.roomToPurge(256))
+          > 0);
+    }
+    rig.sync();
+    assertThat(rig.store.stats().tombstones()).isZero();
+  }
+
+  private List<String> blankFiles() throws MalformedException {
+    byte[] framed = rig.disk.snapshot().files().get("manifest-a");
+    var payload = ByteBuffer.allocate(framed.length).order(ByteOrder.LITTLE_ENDIAN);
+    for (int at = 0; at < framed.length; at += Sectors.BYTES) {
+      payload.put(framed, at, Sectors.PAYLOAD);
+    }
+    var blanks = new ArrayList<>(rig.disk.fileNames());
+    blanks.removeIf(name -> !name.startsWith("log-"));
+    for (SegmentInfo segment : Manifest.decode(payload.flip()).segments()) {
+      blanks.remove(SegmentInfo.name(segment.fileId()));
+    }
+    return blanks;
   }
 
   private void awaitRoomForValues() {

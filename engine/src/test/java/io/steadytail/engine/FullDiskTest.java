@@ -41,7 +41,7 @@ class FullDiskTest {
       assertThat(rig.read(key % 4, "key" + key)).isEqualTo(value(key, valueBytes));
       rig.put(key % 4, "key" + key, null);
       rig.store.replication().putState(key % 4, value(i, 100));
-      if (i % 100 == 99 && rig.store.replication().hasRoomToPurge()) {
+      if (i % 100 == 99 && rig.store.replication().roomToPurge(50) > 0) {
         rig.store.replication().purgeTombstones(key % 4, Long.MAX_VALUE, 50);
       }
       if (i % 400 == 0) {

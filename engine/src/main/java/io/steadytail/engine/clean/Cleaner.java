@@ -11,11 +11,11 @@ import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.Segments;
 import io.steadytail.engine.log.Space;
 import io.steadytail.engine.log.StoredValue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees log space in rounds: picks segments by garbage and age, finds their live values, and moves
@@ -110,8 +110,9 @@ public final class Cleaner {
     List<Segment> victims = pick();
     if (!victims.isEmpty()) {
       cleaning = true;
-      new Survey(index, victims, device.paced(Work.COMPACTION), settings.sliceBytes())
-          .run(windows -> clean(victims, windows));
+      clean(
+          victims,
+          new Survey(index, victims, device.paced(Work.COMPACTION), settings.sliceBytes()));
     }
   }
 
@@ -141,7 +142,8 @@ public final class Cleaner {
     var victims = new ArrayList<Segment>();
     int values = 0;
     for (Segment segment : candidates) {
-      if (wantedBytes <= 0 || values >= Survey.MAX_VALUES) {
+      // In several turns, no victim would be freed before all had been moved.
+      if (wantedBytes <= 0 || (values > 0 && values + segment.liveValues() >= Survey.MAX_VALUES)) {
         break;
       }
       victims.add(segment);
@@ -165,20 +167,23 @@ public final class Cleaner {
         / segment.usableBytes();
   }
 
-  private void clean(List<Segment> victims, ArrayDeque<Window> windows) {
-    Window window = windows.poll();
+  private void clean(List<Segment> victims, Survey survey) {
+    survey.next(window -> clean(victims, survey, window));
+  }
+
+  private void clean(List<Segment> victims, Survey survey, @Nullable Window window) {
     if (window == null) {
       cold.drain(true, () -> log.whenDurable(() -> finish(victims)));
       return;
     }
     // Each victim is freed as soon as it can be, since the next may need its file.
-    boolean endsSegment = windows.isEmpty() || windows.getFirst().segment != window.segment;
+    boolean endsSegment = survey.endsTurn(window);
     Runnable next =
         () -> {
           if (endsSegment) {
             log.whenDurable(() -> supply.retireEmpty(log));
           }
-          device.soon(() -> clean(victims, windows));
+          device.soon(() -> clean(victims, survey));
         };
     window.takeCached(index, cold::addCached);
     window.read(

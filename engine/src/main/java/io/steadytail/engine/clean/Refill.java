@@ -10,7 +10,7 @@ import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.Segments;
 import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,26 +73,22 @@ public final class Refill {
   }
 
   private void surveyNext() {
-    var group = new ArrayList<Segment>();
-    for (int values = 0; values < Survey.MAX_VALUES / 4 && !unread.isEmpty(); ) {
-      Segment segment = unread.removeFirst();
-      if (segment.liveValues() > 0) {
-        group.add(segment);
-        values += segment.liveValues();
-      }
-    }
+    List<Segment> group = Survey.takeGroup(unread);
     if (group.isEmpty() || !index.cached.hasRoomToRefill()) {
       unread.clear();
       filling = false;
       device.reportDebt(WORK, 0);
       done.run();
     } else {
-      new Survey(index, group, device.paced(WORK), sliceBytes).run(this::readNext);
+      readNext(new Survey(index, group, device.paced(WORK), sliceBytes));
     }
   }
 
-  private void readNext(ArrayDeque<Window> windows) {
-    Window window = windows.poll();
+  private void readNext(Survey survey) {
+    survey.next(window -> read(survey, window));
+  }
+
+  private void read(Survey survey, @Nullable Window window) {
     if (window == null || !index.cached.hasRoomToRefill()) {
       surveyNext();
       return;
@@ -103,7 +99,7 @@ public final class Refill {
         .paced(WORK)
         .step(
             window.values().isEmpty() ? Cost.CPU_ONLY : window.cost(),
-            () -> window.read(index, Pace.atOnce(WORK), this::keep, _ -> readNext(windows)));
+            () -> window.read(index, Pace.atOnce(WORK), this::keep, _ -> readNext(survey)));
   }
 
   private boolean isWanted(StoredValue value) {

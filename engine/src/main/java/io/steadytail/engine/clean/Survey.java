@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks the index once to find the live values of some segments.
@@ -24,7 +25,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * value turns out damaged, its key is known.
  */
 final class Survey {
-  /** Bounds the memory of one survey. */
+  /** Bounds the memory of a survey. At about so many, the walk waits until they are handed out. */
   static final int MAX_VALUES = 200_000;
 
   /** About a tenth of a millisecond, counted in entries that are passed over. */
@@ -45,7 +46,9 @@ final class Survey {
   private final int windowBytes;
   private final int[] found = new int[Lookups.MAX];
   private final int[] spare = new int[Lookups.MAX];
+  private final ArrayDeque<Window> windows = new ArrayDeque<>();
   private int foundCount;
+  private int heldValues;
   private long cursor = Index.FIRST_STRETCH;
   private int workLeft;
 
@@ -60,29 +63,55 @@ final class Survey {
     }
   }
 
-  /** Completes with the windows of each segment in turn. */
-  void run(Consumer<ArrayDeque<Window>> done) {
+  /** Takes the next few segments that have live values, which are worth a survey together. */
+  static List<Segment> takeGroup(ArrayDeque<Segment> segments) {
+    var group = new ArrayList<Segment>();
+    for (int values = 0; values < MAX_VALUES / 4 && !segments.isEmpty(); ) {
+      Segment segment = segments.removeFirst();
+      if (segment.liveValues() > 0) {
+        group.add(segment);
+        values += segment.liveValues();
+      }
+    }
+    return group;
+  }
+
+  /**
+   * Hands out the windows of each segment in turn, and then null. With more than {@link
+   * #MAX_VALUES}, the segments get several turns. It may complete within the call.
+   */
+  void next(Consumer<@Nullable Window> done) {
+    if (!windows.isEmpty() || cursor == Index.NO_STRETCH) {
+      done.accept(windows.poll());
+      return;
+    }
     pace.step(
         Cost.CPU_ONLY,
         () -> {
-          if (walkSlice()) {
-            var windows = new ArrayDeque<Window>();
-            targets.forEach(target -> target.stretches.forEach(windows::addAll));
-            done.accept(windows);
-          } else {
-            run(done);
+          walkSlice();
+          if (cursor == Index.NO_STRETCH || heldValues >= MAX_VALUES) {
+            heldValues = 0;
+            for (Target target : targets) {
+              target.stretches.forEach(windows::addAll);
+              target.stretches.clear();
+            }
           }
+          next(done);
         });
   }
 
-  private boolean walkSlice() {
+  /** Whether the window that was just handed out ends its segment's turn. */
+  boolean endsTurn(Window window) {
+    return windows.isEmpty() || windows.getFirst().segment != window.segment;
+  }
+
+  private void walkSlice() {
     IntConsumer visitor = this::visit;
     for (workLeft = WORK_PER_SLICE; workLeft > 0 && cursor != Index.NO_STRETCH; ) {
       cursor = index.walkStretch(cursor, visitor);
       workLeft -= WORK_PER_STRETCH;
     }
     addFound();
-    return cursor == Index.NO_STRETCH;
   }
 
   private void visit(int ref) {
@@ -103,6 +132,7 @@ final class Survey {
     for (int i = 0; i < foundCount; i++) {
       add(StoredValue.of(index.entries.partition(found[i]), index.entries, found[i]));
     }
+    heldValues += foundCount;
     foundCount = 0;
   }
 

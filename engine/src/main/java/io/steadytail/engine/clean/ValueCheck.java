@@ -6,8 +6,9 @@ import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the live values of segments, and reports those that are damaged.
@@ -24,24 +25,19 @@ record ValueCheck(
     Consumer<StoredValue> onDamage) {
 
   void run(ArrayDeque<Segment> unchecked, Runnable done) {
-    var group = new ArrayList<Segment>();
-    for (int values = 0; values < Survey.MAX_VALUES / 4 && !unchecked.isEmpty(); ) {
-      Segment segment = unchecked.removeFirst();
-      if (segment.liveValues() > 0) {
-        group.add(segment);
-        values += segment.liveValues();
-      }
-    }
+    List<Segment> group = Survey.takeGroup(unchecked);
     if (group.isEmpty()) {
       done.run();
     } else {
-      new Survey(index, group, walking, sliceBytes)
-          .run(windows -> read(windows, () -> run(unchecked, done)));
+      readNext(new Survey(index, group, walking, sliceBytes), () -> run(unchecked, done));
     }
   }
 
-  private void read(ArrayDeque<Window> windows, Runnable done) {
-    Window window = windows.poll();
+  private void readNext(Survey survey, Runnable done) {
+    survey.next(window -> read(survey, window, done));
+  }
+
+  private void read(Survey survey, @Nullable Window window, Runnable done) {
     if (window == null) {
       done.run();
       return;
@@ -61,7 +57,7 @@ record ValueCheck(
                 bytes -> {
                   device.counters.scrubbedBytes += bytes;
                   // A window with nothing to read ends within this call.
-                  device.soon(() -> read(windows, done));
+                  device.soon(() -> readNext(survey, done));
                 }));
   }
 }

@@ -36,6 +36,7 @@ public final class LogWriter {
 
   private final ArrayDeque<Change> pending = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> removalWaiters = new ArrayDeque<>();
   private final Device device;
   private final EngineSettings settings;
   private final SegmentSupply supply;
@@ -149,11 +150,12 @@ public final class LogWriter {
     }
   }
 
+  /** It waits for no later change, for which only the task may make room. */
   public void whenRemovalsDurable(Runnable task) {
     if (durable >= lastRemoval) {
       task.run();
     } else {
-      whenDurable(task);
+      removalWaiters.add(new Waiter(lastRemoval, task));
     }
   }
 
@@ -346,8 +348,13 @@ public final class LogWriter {
     probeDue = false;
     busy = false;
     schedule();
-    while (!waiters.isEmpty() && waiters.getFirst().changes <= durable && !device.isClosed()) {
-      waiters.removeFirst().task.run();
+    wake(waiters);
+    wake(removalWaiters);
+  }
+
+  private void wake(ArrayDeque<Waiter> line) {
+    while (!line.isEmpty() && line.getFirst().changes <= durable && !device.isClosed()) {
+      line.removeFirst().task.run();
     }
   }
 }

@@ -32,6 +32,9 @@ public final class SegmentSupply {
   /** The spare file that cleaning leaves to the log, which must take its moves. */
   private static final int KEPT_FROM_CLEANING = 1;
 
+  /** A shortage that has lasted so long calls for an image, and one twice as long is starvation. */
+  private static final int SHORT_TICKS = 2;
+
   private final ArrayDeque<Segment> spares = new ArrayDeque<>();
   private final Device device;
   private final Catalog catalog;
@@ -41,6 +44,10 @@ public final class SegmentSupply {
   private int sparesComing;
   private int hotNeedBytes;
   private int runsUnderWay;
+  private int imagesUnderWay;
+
+  /** For how long cleaning has had no spare file. */
+  private int shortTicks;
 
   private @Nullable Runnable hotWaiter;
 
@@ -74,9 +81,7 @@ public final class SegmentSupply {
    */
   void takeCold(int minBytes, boolean cleaning, Consumer<Segment> done, Runnable noRoom) {
     Blank blank =
-        cleaning && space.isNearlyFull()
-            ? blanks.take(minBytes, KEPT_FROM_CLEANING)
-            : blanks.takeSurplus(minBytes);
+        cleaning && space.isNearlyFull() ? takeForCleaning(minBytes) : blanks.takeSurplus(minBytes);
     if (blank != null) {
       list(blank, false, done);
       replenish();
@@ -94,6 +99,26 @@ public final class SegmentSupply {
     }
   }
 
+  private @Nullable Blank takeForCleaning(int minBytes) {
+    if (!isStarved()) {
+      return blanks.take(minBytes, KEPT_FROM_CLEANING);
+    }
+    return imagesUnderWay == 0 && hotWaiter == null ? blanks.takeAny(minBytes) : null;
+  }
+
+  /**
+   * Whether the disk filled before it had its reserve. Only cleaning can then gain files, so it
+   * borrows those that an image would need.
+   */
+  public boolean isStarved() {
+    return shortTicks >= 2 * SHORT_TICKS;
+  }
+
+  /** Whether an image should be written now, to find out what is left after one. */
+  public boolean wantsImage() {
+    return shortTicks == SHORT_TICKS && holdsImage();
+  }
+
   /** Whether cleaning might wait for good for a file this large. */
   boolean isTooLargeToMove(int minBytes) {
     return minBytes > space.minSegmentBytes()
@@ -104,7 +129,10 @@ public final class SegmentSupply {
 
   /** The most that cleaning can move before it has freed anything. */
   public long movableBytes() {
-    return space.isFull() && !hasRoomToMake(0) ? blanks.reserve(0).spareBytes() : Long.MAX_VALUE;
+    if (!space.isFull() || hasRoomToMake(0)) {
+      return Long.MAX_VALUE;
+    }
+    return isStarved() ? space.blankBytes / 8 * 7 : blanks.reserve(0).spareBytes();
   }
 
   /** Whether a tight disk can take this much more, and still clean. */
@@ -120,6 +148,11 @@ public final class SegmentSupply {
   /** Counts a run whose writing begins (1) or ends (-1). The log waits for what it will free. */
   public void countRun(int sign) {
     runsUnderWay += sign;
+  }
+
+  /** Counts an image that begins (1), or that has released the runs that it replaces (-1). */
+  public void countImage(int sign) {
+    imagesUnderWay += sign;
   }
 
   /** Recycles the segments that nothing needs. */
@@ -167,14 +200,16 @@ public final class SegmentSupply {
     blanks.drop(names);
   }
 
-  /** Whether the log could come to wait for a flush. */
-  public boolean isShort() {
-    return space.isFull() && spares.isEmpty();
+  /** How much the log can surely take, padding aside, before it has to wait for a flush. */
+  public long assuredLogBytes() {
+    return space.isFull()
+        ? spares.stream().mapToLong(Segment::sizeBytes).sum() / 4
+        : Long.MAX_VALUE;
   }
 
   /** Whether the log has no file to go on in. The rest of its present one is kept for states. */
   public boolean isSpent() {
-    return isShort() && sparesComing == 0;
+    return space.isFull() && spares.size() + sparesComing == 0;
   }
 
   public void tick() {
@@ -187,6 +222,8 @@ public final class SegmentSupply {
     blanks.trim();
     catalog.files.keepRoomForRows(blanks.count());
     replenish();
+    boolean isShort = space.isFull() && !canSpare(0);
+    shortTicks = !isShort ? 0 : shortTicks + (blanks.isAdopting() ? 0 : 1);
     // Nothing is about to free a file, so only more deletes can. The last one is left for a flush.
     boolean stuck = spares.size() + sparesComing == 0 && runsUnderWay == 0 && !blanks.isAdopting();
     if (stuck && space.isTight() && (blanks.count() > 1 || hotWaiter != null)) {

@@ -23,6 +23,10 @@ public final class Space {
   private long recentAheadBytes;
   private int largestWriteBytes;
   private int refusedValueBytes;
+
+  /** The least that an image has been since the disk filled, which the reserve was made for. */
+  private long imageBytesWhenFull = Long.MAX_VALUE;
+
   private final Set<Runnable> awaitingMeasure = new LinkedHashSet<>();
   private boolean measuring;
 
@@ -139,6 +143,16 @@ public final class Space {
     return isFull() || refusedValueBytes > 0;
   }
 
+  /**
+   * Whether a full disk's image may grow by this much more. Clients get half of the allowance, so
+   * that what they were admitted for, and copies of it, find room.
+   */
+  public boolean letsImageGrow(long bytes, boolean forClient) {
+    long allowance = Math.max(leastBytes() / 2, (heldRunBytes() - imageFileBytes()) / 4);
+    long grown = Math.max(0, imageBytes() - imageBytesWhenFull);
+    return grown + bytes < (forClient ? allowance / 2 : allowance);
+  }
+
   public boolean isNearlyFull() {
     return freeBytes + blankBytes < 2 * reserveBytes() || isTight();
   }
@@ -221,6 +235,8 @@ public final class Space {
             bytes -> {
               freeBytes = Math.min(bytes, Long.MAX_VALUE / 2);
               refusedValueBytes = isTooFullToLog(refusedValueBytes) ? refusedValueBytes : 0;
+              imageBytesWhenFull =
+                  isFull() ? Math.min(imageBytesWhenFull, imageBytes()) : Long.MAX_VALUE;
               finish.run();
             },
             _ -> finish.run()));

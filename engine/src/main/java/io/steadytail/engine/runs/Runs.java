@@ -197,7 +197,7 @@ public final class Runs {
         List.copyOf(catalog.runs),
         space.imageFileBytes(),
         runs -> imageRuns = runs.size(),
-        done);
+        countingImage(done));
   }
 
   private void flush(
@@ -255,6 +255,7 @@ public final class Runs {
 
   private void replaceAll(Pace pace, Runnable done) {
     List<Run> replaced = List.copyOf(catalog.runs);
+    Runnable end = countingImage(done);
     newest = null;
     Map<Integer, byte[]> states = flushedStates;
     long sequence = catalog.checkpoint.sequence();
@@ -270,9 +271,17 @@ public final class Runs {
           catalog.save(
               () -> {
                 replaced.forEach(this::release);
-                done.run();
+                end.run();
               });
         });
+  }
+
+  private Runnable countingImage(Runnable done) {
+    supply.countImage(1);
+    return () -> {
+      supply.countImage(-1);
+      done.run();
+    };
   }
 
   /** The saved manifest must no longer list it. */

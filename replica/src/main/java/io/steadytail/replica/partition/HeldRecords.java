@@ -68,7 +68,11 @@ public final class HeldRecords {
   }
 
   public Store.Put put(Item record, Work work) {
-    return closing(record.key(), () -> store.put(id, record, work));
+    Supplier<Store.Put> put = () -> store.put(id, record, work);
+    // A peer that missed the end of a round can lift its pin only by another, which starts so.
+    return record.expiresAtMillis() == PINNING && get(record.key()) != null
+        ? store.drawingOnReserve(put)
+        : closing(record.key(), put);
   }
 
   /** Stores the item, and only then the record (C7). */

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Purge {
   private static final int ENTRIES_PER_SLICE = 256;
+  private static final long ROOM_WAIT_NANOS = 100_000_000;
 
   private final Partition partition;
   private final PartitionState state;
@@ -164,10 +165,12 @@ public final class Purge {
             Work.COMPACTION,
             Cost.CPU_ONLY,
             () -> {
-              if (made.equals(ripe)
-                  && made.stillHolds()
-                  && shard.store().replication().hasRoomToPurge()
-                  && (purgeRecords(made) || purgeTombstones(made))) {
+              boolean holds = made.equals(ripe) && made.stillHolds();
+              int room = shard.store().replication().roomToPurge(ENTRIES_PER_SLICE);
+              if (holds && room == 0) {
+                // A new proof would take eras, and find the disk as full.
+                shard.loop().schedule(ROOM_WAIT_NANOS, () -> purgeSlice(made));
+              } else if (holds && (purgeRecords(made, room) || purgeTombstones(made, room))) {
                 purgeSlice(made);
               } else {
                 purging = false;
@@ -176,26 +179,23 @@ public final class Purge {
             });
   }
 
-  private boolean purgeRecords(Proof made) {
+  private boolean purgeRecords(Proof made, int limit) {
     Replication replication = shard.store().replication();
     int purged =
         replication.purge(
-            partition.records.id,
-            made.sequence,
-            ENTRIES_PER_SLICE,
-            record -> !HeldRecords.isOpen(record));
+            partition.records.id, made.sequence, limit, record -> !HeldRecords.isOpen(record));
     shard.counters().add(Event.RECORDS_PURGED, purged);
     return purged > 0;
   }
 
   /** Without its tombstone, a record would look like a proposal that is yet to be committed. */
-  private boolean purgeTombstones(Proof made) {
+  private boolean purgeTombstones(Proof made, int limit) {
     Replication replication = shard.store().replication();
     int purged =
         replication.purgeTombstones(
             partition.id,
             made.sequence,
-            ENTRIES_PER_SLICE,
+            limit,
             tombstone -> partition.records.newestRank(tombstone.key()).equals(Version.ABSENT));
     shard.counters().add(Event.TOMBSTONES_PURGED, purged);
     return purged > 0;

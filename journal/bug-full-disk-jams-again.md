@@ -1,0 +1,27 @@
+# More ways in which a full disk jammed
+
+An independent tester (a model) of [the reserve](bug-full-disk-stops-deletes.md) found the first two on real processes, and gave the next two as leads. The simulator showed the last.
+
+| How it showed | Cause | Fix | Test in `EmptyingTest`, unless named |
+|---|---|---|---|
+| After some 20,000 deletes of absent keys, no delete passed | Their tombstones lengthened the image past the blank files | The image of a full disk may grow by an allowance. Past it, such a delete is refused at its first step | `deletesOfAbsentKeysLeaveRoomForOthers` |
+| A disk that 0.2.0 had filled could not be emptied | Its three blank files were all set aside for an image that they could not hold, so cleaning never ran | If a shortage outlasts an image, cleaning may take any blank file | `aDiskThatWasFullBeforeItHadAReserve` |
+| A purge hung the log for good | An image held the blank files, and waited for more removals than the log had room for | Removals are logged only as they fit in the log's next file, and a run waits for no later change. A purge now waits for room, where it threw its proof away | `aPurgeThatBeginsAsAnImageEnds` |
+| A survey of tiny values took many times its memory | It held all of a segment's values | It hands them out in turns | `SurveyTest` |
+| One replica kept a key's pin for good | It began to close the round just after the others had, and they refused its new pin | A pin that replaces a record draws on the reserve | `FullDiskScenariosTest`, seed 5 |
+
+A delete of an absent key is refused, and not answered without a tombstone, since it must outrank any failed write.
+
+## Attempts that failed
+
+- Admitting such deletes while four files were spare. That number swings between one and four even on an idle disk, so small stores refused them all.
+- Leaving a starved store's last blank file to the flush. Deletes took the one before it, and cleaning never began.
+
+## Cost
+
+On a full disk, deletes of absent keys are refused past the allowance until tombstones are purged, in two to four minutes. No speed, and no format.
+
+## What is left
+
+- A disk that 0.2.0 filled may still need some free space if its values are under about 150 bytes: each delete takes more room than it frees, and no image fits. `tinyValuesOnADiskThatWasFullBeforeItHadAReserve` is expected to fail, and passes with 100 bytes for each key. Rewriting the runs one at a time would help only where there is no large first run, and was not built.
+- From reading: a pin that reached one replica only before the other two filled stays there, and that replica abstains once the key is due. And the drop of a partition is logged without asking for room, so it could still meet an image as a purge did.
