@@ -1,19 +1,41 @@
-# An old copy of a disk brings back a failed write over a later conditional one
+# An old copy of a disk brought back a failed write over a later conditional one
 
-**Found by** a developer (a model), in seed 8202799 of the simulator with `--conditional`. It has not been tried on real processes. **It is open.**
+**Found by** a developer (a model), in seed 8202799 of the simulator with `--conditional`. The forms with a newcomer were then found by reading, and shown in scenarios.
 
-**How it shows.** A `SET` ends uncertain, stored on one node only. That node's disk is copied, and then wiped. A conditional write of the key is acknowledged.
-The disk is put back to the copy, and repair spreads the failed value over the later write.
+**How it showed.** A `SET` ends uncertain, stored on one node only. That node starts on an empty disk, as when its volume is not mounted, and is rebuilt. A conditional write of the key is acknowledged.
+The old disk comes back, and repair spreads the failed value over the later write.
 
 ## Cause
 
-A conditional write waits until an earlier [reservation](bug-failed-write-outranks-later.md) is stored or has lapsed. It lapses once none of the three holds the value, which the wipe makes true.
-The result then ranks just above its base, and so below the failed write. Nothing records that the version lapsed, so repair takes it from the old copy like any other. A later plain write outranks it, and is safe.
+A conditional write waits until an earlier [reservation](bug-failed-write-outranks-later.md) is stored, or no member holds its value, which the rebuild makes true.
+The result then ranks just above its base, and so below the failed write. Any other copy that still has that write could bring it back: an old disk, or a newcomer that copied it in time.
 
 ## Fix
 
-None has been tried. One might store the base again above the lapsed version, or refuse lapsed versions from a copy that is known to be old.
+Such a copy is marked as old. Nobody takes from it until it has dropped every version that its peers have not reached. It does so only on the word of two good disks or a sealed one,
+which hold every acknowledged write. After an accepted loss it keeps them. A copy is marked in three cases:
 
-## Test
+- Its node has taken a fence that the disk never saw. The holders count each other's fences, and save the count before that node votes.
+- It is a newcomer that is still copying, and a member has restarted.
+- It is left from an earlier time in the partition, and is used for a new move.
 
-`LapsedWriteScenariosTest`, which is expected to fail.
+A newcomer that has caught up is not marked, or one lost disk during the handover would leave two bad ones. Instead, a member that restarts during a handover takes every key for reserved until the handover is over.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| Go by the peers' cursors, which show most old disks | Tried. A conditional write can be acknowledged before anyone has pulled from the rebuilt disk. One scenario in five showed it |
+| Drop only versions below the `lapsed` counter | Reservations also end by a restart, and with a seal |
+| Store the base again above the failed version | It races with conditional writes on that base, and nobody knows the version after a restart |
+
+## Tests
+
+`LapsedWriteScenariosTest`. The breaks are in `sim/teeth/reservations.txt`.
+
+`anOldDiskKeepsAKeyThatIsBelowTheFloorButAboveEveryPurge` demanded that just such a write stays. It now reaches the same rule of sifting as a damaged disk does, with the same assertion.
+
+## Cost
+
+An old disk compares all its keys with its peers', where it used to ask only for what changed. So does a newcomer after each restart of a member.
+After a restart during a handover, conditional writes of that partition are refused until a moment after it ends. Eight more bytes for each holder in a partition's state and messages.

@@ -417,6 +417,9 @@ final class Holding {
       if (replica == null && namesSelf(placement)) {
         Invariant.check(state.bad, "a copy that was out of the partition is known bad");
         keepsCopy = false;
+        if (Holdings.hasItems(shard.store(), id)) {
+          state.markOldCopy();
+        }
         open();
       }
       save();

@@ -260,7 +260,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
         if (damaged) {
           state.markDamaged();
           // A lost tombstone may have uncovered an old value, just as a rollback would (R8).
-          state.eras = state.eras.withClean(0);
+          state.eras = state.eras.withClean(Math.min(0, state.eras.clean()));
         }
         if (isCopy) {
           // The peers whose cursors would show how old it is may be lost too.

@@ -42,7 +42,7 @@ final class Replica {
   Replica(Partition partition) {
     this.partition = partition;
     this.state = partition.state;
-    this.mayHoldOldItems = Holdings.hasItems(partition.shard.store(), partition.id);
+    this.mayHoldOldItems = hasItems();
     this.catchUp = new CatchUp(partition);
     this.seal = new Seal(partition, lastShown);
     this.sealPull = new SealPull(partition, seal);
@@ -87,7 +87,10 @@ final class Replica {
     state.cursors.keySet().retainAll(next.members());
     state.incarnations = state.incarnations.only(next.holders());
     lastShown.clear();
-    if (isNewcomer) {
+    if (isNewcomer && next.phase() == Placement.Phase.COPYING && hasItems()) {
+      // They are left from a move whose end it never saw.
+      state.markOldCopy();
+    } else if (isNewcomer) {
       state.markBad();
     }
     partition.save();
@@ -109,6 +112,7 @@ final class Replica {
       partition.shard.moves().superseded();
       return;
     }
+    checkForOldCopy(peer);
     learnIncarnations(peer);
     if (peer.placement().epoch() == state.placement.epoch()) {
       lastShown.put(from, peer);
@@ -140,6 +144,10 @@ final class Replica {
   void close() {
     partition.close();
     startOver();
+  }
+
+  private boolean hasItems() {
+    return Holdings.hasItems(partition.shard.store(), partition.id);
   }
 
   private void learnIncarnations(Standing peer) {
@@ -194,13 +202,30 @@ final class Replica {
   private void checkForMissedLoss(AcceptedLoss loss) {
     if (mayHoldOldItems
         && loss.leftOut(partition.shard.store().replication(), state.watermarks.loss())
-        && Holdings.hasItems(partition.shard.store(), partition.id)) {
+        && hasItems()) {
       state.setAside = true;
       state.markDamaged();
       partition.save();
       startOver();
     }
     mayHoldOldItems = true;
+  }
+
+  /**
+   * A failed write may be here that no voter has any more (R1): because this node went on with
+   * another disk, or because a newcomer's source did. Nobody pulls from a newcomer.
+   */
+  private void checkForOldCopy(Standing peer) {
+    boolean sourceRestarted =
+        partition.isNewcomer() && state.bad && peer.fence().rank() > state.fence.rank();
+    if (!partition.isWhole()
+        && !state.eras.isOldCopy()
+        && (sourceRestarted || partition.incarnation.ranElsewhere(peer))
+        && (!state.bad || hasItems())) {
+      state.markOldCopy();
+      partition.save();
+      startOver();
+    }
   }
 
   /** A peer's cursor past the end of our history shows that this disk is an old copy. */

@@ -64,7 +64,7 @@ class PeerCodecFuzzTest {
             true,
             new Escrow(5, 6, true),
             Cursor.START,
-            Incarnations.NONE.with(1, new Incarnation(7, 8)),
+            Incarnations.NONE.with(1, new Incarnation(7, 8, 9)),
             new Presence(8, true, true, false));
     Stream<Message> exchanges =
         Stream.of(

@@ -273,6 +273,7 @@ public final class CatchUp {
             partition,
             plan.sources(),
             answered -> coverage.stillHolds(plan, answered),
+            answered -> plan.throughSeal() || coverage.isComplete(answered),
             coverage.isAccepted(shard.self()),
             wanted,
             clean -> {
@@ -296,6 +297,7 @@ public final class CatchUp {
               sources,
               answered ->
                   answered.isEmpty() || answered.values().stream().anyMatch(partition::isGood),
+              coverage::isComplete,
               false,
               thisAttempt(),
               clean -> {

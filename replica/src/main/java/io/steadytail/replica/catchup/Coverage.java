@@ -61,6 +61,11 @@ final class Coverage {
     return lost;
   }
 
+  /** Whether two of these peers have good disks, and so hold every acknowledged write. */
+  boolean isComplete(Map<Integer, Standing> answered) {
+    return answered.values().stream().filter(partition::isGood).count() >= 2;
+  }
+
   /** Whether these peers are enough, given that every other member is removed. */
   boolean suffice(Map<Integer, Standing> answered) {
     List<Integer> lost = lostDisks(answered);

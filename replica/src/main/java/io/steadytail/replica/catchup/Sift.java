@@ -1,6 +1,7 @@
 package io.steadytail.replica.catchup;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Makes a copy that missed a purge clean, by dropping the keys whose tombstones may be gone (R8).
@@ -27,23 +29,44 @@ import java.util.function.Predicate;
  * stays. So does one that a clean peer holds in the same or an older version, since that peer would
  * have had the tombstone. The rest go only on the word of a good copy. With none left, which an
  * operator must have accepted, everything stays.
+ *
+ * <p>An old copy may also hold a failed write that no voter had left, and that conditional writes
+ * have since gone on without (R1). So it drops every version that its peers have not reached, if
+ * they hold all acknowledged writes.
  */
 final class Sift {
   private final Partition partition;
   private final Store store;
   private final List<Integer> sources;
   private final Predicate<Map<Integer, Standing>> suffice;
+  private final Predicate<Map<Integer, Standing>> complete;
   private final BooleanSupplier wanted;
   private final Consumer<Boolean> done;
   private final Eras missed;
   private final boolean lossAccepted;
 
-  /** The entries of one page that no peer has vouched for yet, and the peers that have answered. */
+  /**
+   * The entries of one page that no peer has vouched for yet, and the peers that have answered.
+   *
+   * @param doubtful those that may be deleted
+   * @param unshared those that may be failed writes
+   */
   private record Page(
-      Map<ByteBuffer, Entry> doubtful, Map<Integer, Standing> answered, long next) {}
+      Map<ByteBuffer, Entry> doubtful,
+      Map<ByteBuffer, Entry> unshared,
+      Map<Integer, Standing> answered,
+      long next) {
+    List<byte[]> keysInQuestion() {
+      return Stream.concat(doubtful.values().stream(), unshared.values().stream())
+          .distinct()
+          .map(Entry::key)
+          .toList();
+    }
+  }
 
   /**
    * @param suffice whether these answers, one from each source, may settle what is kept
+   * @param complete whether those who gave them hold every acknowledged write
    * @param lossAccepted whether this may be the last copy of an acknowledged write
    * @param done hears whether the copy is now clean
    */
@@ -51,6 +74,7 @@ final class Sift {
       Partition partition,
       List<Integer> sources,
       Predicate<Map<Integer, Standing>> suffice,
+      Predicate<Map<Integer, Standing>> complete,
       boolean lossAccepted,
       BooleanSupplier wanted,
       Consumer<Boolean> done) {
@@ -58,6 +82,7 @@ final class Sift {
     this.store = partition.shard.store();
     this.sources = sources;
     this.suffice = suffice;
+    this.complete = complete;
     this.lossAccepted = lossAccepted;
     this.wanted = wanted;
     this.done = done;
@@ -88,10 +113,14 @@ final class Sift {
       return;
     }
     Store.Page found = store.scan(partition.id, place, partition.shard.settings().pageEntries());
-    Page page = new Page(new LinkedHashMap<>(), new TreeMap<>(), found.nextPlace());
+    Page page =
+        new Page(new LinkedHashMap<>(), new LinkedHashMap<>(), new TreeMap<>(), found.nextPlace());
     for (Entry entry : found.entries()) {
       if (entry.version().counter() <= doubtfulUpTo(missed)) {
         page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
+      }
+      if (missed.isOldCopy()) {
+        page.unshared().put(ByteBuffer.wrap(entry.key()), entry);
       }
     }
     ask(page, sources);
@@ -103,14 +132,15 @@ final class Sift {
   }
 
   private void ask(Page page, List<Integer> left) {
-    if (page.doubtful().isEmpty()) {
+    List<byte[]> keys = page.keysInQuestion();
+    if (keys.isEmpty()) {
       endPage(page);
     } else if (left.isEmpty()) {
       judge(page);
     } else {
       partition.call(
           left.getFirst(),
-          new Body.ListVersions(page.doubtful().values().stream().map(Entry::key).toList()),
+          new Body.ListVersions(keys),
           answer -> {
             if (answer == null
                 || !wanted.getAsBoolean()
@@ -128,10 +158,12 @@ final class Sift {
   }
 
   private static void vouch(Page page, Entry theirs) {
+    ByteBuffer key = ByteBuffer.wrap(theirs.key());
+    Version held = theirs.version();
     page.doubtful()
-        .computeIfPresent(
-            ByteBuffer.wrap(theirs.key()),
-            (_, ours) -> ours.version().isAtLeast(theirs.version()) ? null : ours);
+        .computeIfPresent(key, (_, ours) -> ours.version().isAtLeast(held) ? null : ours);
+    page.unshared()
+        .computeIfPresent(key, (_, ours) -> held.isAtLeast(ours.version()) ? null : ours);
   }
 
   private void judge(Page page) {
@@ -141,6 +173,9 @@ final class Sift {
     }
     if (page.answered().values().stream().anyMatch(partition::isGood)) {
       page.doubtful().values().forEach(this::drop);
+    }
+    if (complete.test(page.answered())) {
+      page.unshared().values().forEach(this::drop);
     }
     endPage(page);
   }
@@ -155,8 +190,10 @@ final class Sift {
 
   private void endPage(Page page) {
     Eras now = partition.state.eras;
-    if (now.purged() != missed.purged() || doubtfulUpTo(now) != doubtfulUpTo(missed)) {
-      // Earlier pages were judged without knowing of this purge.
+    if (now.purged() != missed.purged()
+        || now.clean() != missed.clean()
+        || doubtfulUpTo(now) != doubtfulUpTo(missed)) {
+      // Earlier pages were judged without knowing of this.
       done.accept(false);
     } else if (page.next() != KeyOrder.END) {
       nextPage(page.next());

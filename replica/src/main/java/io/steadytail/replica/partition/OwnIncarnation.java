@@ -1,5 +1,7 @@
 package io.steadytail.replica.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import io.steadytail.core.Invariant;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Peer;
@@ -59,8 +61,18 @@ public final class OwnIncarnation {
     return established;
   }
 
+  /** Its sources save the new count before they list anything, and so before it votes. */
   public void noteFenced() {
     fencedAttempt = partition.attempt();
+    PartitionState state = partition.state;
+    Incarnation own = requireNonNull(state.incarnations.of(self()));
+    state.incarnations = state.incarnations.with(self(), own.afterFence());
+    partition.save();
+  }
+
+  /** Whether the node has taken a fence that this disk never saw, and so ran on another. */
+  public boolean ranElsewhere(Standing peer) {
+    return peer.incarnations().fencesOf(self()) > partition.state.incarnations.fencesOf(self());
   }
 
   public boolean isSupersededBy(Standing peer) {

@@ -111,6 +111,12 @@ public final class PartitionState {
     cursors.clear();
   }
 
+  /** For a copy that may hold failed writes which the others have gone on without (R1). */
+  public void markOldCopy() {
+    markBad();
+    eras = eras.ofOldCopy();
+  }
+
   /** Ends a catch-up, which leaves the disk good and clean. */
   public void caughtUp(long fenceRank, boolean throughSeal) {
     Invariant.check(!eras.missedPurge(), "a copy that missed a purge is sifted first");

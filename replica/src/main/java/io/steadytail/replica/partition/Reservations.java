@@ -2,11 +2,13 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.ReservedVersions.Reserved;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Watermarks;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +140,12 @@ public final class Reservations {
   /** A replica begins to vote. It may have reserved anything up to the ceiling in a past life. */
   void resume() {
     highest = partition.state.watermarks.ceiling();
+    if (partition.state.placement.phase() == Placement.Phase.SWAPPED && !partition.isNewcomer()) {
+      // Nor does a catch-up reach a newcomer, which may be about to join with the last of a write.
+      Version any = new Version(highest, Long.MAX_VALUE, 0);
+      stranded.addAll(new Stranded(List.of(), any), partition.shard.now());
+      partition.save();
+    }
   }
 
   /** A member is being left out. */

@@ -14,9 +14,23 @@ package io.steadytail.replica.peer;
 public record Eras(int admission, int clean, int purged, long floor, long settled, long forgotten) {
   public static final Eras FIRST = new Eras(0, 0, 0, 0, 0, 0);
 
+  /**
+   * An old copy counts as having missed every purge, so nobody takes from it until it is sifted.
+   */
+  private static final int OLD_COPY = -1;
+
   /** Whether the copy may hold values whose tombstones are gone elsewhere. */
   public boolean missedPurge() {
     return clean < purged;
+  }
+
+  /** Whether it may also hold failed writes that the others have gone on without (R1). */
+  public boolean isOldCopy() {
+    return clean == OLD_COPY;
+  }
+
+  public Eras ofOldCopy() {
+    return withClean(OLD_COPY);
   }
 
   /** False after a purge by a release that settled no floor, until the next purge (C9). */

@@ -29,14 +29,20 @@ public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
     return bid != null && bid.life() == shown.presence().life() && outrank(sender, bid);
   }
 
-  /** Returns these very ones if the bid is not the highest. */
+  public long fencesOf(int node) {
+    Incarnation known = of(node);
+    return known == null ? 0 : known.fences();
+  }
+
+  /** Returns these very ones if the bid adds nothing. */
   public Incarnations with(int node, Incarnation bid) {
     Incarnation known = of(node);
-    if (known != null && !bid.outranks(known)) {
+    Incarnation merged = known == null ? bid : known.merged(bid);
+    if (merged.equals(known)) {
       return this;
     }
     SortedMap<Integer, Incarnation> next = new TreeMap<>(byNode);
-    next.put(node, bid);
+    next.put(node, merged);
     return new Incarnations(next);
   }
 

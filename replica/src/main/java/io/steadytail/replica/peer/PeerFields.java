@@ -102,13 +102,18 @@ public final class PeerFields {
     out.writeByte(incarnations.byNode().size());
     incarnations
         .byNode()
-        .forEach((node, bid) -> out.writeInt(node).writeLong(bid.number()).writeLong(bid.life()));
+        .forEach(
+            (node, bid) ->
+                out.writeInt(node)
+                    .writeLong(bid.number())
+                    .writeLong(bid.life())
+                    .writeLong(bid.fences()));
   }
 
   public static Incarnations readIncarnations(ByteBuf in) {
     SortedMap<Integer, Incarnation> byNode = new TreeMap<>();
     for (int left = in.readUnsignedByte(); left > 0; left--) {
-      byNode.put(in.readInt(), new Incarnation(in.readLong(), in.readLong()));
+      byNode.put(in.readInt(), new Incarnation(in.readLong(), in.readLong(), in.readLong()));
     }
     return new Incarnations(byNode);
   }

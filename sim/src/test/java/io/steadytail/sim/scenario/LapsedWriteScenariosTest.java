@@ -2,34 +2,182 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.change.Command;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.protocol.map.Placement.Phase;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.time.Duration;
 import java.util.List;
 
-/** A failed write that no replica holds any more, but an old copy of a disk does (R1). */
+/** A failed write that no voter holds any more, but some other copy does (R1). */
 class LapsedWriteScenariosTest extends Scene {
-  private static final String UNDONE = "the failed write undid a later conditional write";
-
   @Scenario
-  void anOldCopyBringsBackNoFailedWriteOverALaterConditionalOne() throws Exception {
+  void anOldCopyBringsBackNoFailedWriteOverALaterConditionalOne() {
     putMany("other", 10, 20);
     Gate repair = stopRepair();
-    String failed = putOnlyOn(b, KEY);
+    putOnlyOn(b, KEY);
     Snapshot old = dataOf(b).snapshot();
     wipe(b);
     repair.lift();
     awaitWhole(a, b, c);
-    var append = new Command.Append(client.newValue(KEY, 30));
-    assertThat(saved(client.change(KEY, List.of(append), PATIENT, NOTHING)).found().exists())
-        .isFalse();
+    String later = appendToNothing();
     rollBack(b, old);
-    awaitWhole(a, b, c);
-    pass(500);
 
-    KnownBug.expectFailure(
-        UNDONE, () -> assertThat(valueOn(a, KEY)).as(UNDONE).isNotEqualTo(failed));
-    // So that the final reads, which are checked as well, don't meet it.
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
+  void norThroughASealedPeer() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    Snapshot old = dataOf(b).snapshot();
+    wipe(b);
+    repair.lift();
+    awaitWhole(a, b, c);
+    String later = appendToNothing();
+    c.crash();
+    awaitSeal(a, b);
+    rollBack(b, old);
+    awaitWhole(b);
+    c.start();
+
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
+  void norWhenThePeersHaveJustLostPower() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    Snapshot old = dataOf(b).snapshot();
+    wipe(b);
+    repair.lift();
+    awaitWhole(a, b, c);
+    String later = appendToNothing();
+    restart(a);
+    restart(c);
+    rollBack(b, old);
+
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
+  void anOldCopyKeepsTheWriteThatOnlyOnePeerShares() {
+    Gate repair = stopRepair();
     put(KEY);
+    String value = putMissing(c, KEY);
+    Snapshot old = dataOf(b).snapshot();
+    wipe(b);
+    awaitWhole(b);
+    rollBack(b, old);
+    repair.lift();
+
+    assertEveryoneEndsWith(value);
+  }
+
+  @Scenario
+  void aNewcomerBringsNoFailedWriteThatItsSourceHasSinceLost() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    SimNode n = addSpare();
+    Gate lastSource = stop(Gate.body(Body.Listing.class)).from(c).to(n);
+    cluster.operator().remove(c);
+    await(() -> valueOn(n, KEY) != null);
+    makeTheMembersForget();
+    String later = appendToNothing();
+    assertThat(placement().phase()).isEqualTo(Phase.COPYING);
+    lastSource.lift();
+    repair.lift();
+    await(() -> placement().members().contains(n.id()));
+
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
+  void oneThatHasCaughtUpIsWaitedFor() {
+    SimNode n = addSpare();
+    List<Gate> held = leaveTheValueOnlyOnAWholeNewcomer(n);
+    assertRefused(finish(startAppend(client.newValue(KEY, 30), Duration.ofSeconds(1))));
+    held.forEach(Gate::lift);
+    await(() -> placement().members().contains(n.id()));
+
+    assertThat(saved(startAppend(client.newValue(KEY, 31), PATIENT)).found().exists()).isTrue();
+    saved(
+        client.change(
+            "other", List.of(new Command.Append(client.newValue("other", 20))), PATIENT, NOTHING));
+  }
+
+  @Scenario
+  void oneWhoseMoveIsAbortedBringsNothingToTheNext() {
+    SimNode n = addSpare();
+    List<Gate> held = leaveTheValueOnlyOnAWholeNewcomer(n);
+    n.crash();
+    held.forEach(Gate::lift);
+    await(() -> placement().phase() == Phase.STABLE);
+    assertThat(placement().members()).doesNotContain(n.id());
+    String later = appendToNothing();
+    Gate wordToDrop = stop(PeerMessage.Moved.class).to(n);
+    n.start();
+    await(() -> placement().newcomer() == n.id() && n.mapVersion() == cluster.map().version());
+    wordToDrop.lift();
+    await(() -> placement().members().contains(n.id()));
+
+    assertEveryoneEndsWith(later);
+  }
+
+  /** Returns what keeps it so. */
+  private List<Gate> leaveTheValueOnlyOnAWholeNewcomer(SimNode n) {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    cluster.operator().remove(c);
+    stop(Gate.exchange(call -> call.standing().placement().phase() == Phase.SWAPPED))
+        .awaitCatch()
+        .deliver();
+    Gate mapChanges = stop(Control.Envelope.class);
+    Gate readiness = stop(Control.Present.class).from(n);
+    pass(500);
+    assertThat(valueOn(n, KEY)).isNotNull();
+    makeTheMembersForget();
+    assertThat(placement().phase()).isEqualTo(Phase.SWAPPED);
+    return List.of(repair, mapChanges, readiness);
+  }
+
+  private SimNode addSpare() {
+    SimNode spare = cluster.addNode();
+    awaitWhole(spare);
+    await(() -> cluster.map().named(spare.name()) != null);
+    return spare;
+  }
+
+  /** B loses the value, and the others their reservations. */
+  private void makeTheMembersForget() {
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+    pass(500);
+    for (SimNode other : List.of(a, c)) {
+      restart(other);
+      pass(500);
+    }
+  }
+
+  private String appendToNothing() {
+    byte[] value = client.newValue(KEY, 30);
+    assertThat(saved(startAppend(value, PATIENT)).found().exists()).isFalse();
+    return "v" + value.length;
+  }
+
+  private Operation startAppend(byte[] value, Duration timeout) {
+    return client.change(KEY, List.of(new Command.Append(value)), timeout, NOTHING);
+  }
+
+  private void assertEveryoneEndsWith(String value) {
+    SimNode[] members = placement().members().stream().map(cluster::withId).toArray(SimNode[]::new);
+    awaitWhole(members);
+    pass(500);
+    assertThat(members).allSatisfy(node -> assertThat(valueOn(node, KEY)).isEqualTo(value));
   }
 }

@@ -15,6 +15,7 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /** Conditional writes stay right while their records and tombstones are purged (C9, C10). */
 class RecordPurgeScenariosTest extends RoundScene {
@@ -185,21 +186,26 @@ class RecordPurgeScenariosTest extends RoundScene {
   }
 
   @Scenario
-  void anOldDiskKeepsAKeyThatIsBelowTheFloorButAboveEveryPurge() {
-    Gate repair = stopRepair();
-    Snapshot without = dataOf(c).snapshot();
+  void aSiftedDiskKeepsAKeyThatIsBelowTheFloorButAboveEveryPurge() {
     delete("purged");
-    pass(5);
-    String onlyCopy = putOnlyOn(c, KEY);
-    Snapshot with = dataOf(c).snapshot();
-    rollBack(c, without);
-    awaitWhole(c);
-    repair.lift();
     awaitPurge("purged");
     stopRepair();
+    String onlyCopy = putOnlyOn(c, KEY);
+    Version version = entryOn(c, KEY).version();
     delete("raises the floor");
     pass(200);
-    rollBack(c, with);
+    cluster.members().forEach(SimNode::crash);
+    editSavedState(
+        c,
+        saved -> {
+          PartitionState state = PartitionState.decode(saved);
+          assertThat(version.counter()).isBetween(state.eras.settled() + 1, state.eras.floor());
+          // As after damage, which may have taken any tombstone.
+          state.eras = state.eras.withClean(0);
+          state.markDamaged();
+          return state.encode();
+        });
+    cluster.members().forEach(SimNode::start);
     awaitWhole(c);
 
     assertThat(valueOn(c, KEY)).isEqualTo(onlyCopy);
@@ -213,7 +219,7 @@ class RecordPurgeScenariosTest extends RoundScene {
     awaitPurge(KEY);
     pass(500);
     cluster.members().forEach(SimNode::crash);
-    cluster.members().forEach(this::saveAsBeforeFloorsSettled);
+    cluster.members().forEach(node -> editSavedState(node, this::asBeforeFloorsSettled));
     Gate repair = stopRepair();
     cluster.members().forEach(SimNode::start);
     awaitWhole(a, b, c);
@@ -226,22 +232,26 @@ class RecordPurgeScenariosTest extends RoundScene {
     assertThat(entryOn(a, KEY).version()).isGreaterThan(tombstone);
   }
 
-  /** Puts the node's state in format 2, while it runs alone and so saves only its bid. */
-  private void saveAsBeforeFloorsSettled(SimNode node) {
+  /** Edits it while the node runs alone, and so saves only its bid. */
+  private void editSavedState(SimNode node, UnaryOperator<byte[]> edit) {
     node.start();
     await(node::hasStarted);
     pass(100);
     Replication replication = node.storeOf(0).replication();
-    byte[] saved = replication.recoveredStates().get(0);
+    replication.putState(0, edit.apply(replication.recoveredStates().get(0)));
+    pass(20);
+    node.crash();
+  }
+
+  /** The same state in format 2. */
+  private byte[] asBeforeFloorsSettled(byte[] saved) {
     long settled = PartitionState.decode(saved).eras.settled();
     String field = new String(ByteBuffer.allocate(8).putLong(settled).array(), ISO_8859_1);
     // The floor comes just before it, and what is forgotten just after. They are the same.
     byte[] old = new String(saved, ISO_8859_1).replace(field.repeat(3), field).getBytes(ISO_8859_1);
     old[0] = 2;
     assertThat(old).hasSize(saved.length - 16);
-    replication.putState(0, old);
-    pass(20);
-    node.crash();
+    return old;
   }
 
   /** The gate keeps a write that only C got from spreading. */
