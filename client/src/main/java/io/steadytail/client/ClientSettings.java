@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /**
  * How a {@link SteadytailClient} connects.
  *
- * @param seeds some of the cluster's nodes; the rest are learned from whichever answers
+ * @param seeds some of the cluster's nodes; they settle which cluster it is, and name the rest
  * @param loops threads, each with its own connections
  * @param timeout for each operation, retries included
  * @param connectTimeout for the first map to arrive

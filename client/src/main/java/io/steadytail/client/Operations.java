@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Quorum operations, as one loop offers them. Calls are made, and outcomes heard, on that loop.
- * Deadlines are on its monotonic clock. Arrays are shared, so nobody changes them.
+ * Quorum operations, as one loop offers them. Calls are made, and outcomes heard, on that loop,
+ * unless whoever hands these out says otherwise. Deadlines are on its monotonic clock. Arrays are
+ * shared, so nobody changes them.
  */
 public interface Operations {
   /** Succeeds with null if the key is absent. */

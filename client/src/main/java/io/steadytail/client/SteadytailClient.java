@@ -293,7 +293,10 @@ public final class SteadytailClient implements AutoCloseable {
     return operations.lanes().stats();
   }
 
-  /** Fails the operations in progress, and closes the client with all its views. */
+  /**
+   * Closes the client with all its views. Calls in progress fail, and writes among them may be
+   * uncertain.
+   */
   @Override
   public void close() {
     operations.lanes().close();

@@ -26,6 +26,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   static final long SLOW_NANOS = 5 * MILLI;
 
+  static final String EXPIRING =
+      "the key is expiring, but its replicas have yet to hear each other's clocks";
+
   /** A node that has just started or woken hears the other clocks within this. */
   private static final long CLOCKS_PATIENCE_NANOS = 300 * MILLI;
 
@@ -51,6 +54,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   private boolean done;
   private boolean admitted;
   private boolean paused;
+  private boolean resting;
   private long pausedUntilNanos;
   private int stampRetries;
   private long stampRetryNanos;
@@ -210,6 +214,16 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     stampRetries = 0;
   }
 
+  /** Starts its step over at its next alarm, if there is time. */
+  final void askAgainSoon(String whyNot, long now) {
+    if (leftNanos(now) >= 2 * idleNanos(now)) {
+      startOver();
+      resting = true;
+    } else {
+      fail(Failure.REFUSED, whyNot);
+    }
+  }
+
   /** Works towards a quorum, when there is none yet. */
   final void gather(Seats seats, long now) {
     int voted = votes().voted();
@@ -324,7 +338,10 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
       }
     }
     if (seats != null) {
-      plan(seats, now);
+      if (!resting) {
+        plan(seats, now);
+      }
+      resting = false;
       wait = context.overdue.nanosUntilDue(seats, now);
     }
     if (wait == Long.MAX_VALUE) {

@@ -37,7 +37,6 @@ public final class Read extends Operation<@Nullable Found> {
 
   private boolean needsTime;
   private boolean barred;
-  private boolean resting;
   private ReadTally tally;
   private Time time = Time.UNKNOWN;
   private int valueBytes;
@@ -163,11 +162,8 @@ public final class Read extends Operation<@Nullable Found> {
 
   @Override
   void plan(Seats seats, long now) {
-    if (resting) {
-      resting = false;
-    } else if (tally.need() == Need.NOTHING) {
+    if (tally.need() == Need.NOTHING) {
       conclude(seats, now);
-      resting = false;
     } else if (tally.need() == Need.VOTE) {
       boolean lacksValue = withValue && seats.awaitedValues() == 0 && tally.answered() == 0;
       if (!lacksValue || !values.askEarly(seats, now)) {
@@ -207,7 +203,7 @@ public final class Read extends Operation<@Nullable Found> {
       // The write is nearly always just about to be stored.
       readAgain("an earlier write of the key may yet take effect", now);
     } else if (time.settled() && mayHaveExpired) {
-      readAgain("the key is expiring, but its replicas have yet to hear each other's clocks", now);
+      readAgain(EXPIRING, now);
     } else if (time.settled() || !(needsTime || answer.expires())) {
       end(seats, found(answer, time), now);
     } else if (!awaitsThird(seats, now)) {
@@ -226,15 +222,9 @@ public final class Read extends Operation<@Nullable Found> {
     succeed(found);
   }
 
-  /** At its next alarm, if there is time. */
   private void readAgain(String whyNot, long now) {
-    if (leftNanos(now) >= 2 * idleNanos(now)) {
-      startOver();
-      barred = false;
-      resting = true;
-    } else {
-      fail(Failure.REFUSED, whyNot);
-    }
+    barred = false;
+    askAgainSoon(whyNot, now);
   }
 
   /** Past the limit, a read that lacks a vote asks for its value again once it has one. */

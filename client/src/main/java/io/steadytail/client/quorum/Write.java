@@ -127,8 +127,10 @@ public final class Write extends Operation<Boolean> {
       if (versions.quorum() != 0) {
         seats.avoidOutvoted(now);
         Basis basis = Basis.of(versions, elapsedNanos(now));
-        if (!needsClocksToAgree(basis)) {
+        if (!awaitsTheTime(basis)) {
           chooseVersion(basis, now);
+        } else if (basis.time().settled()) {
+          askAgainSoon(EXPIRING, now);
         }
       }
     } else if (item != null && reply instanceof Reply.Reserved reserved) {
@@ -253,9 +255,9 @@ public final class Write extends Operation<Boolean> {
   }
 
   /** A life starts at the time, and a delete answers whether the key existed (R7). */
-  private boolean needsClocksToAgree(Basis basis) {
+  private boolean awaitsTheTime(Basis basis) {
     return value == null
-        ? basis.existenceDisputed()
+        ? basis.expiring()
         : expiry instanceof Expiry.After && !basis.time().settled();
   }
 

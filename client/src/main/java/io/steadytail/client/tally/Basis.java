@@ -8,11 +8,11 @@ import io.steadytail.protocol.quorum.Time;
  *
  * @param counter the new version's, or a negative number if the key's can't be raised
  * @param era the lowest of the replies' (R7)
- * @param existenceDisputed whether the key's value has expired by only one of two clocks, which
- *     leaves {@code existed} without meaning
+ * @param expiring whether the key's time may have come, but not both replicas have expired it. A
+ *     round may yet renew it (C8), which leaves {@code existed} without meaning
  * @param time when a life that is given as a duration starts
  */
-public record Basis(long counter, int era, boolean existed, boolean existenceDisputed, Time time) {
+public record Basis(long counter, int era, boolean existed, boolean expiring, Time time) {
   public static Basis of(Votes<Held> votes, long spanNanos) {
     Held one = votes.one();
     Held other = votes.other();
@@ -21,11 +21,17 @@ public record Basis(long counter, int era, boolean existed, boolean existenceDis
     Time time = Times.of(votes, Held::time, spanNanos);
     boolean hasValue = newer.valueBytes() >= 0;
     boolean mayHaveExpired = ReadTally.mayHaveExpired(newer, time);
+    Held older = one.version().isAtLeast(other.version()) ? other : one;
+    boolean expiredByOne =
+        older.valueBytes() >= 0
+            && older.expires()
+            && !hasValue
+            && newer.version().equals(older.version().expired());
     return new Basis(
         found == Long.MAX_VALUE ? -1 : found + 1,
         Math.min(one.stamp().era(), other.stamp().era()),
         hasValue && !mayHaveExpired,
-        hasValue && mayHaveExpired && !time.settled(),
+        expiredByOne || (hasValue && mayHaveExpired),
         time);
   }
 }

@@ -118,7 +118,14 @@ public final class SimClient {
   public Operation delete(String key, Duration timeout, Runnable then) {
     Operation delete = history.begin(name, Kind.DELETE, key, null);
     delete.does(new Command.Delete(null, false));
-    Outcome<Boolean> outcome = recording(delete, _ -> history.end(delete, Result.OK), then);
+    Outcome<Boolean> outcome =
+        recording(
+            delete,
+            existed -> {
+              delete.count(existed);
+              history.end(delete, Result.OK);
+            },
+            then);
     loop.execute(() -> coordinator.delete(Values.encode(key), deadline(timeout), outcome));
     return delete;
   }

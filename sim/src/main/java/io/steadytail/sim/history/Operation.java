@@ -51,6 +51,8 @@ public final class Operation {
   /** What a read or a conditional write found, once it has succeeded. */
   @Nullable Content found;
 
+  private boolean counted;
+
   /** The replicas' time in a conditional write's answer, or else zero. */
   long nowMillis;
 
@@ -90,6 +92,15 @@ public final class Operation {
 
   public @Nullable String value() {
     return value;
+  }
+
+  /** Whether a plain delete said that the key existed. */
+  public boolean wasCounted() {
+    return counted;
+  }
+
+  public void count(boolean existed) {
+    counted = existed;
   }
 
   public @Nullable Content found() {

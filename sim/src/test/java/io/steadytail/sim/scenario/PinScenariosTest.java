@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.history.Operation;
 import java.time.Duration;
@@ -35,6 +36,46 @@ class PinScenariosTest extends RoundScene {
     others.lift();
     assertThat(saved(persist.operation()).found().exists()).isTrue();
     assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aDeleteCountsAKeyThatIsRenewedAsTheFasterClockPassesItsTime() {
+    putShortLived();
+    c.crash();
+    awaitSeal(a, b);
+    Gate slow = stop(PROPOSAL).from(a);
+    Write persist = persistJustInTime();
+    slow.awaitCatch();
+    b.setClockErrorMillis(2 * LEFT_MILLIS);
+    pass(5);
+    Operation delete = client.delete(KEY, PATIENT, NOTHING);
+    pass(5);
+    slow.deliver();
+
+    assertThat(saved(persist.operation()).found().exists()).isTrue();
+    assertThat(saved(delete).wasCounted()).isTrue();
+  }
+
+  @Scenario
+  void andOneThatOnlyAReplicaWithoutThePinHasExpired() {
+    putShortLived();
+    stopRepair();
+    Gate others = stop(PREPARE).from(b, c);
+    stop(PIN).from(a).to(c);
+    Gate slow = stop(PROPOSAL).from(a);
+    Write persist = persistJustInTime();
+    slow.awaitCatch();
+    Gate late = stop(Request.Read.class).from(client).to(a, c);
+    Operation delete = client.delete(KEY, PATIENT, NOTHING);
+    late.awaitCatch();
+    passDeadline();
+    late.deliver();
+    pass(5);
+    slow.deliver();
+    others.lift();
+
+    assertThat(saved(persist.operation()).found().exists()).isTrue();
+    assertThat(saved(delete).wasCounted()).isTrue();
   }
 
   @Scenario
