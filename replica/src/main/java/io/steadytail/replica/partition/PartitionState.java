@@ -198,7 +198,12 @@ public final class PartitionState {
     state.pledged = format > 1 && in.readBoolean();
     state.escrow = in.isReadable() ? PeerFields.readEscrow(in) : null;
     state.watermarks = format > 3 ? PeerFields.readWatermarks(in) : Watermarks.ABOVE_TIMED_COUNTERS;
-    state.stranded = format > 3 ? PeerFields.readStranded(in) : Stranded.NONE;
+    if (format > 3) {
+      state.stranded = PeerFields.readStranded(in);
+    } else if (state.fence.excludesSomeone()) {
+      // Nobody recorded which failed writes the member that is out may hold.
+      state.stranded = Stranded.upTo(state.watermarks.ceiling());
+    }
     state.incarnations = format > 3 ? PeerFields.readIncarnations(in) : Incarnations.NONE;
     state.setAside = format > 3 && in.readBoolean();
     return state;

@@ -8,7 +8,6 @@ import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Watermarks;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -142,8 +141,7 @@ public final class Reservations {
     highest = partition.state.watermarks.ceiling();
     if (partition.state.placement.phase() == Placement.Phase.SWAPPED && !partition.isNewcomer()) {
       // Nor does a catch-up reach a newcomer, which may be about to join with the last of a write.
-      Version any = new Version(highest, Long.MAX_VALUE, 0);
-      stranded.addAll(new Stranded(List.of(), any), partition.shard.now());
+      stranded.addAll(Stranded.upTo(highest), partition.shard.now());
       partition.save();
     }
   }

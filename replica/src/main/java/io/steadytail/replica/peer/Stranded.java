@@ -11,6 +11,11 @@ import java.util.List;
 public record Stranded(List<Write> writes, Version rest) {
   public static final Stranded NONE = new Stranded(List.of(), Version.ABSENT);
 
+  /** Any version of any key, up to this counter. */
+  public static Stranded upTo(long counter) {
+    return new Stranded(List.of(), new Version(counter, Long.MAX_VALUE, 0));
+  }
+
   /** The highest such version of one key. */
   public record Write(byte[] key, Version version) {}
 }

@@ -79,6 +79,27 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void aNodeThatIsAwayDuringAnUpgradeIsWaitedFor() {
+    Gate repair = stopRepair();
+    String failed = putOnlyOn(c, KEY);
+    c.crash();
+    repair.lift();
+    awaitSeal(a, b);
+    pass(100);
+    List.of(a, b).forEach(SimNode::crash);
+    List.of(a, b).forEach(node -> SavedStates.putInFormat(this, node, 3));
+    List.of(a, b).forEach(SimNode::start);
+    awaitWhole(a, b);
+
+    assertRefused(finish(startAppend(client.newValue(KEY, 30), Duration.ofSeconds(1))));
+    put("other");
+    saved(appendTo("other"));
+    c.start();
+    awaitWhole(c);
+    assertThat(read(a, c, KEY)).isEqualTo(failed);
+  }
+
+  @Scenario
   void aNewcomerBringsNoFailedWriteThatItsSourceHasSinceLost() {
     Gate repair = stopRepair();
     putOnlyOn(b, KEY);
@@ -105,9 +126,7 @@ class LapsedWriteScenariosTest extends Scene {
     await(() -> placement().members().contains(n.id()));
 
     assertThat(saved(startAppend(client.newValue(KEY, 31), PATIENT)).found().exists()).isTrue();
-    saved(
-        client.change(
-            "other", List.of(new Command.Append(client.newValue("other", 20))), PATIENT, NOTHING));
+    saved(appendTo("other"));
   }
 
   @Scenario
@@ -168,6 +187,11 @@ class LapsedWriteScenariosTest extends Scene {
     byte[] value = client.newValue(KEY, 30);
     assertThat(saved(startAppend(value, PATIENT)).found().exists()).isFalse();
     return "v" + value.length;
+  }
+
+  private Operation appendTo(String key) {
+    return client.change(
+        key, List.of(new Command.Append(client.newValue(key, 20))), PATIENT, NOTHING);
   }
 
   private Operation startAppend(byte[] value, Duration timeout) {

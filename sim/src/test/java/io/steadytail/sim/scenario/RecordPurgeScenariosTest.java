@@ -1,10 +1,8 @@
 package io.steadytail.sim.scenario;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Version;
-import io.steadytail.engine.Replication;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.partition.PartitionState;
@@ -13,9 +11,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
-import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 
 /** Conditional writes stay right while their records and tombstones are purged (C9, C10). */
 class RecordPurgeScenariosTest extends RoundScene {
@@ -195,7 +191,8 @@ class RecordPurgeScenariosTest extends RoundScene {
     delete("raises the floor");
     pass(200);
     cluster.members().forEach(SimNode::crash);
-    editSavedState(
+    SavedStates.edit(
+        this,
         c,
         saved -> {
           PartitionState state = PartitionState.decode(saved);
@@ -219,7 +216,7 @@ class RecordPurgeScenariosTest extends RoundScene {
     awaitPurge(KEY);
     pass(500);
     cluster.members().forEach(SimNode::crash);
-    cluster.members().forEach(node -> editSavedState(node, this::asBeforeFloorsSettled));
+    cluster.members().forEach(node -> SavedStates.putInFormat(this, node, 2));
     Gate repair = stopRepair();
     cluster.members().forEach(SimNode::start);
     awaitWhole(a, b, c);
@@ -230,28 +227,6 @@ class RecordPurgeScenariosTest extends RoundScene {
     pass(2000);
     append(a);
     assertThat(entryOn(a, KEY).version()).isGreaterThan(tombstone);
-  }
-
-  /** Edits it while the node runs alone, and so saves only its bid. */
-  private void editSavedState(SimNode node, UnaryOperator<byte[]> edit) {
-    node.start();
-    await(node::hasStarted);
-    pass(100);
-    Replication replication = node.storeOf(0).replication();
-    replication.putState(0, edit.apply(replication.recoveredStates().get(0)));
-    pass(20);
-    node.crash();
-  }
-
-  /** The same state in format 2. */
-  private byte[] asBeforeFloorsSettled(byte[] saved) {
-    long settled = PartitionState.decode(saved).eras.settled();
-    String field = new String(ByteBuffer.allocate(8).putLong(settled).array(), ISO_8859_1);
-    // The floor comes just before it, and what is forgotten just after. They are the same.
-    byte[] old = new String(saved, ISO_8859_1).replace(field.repeat(3), field).getBytes(ISO_8859_1);
-    old[0] = 2;
-    assertThat(old).hasSize(saved.length - 16);
-    return old;
   }
 
   /** The gate keeps a write that only C got from spreading. */
