@@ -126,9 +126,12 @@ final class Sift {
     ask(page, sources);
   }
 
-  /** Otherwise it also drops failed writes, which a settled floor has ruled out (C9). */
+  /**
+   * Otherwise it also drops failed writes, which a settled floor has ruled out (C9). An old copy
+   * drops those on a better word, and may have missed no purge.
+   */
   private long doubtfulUpTo(Eras eras) {
-    return lossAccepted ? eras.forgotten() : eras.purgedUpTo();
+    return lossAccepted || eras.isOldCopy() ? eras.forgotten() : eras.purgedUpTo();
   }
 
   private void ask(Page page, List<Integer> left) {
