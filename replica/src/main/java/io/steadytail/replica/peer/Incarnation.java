@@ -4,7 +4,7 @@ package io.steadytail.replica.peer;
  * One process's bid to be the only one that counts under its node's id. The highest bid wins.
  *
  * @param life tells the process from every other
- * @param fences how many the node's processes have taken, on whichever disk
+ * @param fences rises with each one that the node's processes take, on whichever disk
  */
 public record Incarnation(long number, long life, long fences) {
   public Incarnation(long number, long life) {
@@ -17,8 +17,11 @@ public record Incarnation(long number, long life, long fences) {
     return new Incarnation(winner.number, winner.life, Math.max(fences, other.fences));
   }
 
+  /**
+   * Like the bid, it starts from the time, in case all who knew the count have lost their disks.
+   */
   public Incarnation afterFence() {
-    return new Incarnation(number, life, fences + 1);
+    return new Incarnation(number, life, Math.max(fences + 1, number));
   }
 
   public boolean outranks(Incarnation other) {
