@@ -100,6 +100,39 @@ class HotKeyPipelineTest {
     assertThat(server.store.started).hasValue(2);
   }
 
+  /** The young write outlives the refusals, so the slot always has an unfinished command. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SET slow 1\r\n", "INCR slow\r\n"})
+  void writesShareAgainOnceTheOneThatTookThemAlongIsRefusedUntried(String write) throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    client.send(write);
+    eventually(() -> assertThat(server.store.started).hasValue(1));
+    sendAndAwaitAdmission(write, "old");
+    Thread.sleep(500);
+    sendAndAwaitAdmission(write, "young");
+    server.onLoop(
+        () -> {
+          server.store.failures.put("slow", Failure.REFUSED);
+          server.store.hold(true);
+          return server.store.failures.remove("slow");
+        });
+    assertThat(client.replies(2)).allMatch(reply -> reply.startsWith("-REFUSED"));
+    int before = server.store.started.get();
+
+    sendAndAwaitAdmission(write.repeat(200), "last");
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.replies(204).subList(2, 204)).noneMatch(reply -> reply.startsWith("-"));
+    assertThat(server.store.started).hasValueLessThan(before + 20);
+  }
+
+  private void sendAndAwaitAdmission(String commands, String marker) throws Exception {
+    client.send(commands + "SET " + marker + " v\r\n");
+    while (!server.store.values.containsKey(marker)) {
+      Thread.sleep(1);
+    }
+  }
+
   @Test
   void theReplicasDecideWhetherAnExpiryTimeHasPassed() throws IOException {
     client.pipeline("SET k v PXAT 1", "GET k");

@@ -37,6 +37,9 @@ public abstract sealed class Call
   /** It starts only once every earlier reply has been written. */
   boolean waitsForHead;
 
+  /** Its turn has come, whether it then started or was answered untried. */
+  boolean hadTurn;
+
   /** Nothing after it is even parsed until it is answered. */
   boolean alone;
 
@@ -137,7 +140,7 @@ public abstract sealed class Call
     return null;
   }
 
-  /** Offers the call that is next in this one's slot, and says whether it now rides along. */
+  /** Before its turn, offers it the call that is next in its slot. True if that now rides along. */
   boolean takeAlong(Call next) {
     return false;
   }

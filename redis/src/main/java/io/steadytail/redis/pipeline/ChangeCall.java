@@ -32,7 +32,6 @@ public final class ChangeCall extends Call {
 
   private int commandWeight;
   private long commandBytes;
-  private boolean started;
 
   private ChangeCall(byte[] key, List<Atom> atoms, Function<List<Resp>, Resp> join) {
     super(new byte[][] {key}, true);
@@ -89,8 +88,7 @@ public final class ChangeCall extends Call {
 
   @Override
   boolean takeAlong(Call next) {
-    if (started
-        || !(next instanceof ChangeCall rider)
+    if (!(next instanceof ChangeCall rider)
         || !Arrays.equals(rider.keys[0], keys[0])
         || commandWeight + rider.commandWeight > Commands.MAX_WEIGHT
         || commandBytes + rider.commandBytes > MAX_RIDING_BYTES) {
@@ -104,7 +102,6 @@ public final class ChangeCall extends Call {
 
   @Override
   void start(Pipeline pipeline) {
-    started = true;
     var outcome =
         new Step<List<Answer>>() {
           @Override

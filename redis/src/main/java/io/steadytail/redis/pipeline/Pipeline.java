@@ -205,6 +205,7 @@ public final class Pipeline {
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
+      call.hadTurn = true;
       call.startedNanos = loop.nowNanos();
       call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
       if (call.foregone != null) {
@@ -300,6 +301,11 @@ public final class Pipeline {
   public boolean headWaits() {
     Call head = window.peek();
     return head != null && head.waitsForHead;
+  }
+
+  /** Whether any call waits for the replies before it to be taken. */
+  public boolean hasPostponed() {
+    return window.stream().anyMatch(call -> call.waitsForHead);
   }
 
   /** Whether {@link #run} has something to do. */

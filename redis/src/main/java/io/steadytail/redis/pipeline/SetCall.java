@@ -26,7 +26,6 @@ final class SetCall extends Call {
   private final List<Rider> riders = new ArrayList<>();
   private byte[] value;
   private Expiry expiry;
-  private boolean started;
 
   private record Rider(Call call, Resp replyIfSaved) {}
 
@@ -45,7 +44,7 @@ final class SetCall extends Call {
 
   @Override
   boolean takeAlong(Call next) {
-    if (started || next.keys.length != 1 || !Arrays.equals(next.keys[0], keys[0])) {
+    if (next.keys.length != 1 || !Arrays.equals(next.keys[0], keys[0])) {
       return false;
     }
     if (next instanceof SetCall set) {
@@ -64,7 +63,6 @@ final class SetCall extends Call {
 
   @Override
   void start(Pipeline pipeline) {
-    started = true;
     var outcome =
         new Step<Boolean>() {
           @Override

@@ -64,7 +64,8 @@ final class SlotOrder {
         earlier = new Unfinished();
         bySlot.put(slot, earlier);
       }
-      if (earlier.leader == null || !earlier.leader.takeAlong(call)) {
+      Call leader = earlier.leader;
+      if (leader == null || leader.hadTurn || !leader.takeAlong(call)) {
         earlier.leader = call.writes ? call : null;
       }
       follow(earlier.writer, call);
