@@ -314,7 +314,11 @@ final class Admission {
     }
 
     boolean othersWaitForMemory() {
-      return othersWaitIn(memory) || (asideBytes > 0 && othersWaitIn(aside));
+      return othersWaitIn(memory);
+    }
+
+    boolean othersWaitForItsAside() {
+      return asideBytes > 0 && othersWaitIn(aside);
     }
 
     private boolean othersWaitIn(Line some) {

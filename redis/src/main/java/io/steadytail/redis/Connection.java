@@ -120,8 +120,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     wake();
   }
 
+  /**
+   * A write gives back what it set aside as it ends. Only a postponed call lets a client delay
+   * that.
+   */
   private void onStall() {
-    if (ticket.othersWaitForMemory()) {
+    if (ticket.othersWaitForMemory()
+        || (ticket.othersWaitForItsAside() && pipeline.hasPostponed())) {
       evict("it has stalled for 2 s, and others wait for its buffers");
     }
   }
@@ -372,15 +377,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** While it waits for a turn it reads ahead, so that what has waited too long is at hand. */
   private boolean wantsInput() {
-    if (!intake.hasRequests() || (deaf && waitsForReader() && !session.isAnonymous())) {
+    if (!intake.hasRequests() || (deaf && !session.isAnonymous())) {
       return true;
     }
     return !ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES;
   }
 
-  /** Whether it can take no command until the client reads. */
+  /** Whether its input piles up because the client does not read. */
   private boolean waitsForReader() {
-    return isStuck() || (unsentBytes > 0 && ticket.mustRepay());
+    return deaf || isStuck() || (unsentBytes > 0 && ticket.mustRepay());
   }
 
   private boolean awaitsClient() {

@@ -301,6 +301,39 @@ class LimitsTest {
     assertThat(batch.replies(505).subList(500, 505)).containsOnly("+OK");
   }
 
+  /** The first reply is more than the sockets hold, and the slow key keeps any more from coming. */
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aBatchIsReadOnThoughItsRepliesComeSlowly() throws IOException {
+    server.store.values.put("k", new byte[1 << 20]);
+    server.onLoop(() -> server.store.hold(true));
+    var batch = server.connectWithSmallBuffers();
+    batch.socket.setSendBufferSize(64 << 10);
+
+    batch.send("GET k\r\n" + ("GET slow" + "k".repeat(200) + "\r\n").repeat(10_000));
+
+    server.onLoop(() -> server.store.hold(false));
+    assertThat(batch.reply()).hasSize(1 << 20);
+    assertThat(batch.replies(10_000)).containsOnly("$-1");
+  }
+
+  @Test
+  void aClientIsNotClosedForRoomThatTheReplicasKeepInUse() throws Exception {
+    server.store.values.put("k", new byte[1 << 20]);
+    server.store.values.put("slow", new byte[1]);
+    server.onLoop(() -> server.store.hold(true));
+    var late = server.connectWithSmallBuffers();
+    late.send("GET k\r\nGETDEL slow\r\n");
+    eventually(() -> assertThat(server.store.started).hasValue(2));
+    for (int i = 0; i < 30; i++) {
+      server.connect().send(("GETDEL slow" + i + "\r\n").repeat(2));
+      Thread.sleep(100);
+    }
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(late.replies(2)).map(String::length).containsExactly(1 << 20, 1);
+  }
+
   private interface Script {
     void run(TestServer.Client client) throws Exception;
   }
