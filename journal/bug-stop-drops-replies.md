@@ -10,6 +10,9 @@ Reading found two more ways to count twice. The drain gave up after 3 s, which a
 **Fix.** `Linger` ends only the output, and closes when the client does, or after 2 s of silence. A leaving connection is served until all its commands are answered. After a second it refuses the rest of the batch,
 and commands on many keys stop at the next key or page, so every reply is ready within four seconds.
 
+**Found later**, by another such tester: the stop ended a connection between `MULTI` and `EXEC`. Lettuce sent the rest on a new one, where it ran without the first part.
+An open transaction now counts as unanswered, so its `EXEC` is applied or refused whole (`aTransactionIsAnsweredToItsEnd`). One that stays open delays the stop by the full 7 s, and is then cut as by a crash.
+
 **Test.** `LeavingTest`. It replaces `PipeliningTest.leavingAnswersEveryWriteThatBegan`, which demanded no reply for commands that had not begun.
 
 **Cost.** A stop takes up to 2 s longer with a pooled client that was just in use, and 7 s at most. A connection that never pauses gets some `REFUSED` replies, where its client used to resend in silence.

@@ -8,6 +8,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
@@ -60,7 +61,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private long unsentBytes;
   private long reads;
   private boolean turnDue;
-  private boolean inputEnded;
   private boolean leaving;
   private boolean closed;
 
@@ -69,6 +69,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private Loop.@Nullable Timer stuck;
   private Loop.@Nullable Timer batchEnd;
+
+  /** Null until the input has ended. */
+  private @Nullable HalfClose halfClose;
 
   /** The error that its input gets for now. */
   private @Nullable String refusal;
@@ -102,7 +105,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /**
    * Closes once every command that has arrived is answered. Were it to close within a batch,
-   * redis-py's cluster client would send all of that again, the applied commands too.
+   * redis-py's cluster client would send all of that again, the applied commands too. Within a
+   * transaction, Lettuce would send the rest, which would then run without the first part.
    */
   void leave() {
     leaving = true;
@@ -189,8 +193,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      inputEnded = true;
-      presence.look();
+      if (halfClose == null) {
+        halfClose = new HalfClose(loop, presence, pipeline, this::wake);
+      }
       if (closed) {
         channel.close();
       }
@@ -227,6 +232,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       return;
     }
     boolean wrote = sendReplies();
+    if (halfClose != null) {
+      halfClose.check();
+    }
     try {
       startCommands();
     } catch (RuntimeException bug) {
@@ -234,6 +242,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     wrote |= sendReplies();
     turnDue = false;
+    wrote |= sendOpening();
     if (wrote) {
       if (!pipeline.isEmpty() || intake.hasRequests()) {
         presence.look();
@@ -267,11 +276,28 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
     if (replies == null) {
       return false;
+    } else if (halfClose != null && !halfClose.trim(replies)) {
+      channel.writeAndFlush(replies);
+      close();
+      return false;
     }
+    send(replies);
+    return true;
+  }
+
+  private boolean sendOpening() {
+    byte opening = halfClose == null || unsentBytes > 0 ? Call.NO_OPENING : halfClose.ask();
+    if (opening == Call.NO_OPENING) {
+      return false;
+    }
+    send(channel.alloc().ioBuffer(1).writeByte(opening));
+    return true;
+  }
+
+  private void send(ByteBuf replies) {
     int bytes = replies.capacity();
     unsentBytes += bytes;
     stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
-    return true;
   }
 
   private void onSent(int bytes, boolean success) {
@@ -290,13 +316,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void prepareNextTurn() {
-    if (leaving && refusal == null && intake.isBetweenRequests() && pipeline.isEmpty()) {
+    if (leaving && refusal == null && isAtAPause()) {
       session.end();
     }
     if (session.hasEnded()) {
       intake.clear();
     }
-    boolean ending = session.hasEnded() || inputEnded;
+    boolean ending = session.hasEnded() || halfClose != null;
     if (ending && !intake.hasRequests() && pipeline.isEmpty() && unsentBytes == 0) {
       closeAfterReplies();
       return;
@@ -329,6 +355,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     stalls.watch(awaitsClient());
   }
 
+  private boolean isAtAPause() {
+    return intake.isBetweenRequests() && pipeline.isEmpty() && !session.isInTransaction();
+  }
+
   private boolean refusesBatch() {
     return UNREAD.equals(refusal) || STOPPING.equals(refusal);
   }
@@ -346,7 +376,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
           } else {
             batchEnd = null;
             refusal = null;
-            if (pipeline.isStopping()) {
+            if (pipeline.isStopping() && session.isInTransaction()) {
+              loop.schedule(GRACE_NANOS, this::refuseTheRest);
+            } else if (pipeline.isStopping()) {
               session.end();
             }
             wake();
@@ -404,7 +436,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void closeAfterReplies() {
-    if (inputEnded) {
+    if (halfClose != null) {
       close();
     } else {
       release();

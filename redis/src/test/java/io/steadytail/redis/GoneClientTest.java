@@ -3,14 +3,17 @@ package io.steadytail.redis;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write whose client has closed its connection must not start later, over newer writes. */
@@ -118,6 +121,100 @@ class GoneClientTest {
       server.onLoop(() -> server.store.hold(false));
       brief.rest();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MSET", "DEL", "FLUSHDB"})
+  void aLongCommandGoesNoFurtherOnceItsClientHasClosed(String name) throws Exception {
+    server.withMap();
+    List<String> keys = IntStream.range(0, 5000).mapToObj(i -> "slowSync" + i).toList();
+    keys.forEach(key -> server.store.values.put(key, new byte[0]));
+    String words =
+        switch (name) {
+          case "MSET" -> String.join(" v ", keys) + " v";
+          case "DEL" -> String.join(" ", keys);
+          default -> "SYNC";
+        };
+    server.onLoop(() -> server.store.hold(true));
+    client.call("PING");
+    client.send(TestServer.Client.framed((name + " " + words).split(" ")));
+    client.socket.close();
+    Thread.sleep(400);
+    int begun = server.onLoop(() -> server.store.hold(false));
+
+    awaitIdle();
+    assertThat(server.store.values.values().stream().filter(old -> old.length == 0).count())
+        .isGreaterThanOrEqualTo(keys.size() - begun);
+  }
+
+  @Test
+  void norDoesAWriteThatWaitedBehindAnotherCommand() throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    client.call("PING");
+    // No reply can leave before the first has.
+    client.send("GET slow\r\nGET slowSync\r\nSET slowSync abandoned\r\n");
+    client.socket.close();
+    Thread.sleep(400);
+    server.onLoop(() -> server.store.hold(false));
+
+    awaitIdle();
+    assertThat(server.store.values).isEmpty();
+  }
+
+  /** So a command looks that was lost in a cut, and is sent again along with the close. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SET slowSync v", "SET slowSync v NX", "PING\r\nINCR slowSync"})
+  void aWriteThatArrivesWithItsCloseAfterASilenceIsNotApplied(String command) throws Exception {
+    for (int i = 0; i < 3; i++) {
+      var silent = server.connect();
+      silent.call("PING");
+      Thread.sleep(300);
+      var pause = pause();
+      silent.send(command + "\r\n");
+      silent.socket.close();
+      pause.complete(null);
+      awaitIdle();
+    }
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET k v,+OK", "MSET a 1 b 2,+OK", "DEL k,:0", "PING;SET k v NX,+PONG;+OK"})
+  void butOneWhoseClientHasOnlyEndedItsOutputIs(String commands, String replies) throws Exception {
+    awaitRepliesAfterASilence(commands, replies.replace(";", "\r\n") + "\r\n");
+  }
+
+  @Test
+  void aReplyThatBeganAsASuccessIsLeftUnfinishedIfTheWriteFails() throws Exception {
+    server.store.writeFailures.put("k", Failure.REFUSED);
+    awaitRepliesAfterASilence("SET k v;PING", "+-REFUSED not applied: injected");
+  }
+
+  /** A busy machine may make the server late, so it has several tries. */
+  private void awaitRepliesAfterASilence(String commands, String expected) throws Exception {
+    String replies = "";
+    for (int tries = 0; tries < 30 && !replies.equals(expected); tries++) {
+      server.store.values.clear();
+      var silent = server.connect();
+      silent.call("PING");
+      Thread.sleep(300);
+      var pause = pause();
+      silent.send(commands.replace(";", "\r\n") + "\r\n");
+      silent.socket.shutdownOutput();
+      pause.complete(null);
+      replies = silent.rest();
+    }
+    assertThat(replies).isEqualTo(expected);
+  }
+
+  /** Every connection that its client has closed is gone, and has given back what it held. */
+  private void awaitIdle() throws Exception {
+    while (server.onLoop(
+            () -> server.front.connections() + server.store.running() + server.front.workBytes())
+        > 0) {
+      Thread.sleep(5);
+    }
+    assertThat(server.onLoop(server.front::heldBytes)).isZero();
   }
 
   /** The FIN goes unacknowledged and is sent again, and so looks like one that came late. */

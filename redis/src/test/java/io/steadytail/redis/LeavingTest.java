@@ -56,6 +56,23 @@ class LeavingTest {
     assertThat(server.store.values.size()).isEqualTo(saved + 1);
   }
 
+  /** Lettuce would send the rest on a new connection, where it would run without the first part. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1500})
+  void aTransactionIsAnsweredToItsEnd(int thinkingMillis) throws Exception {
+    assertThat(client.pipeline("MULTI", "INCR k")).containsExactly("+OK", "+QUEUED");
+    server.loop.execute(server.front::leave);
+    Thread.sleep(thinkingMillis);
+
+    assertThat(client.call("DECR", "k")).isEqualTo("+QUEUED");
+    assertThat(client.call("EXEC"))
+        .isEqualTo(
+            server.store.values.isEmpty()
+                ? "-REFUSED not applied: this server is stopping"
+                : "[:1, :0]");
+    assertThat(client.atEnd()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"FLUSHDB", "DEL"})
   void aLongCommandEndsEarlyAndSaysHowFarItGot(String name) throws Exception {

@@ -41,7 +41,7 @@ final class MemoryOperations implements Operations {
 
   final AtomicInteger callersAskedFor = new AtomicInteger();
 
-  /** Whether a put is refused once its caller has gone, as a coordinator does. */
+  /** Whether a write is refused once its caller has gone, as a coordinator does. */
   volatile boolean asksForCallers;
 
   private final Loop loop;
@@ -77,41 +77,19 @@ final class MemoryOperations implements Operations {
     if (outcome.holdsUpReads()) {
       promptKeys.add(text(key));
     }
-    Failure failure = writeFailures.get(text(key));
-    if (failure != null) {
-      outcome.failed(failure, "injected");
-      return;
-    }
-    // For such a key it is the sync that is slow, which comes after the asking.
-    boolean askedFirst = asksForCallers && text(key).startsWith("slowSync") && outcome.isAwaited();
-    later(
-        text(key),
-        outcome,
-        () -> {
-          if (asksForCallers && !askedFirst && !outcome.isAwaited()) {
-            outcome.failed(Failure.REFUSED, "gone");
-          } else {
-            outcome.succeeded(values.put(text(key), value) != null);
-          }
-          callersAskedFor.incrementAndGet();
-        });
+    write(key, outcome, () -> outcome.succeeded(values.put(text(key), value) != null));
   }
 
   @Override
   public void delete(byte[] key, long deadline, Outcome<Boolean> outcome) {
-    later(text(key), outcome, () -> outcome.succeeded(values.remove(text(key)) != null));
+    whileAwaited(key, outcome, () -> outcome.succeeded(values.remove(text(key)) != null));
   }
 
   @Override
   public void change(
       byte[] key, List<Command> commands, long deadline, Outcome<List<Answer>> outcome) {
-    Failure failure = writeFailures.get(text(key));
-    if (failure != null) {
-      outcome.failed(failure, "injected");
-      return;
-    }
-    later(
-        text(key),
+    write(
+        key,
         outcome,
         () -> {
           var applied =
@@ -121,6 +99,31 @@ final class MemoryOperations implements Operations {
                   0);
           values.compute(text(key), (_, _) -> applied.result().value());
           outcome.succeeded(applied.answers());
+        });
+  }
+
+  private void write(byte[] key, Outcome<?> outcome, Runnable effect) {
+    Failure failure = writeFailures.get(text(key));
+    if (failure == null) {
+      whileAwaited(key, outcome, effect);
+    } else {
+      outcome.failed(failure, "injected");
+    }
+  }
+
+  private void whileAwaited(byte[] key, Outcome<?> outcome, Runnable effect) {
+    // For such a key it is the sync that is slow, which comes after the asking.
+    boolean askedFirst = asksForCallers && text(key).startsWith("slowSync") && outcome.isAwaited();
+    later(
+        text(key),
+        outcome,
+        () -> {
+          if (asksForCallers && !askedFirst && !outcome.isAwaited()) {
+            outcome.failed(Failure.REFUSED, "gone");
+          } else {
+            effect.run();
+          }
+          callersAskedFor.incrementAndGet();
         });
   }
 

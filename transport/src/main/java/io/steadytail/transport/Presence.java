@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client that has given up and one that has only ended its output both send a FIN. The second
  * sends it right behind its last command, and acknowledges a reply that follows. Until it has, it
- * is trusted only while neither this loop nor the replicas are late.
+ * is trusted only for a moment after its FIN, and only if this loop was not late.
  */
 public final class Presence {
   private static final int ESTABLISHED = 1;
@@ -24,6 +24,9 @@ public final class Presence {
   private static final long PROMPT_MILLIS = 5;
 
   private static final long TIMELY_NANOS = 200 * MILLI;
+
+  /** A reply that is unacknowledged for so long is taken for lost. */
+  private static final long UNHEARD_NANOS = 500 * MILLI;
 
   /** For so long after a stall, a command that was read then may still be running. */
   private static final long UNDATED_NANOS = 2000 * MILLI;
@@ -41,8 +44,10 @@ public final class Presence {
   private volatile boolean ended;
   private long endedNanos;
   private boolean prompt;
+  private boolean recent;
   private boolean replied;
   private boolean tookReply;
+  private boolean reset;
   private boolean gone;
   private long repliedNanos;
 
@@ -52,10 +57,39 @@ public final class Presence {
     secure = channel.pipeline().get(SslHandler.class) != null;
   }
 
-  /** For an operation that began at that time. Any thread may ask. A no is final. */
-  public synchronized boolean awaits(long beganNanos) {
-    gone = gone || !seemsToAwait(beganNanos);
+  /** Any thread may ask. A no is final. */
+  public synchronized boolean awaits() {
+    gone = gone || !seemsToAwait();
     return !gone;
+  }
+
+  /** Whether it may have only ended its output, and a reply can still show that. */
+  public synchronized boolean isInDoubt() {
+    look();
+    return ended
+        && !gone
+        && !reset
+        && !tookReply
+        && hasEndedAtOnce()
+        && !(replied && System.nanoTime() - repliedNanos > UNHEARD_NANOS);
+  }
+
+  /**
+   * Whether its FIN is known to be new. After a silence it may be of any age: a command that was
+   * lost in a cut is sent again along with the close that followed it.
+   */
+  public synchronized boolean hasJustEnded() {
+    return recent;
+  }
+
+  /** Says that no reply can be sent to test it. */
+  public synchronized void giveUpUnlessJustEnded() {
+    gone |= !recent;
+  }
+
+  /** Whether a reply has followed its FIN. */
+  public synchronized boolean hasReplied() {
+    return replied;
   }
 
   /** Commands have been read. */
@@ -71,7 +105,7 @@ public final class Presence {
    * reply that follows the FIN proves anything, and its acknowledgement hides when the FIN came.
    */
   public synchronized void look() {
-    seemsToAwait(System.nanoTime());
+    seemsToAwait();
   }
 
   /** The kernel has taken a reply. */
@@ -81,13 +115,14 @@ public final class Presence {
     }
   }
 
-  private boolean seemsToAwait(long beganNanos) {
+  private boolean seemsToAwait() {
     if (!(channel instanceof EpollSocketChannel socket)) {
       return channel.isActive();
     }
     EpollTcpInfo info = infoOf(socket);
     if (info == null || info.state() != CLOSE_WAIT) {
-      return info != null && info.state() == ESTABLISHED;
+      reset = info == null || info.state() != ESTABLISHED;
+      return !reset;
     }
     long now = System.nanoTime();
     long heardNanos = now - info.lastAckRecv() * MILLI;
@@ -98,9 +133,17 @@ public final class Presence {
       prompt =
           info.lastDataRecv() - info.lastAckRecv() <= PROMPT_MILLIS
               && info.lastDataRecv() * MILLI <= TIMELY_NANOS;
+      // It was open when it took the last reply, or else the handshake, which also sets that time.
+      recent =
+          info.unacked() == 0
+              && info.totalRetrans() == 0
+              && info.lastDataSent() * MILLI + info.rtt() * 1000 <= TIMELY_NANOS;
+      if (prompt && info.unacked() > 0) {
+        noteReply(); // It crossed the FIN.
+      }
     }
     tookReply |= replied && (info.unacked() == 0 || heardNanos - repliedNanos > TICK_NANOS);
-    return tookReply || (hasEndedAtOnce() && now - beganNanos <= TIMELY_NANOS);
+    return tookReply || (hasEndedAtOnce() && now - endedNanos <= TIMELY_NANOS);
   }
 
   /** The kernel dates only the last bytes, and under TLS those are the close itself. */

@@ -66,6 +66,10 @@ public final class Session {
     }
   }
 
+  public boolean isInTransaction() {
+    return transaction != null;
+  }
+
   /** What an open transaction holds. */
   public int heldBytes() {
     return transaction == null ? 0 : transaction.heldBytes();

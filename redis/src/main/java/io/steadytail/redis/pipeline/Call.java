@@ -3,13 +3,15 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its arrival until its reply is written. */
 public abstract sealed class Call
     permits Call.Answered, Call.Deferred, ChangeCall, KeyByKey, ScanCall, SetCall, WalkCall {
+  public static final byte NO_OPENING = 0;
+
   static final byte[][] NO_KEYS = {};
   private static final int[] NO_SLOTS = {};
 
@@ -46,8 +48,8 @@ public abstract sealed class Call
   /** Its connection has lately sent reads behind unanswered writes. */
   boolean aheadOfReads;
 
-  /** Set as it starts. The loop that coordinates its key asks it, with an operation's start. */
-  LongPredicate clientWaits = _ -> true;
+  /** Set as it starts. The loop that coordinates its key asks it. */
+  BooleanSupplier clientWaits = () -> true;
 
   /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
@@ -145,6 +147,15 @@ public abstract sealed class Call
     return false;
   }
 
+  boolean changesKeys() {
+    return writes;
+  }
+
+  /** How its reply begins if it succeeds, where that is known and it has writes yet to start. */
+  byte opening() {
+    return NO_OPENING;
+  }
+
   /** The room to keep for the values that it will bring into memory. */
   int bytesToCome(Pipeline pipeline) {
     return asideBytes();
@@ -165,8 +176,6 @@ public abstract sealed class Call
 
   /** Hears how one of this call's operations ended. */
   abstract class Step<T extends @Nullable Object> implements Outcome<T> {
-    private final long beganNanos = writes ? System.nanoTime() : 0;
-
     @Override
     public final void waited(String what) {
       account = what;
@@ -179,7 +188,7 @@ public abstract sealed class Call
 
     @Override
     public final boolean isAwaited() {
-      return clientWaits.test(beganNanos);
+      return clientWaits.getAsBoolean();
     }
   }
 

@@ -37,13 +37,17 @@ abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
     }
   }
 
+  final boolean hasKeysLeft() {
+    return !stopped && issued < keys.length;
+  }
+
   private void advance(Pipeline pipeline) {
-    if (pipeline.isStopping() && !stopped && issued < keys.length) {
+    if (pipeline.isStopping() && hasKeysLeft()) {
       stopped = true;
       fail(Failure.REFUSED, Failures.STOPPING);
     }
     issuing = true;
-    while (!stopped && issued < keys.length && running < pipeline.keysAtOnce()) {
+    while (hasKeysLeft() && running < pipeline.keysAtOnce()) {
       running++;
       issue(pipeline, issued++, pipeline.deadlineNanos());
     }

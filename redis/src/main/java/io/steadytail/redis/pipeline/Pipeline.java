@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,17 +50,19 @@ public final class Pipeline {
   private final Operations operations;
   private final Room room;
   private final BooleanSupplier resp3;
-  private final LongPredicate clientWaits;
+  private final BooleanSupplier clientWaits;
   private final Runnable onProgress;
   private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
+  private final ArrayDeque<Call> heldBack = new ArrayDeque<>(0);
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
   private long keys;
   private long heldBytes;
   private int recentValueBytes;
   private int aloneCalls;
+  private boolean holdsWrites;
   private boolean stopping;
   private boolean abandoned;
 
@@ -79,7 +80,7 @@ public final class Pipeline {
       Operations operations,
       Room room,
       BooleanSupplier resp3,
-      LongPredicate clientWaits,
+      BooleanSupplier clientWaits,
       Runnable onProgress,
       Consumer<SlowLog.Command> onSlow) {
     this.onSlow = onSlow;
@@ -202,9 +203,36 @@ public final class Pipeline {
     }
   }
 
+  /** Says whether writes must wait, though their turn has come. */
+  public void holdWrites(boolean hold) {
+    holdsWrites = hold;
+    if (!hold) {
+      ready.addAll(heldBack);
+      heldBack.clear();
+    }
+  }
+
+  public boolean holdsWrites() {
+    return holdsWrites;
+  }
+
+  /** Whether the next reply is that of a write which is held back. */
+  public boolean holdsHead() {
+    return !window.isEmpty() && heldBack.contains(window.element());
+  }
+
+  /** The {@link Call#opening} of the next reply. */
+  public byte opening() {
+    return window.isEmpty() || hasReplies() ? Call.NO_OPENING : window.element().opening();
+  }
+
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
+      if (holdsWrites && call.changesKeys() && call.foregone == null) {
+        heldBack.add(call);
+        continue;
+      }
       call.hadTurn = true;
       call.startedNanos = loop.nowNanos();
       call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
@@ -326,6 +354,7 @@ public final class Pipeline {
   public void abandon() {
     abandoned = true;
     window.clear();
+    holdWrites(false);
     ready.forEach(this::endWork);
     ready.clear();
   }

@@ -59,6 +59,16 @@ public final class WalkCall extends Call {
   }
 
   @Override
+  boolean changesKeys() {
+    return purpose == Purpose.DELETE;
+  }
+
+  @Override
+  byte opening() {
+    return changesKeys() ? (byte) '+' : NO_OPENING;
+  }
+
+  @Override
   void start(Pipeline pipeline) {
     int partitions = map.placements().size();
     int all = Math.min(WalkPace.STEPS_AT_ONCE, partitions);
@@ -174,7 +184,6 @@ public final class WalkCall extends Call {
     /** One page's. If any fails, the page is listed again. */
     private final class Deletes implements Outcome<Boolean> {
       private final ScanPage page;
-      private final long beganNanos = System.nanoTime();
       private int running;
       private @Nullable Failure failure;
       private String reason = "";
@@ -191,7 +200,7 @@ public final class WalkCall extends Call {
 
       @Override
       public boolean isAwaited() {
-        return clientWaits.test(beganNanos);
+        return clientWaits.getAsBoolean();
       }
 
       @Override
