@@ -28,7 +28,7 @@ file made anew. One such node catches up by itself. Beside another lost disk it 
 
 **Tests.** `OldCopyScenariosTest`, `oldMembersWaitIfNoMapShowsTheHandoverButTheRollbackWasByCopyingFiles` and `OriginTest`, with a break in `sim/teeth/losses.txt`.
 
-**Cost.** A node on a copied folder votes last, not first. To move two or more nodes at once by copying, delete `origin` in the copies, or run `accept-loss`, which then loses nothing.
+**Cost.** A node on a copied folder votes last, not first. To move two or more nodes at once by copying, [delete `origin` in the copies](bug-moved-cluster-has-no-way-out.md).
 
 ## Still open
 

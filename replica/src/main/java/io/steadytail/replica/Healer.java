@@ -86,6 +86,7 @@ final class Healer {
         lag.missingKeys(),
         lag.forMillis(),
         lag.knownBad(),
+        lag.onlyCopied(),
         lag.heldKeys());
   }
 }

@@ -200,7 +200,8 @@ final class Holding {
   private ShardStatus.Behind waits(Stage stage, List<Integer> nodes) {
     long millis = (shard.now() - changedAtNanos) / 1_000_000;
     long keys = shard.store().size(id).values();
-    return new ShardStatus.Behind(id, stage, nodes, false, 0, millis, state.bad, keys);
+    return new ShardStatus.Behind(
+        id, stage, nodes, false, 0, millis, state.bad, state.onlyCopied, keys);
   }
 
   boolean isSettled() {

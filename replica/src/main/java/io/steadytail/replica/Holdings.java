@@ -48,7 +48,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
   private final Set<Integer> acceptedLosses = new TreeSet<>();
   private ClusterMap map;
 
-  Holdings(ShardContext shard, int shardIndex, int shardCount, ClusterMap map, boolean isCopy) {
+  Holdings(ShardContext shard, int shardIndex, int shardCount, ClusterMap map, Provenance files) {
     this.shard = shard;
     this.store = shard.store();
     this.shardIndex = shardIndex;
@@ -56,7 +56,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     this.map = map;
     this.byPartition = new Replica[map.placements().size()];
     this.partitions = new Partition[byPartition.length];
-    recover(isCopy);
+    recover(files);
   }
 
   static boolean hasItems(Store store, int partition) {
@@ -246,7 +246,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     }
   }
 
-  private void recover(boolean isCopy) {
+  private void recover(Provenance files) {
     boolean damaged = store.integrity().hasLostKeys();
     for (int partition = shardIndex; partition < byPartition.length; partition += shardCount) {
       byte[] saved = store.replication().recoveredStates().get(partition);
@@ -262,12 +262,16 @@ final class Holdings implements Holding.Register, Desk.Partitions {
           // A lost tombstone may have uncovered an old value, just as a rollback would (R8).
           state.eras = state.eras.withClean(Math.min(0, state.eras.clean()));
         }
+        boolean isCopy = files == Provenance.COPIED;
+        boolean isVouchedFor = files == Provenance.VOUCHED_FOR && state.onlyCopied;
         if (isCopy) {
           // The peers whose cursors would show how old it is may be lost too.
-          state.markBad();
+          state.markCopied();
+        } else if (isVouchedFor) {
+          state.vouchFor();
         }
         Holding holding = add(partition, state);
-        if (damaged || isCopy) {
+        if (damaged || isCopy || isVouchedFor) {
           holding.save();
         }
         holding.onMap(mapped);

@@ -231,7 +231,7 @@ final class Replica {
   /** A peer's cursor past the end of our history shows that this disk is an old copy. */
   private void checkForRollback(Cursor intoUs) {
     if (!partition.isWhole()
-        && !state.bad
+        && (!state.bad || state.onlyCopied)
         && intoUs.fenceRank() >= state.caughtUpRank
         && !partition.shard.store().replication().hasReached(intoUs.position())) {
       state.markBad();

@@ -52,7 +52,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
   private @Nullable Holdings holdings;
   private int partitionCount;
-  private boolean isCopy;
+  private Provenance files = Provenance.OWN;
 
   /** Once the node is removed it takes no part, but lets others copy what it has. */
   private boolean retired;
@@ -90,9 +90,9 @@ public final class Shard implements ShardReplicas, Receiver {
     shard.store().whenDurable(durable);
   }
 
-  /** Call it before any map, if the disk may be an old copy. It then counts as known bad (R4). */
-  public void recoverFromCopy(ClusterMap map, Runnable durable) {
-    isCopy = true;
+  /** Call it before any map, to save what is known of the disk's files (R4). */
+  public void recover(ClusterMap map, Provenance provenance, Runnable durable) {
+    files = provenance;
     holdings(map);
     shard.store().whenDurable(durable);
   }
@@ -249,7 +249,7 @@ public final class Shard implements ShardReplicas, Receiver {
   private Holdings holdings(ClusterMap map) {
     if (holdings == null) {
       Member self = Objects.requireNonNull(map.member(shard.self()), "the map names this node");
-      Holdings held = new Holdings(shard, shardIndex, self.shards(), map, isCopy);
+      Holdings held = new Holdings(shard, shardIndex, self.shards(), map, files);
       holdings = held;
       desk.open(held);
       shard

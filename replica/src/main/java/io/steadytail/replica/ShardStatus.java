@@ -58,6 +58,7 @@ public record ShardStatus(
    * @param nodes whom it waits for, or whose disks are bad or gone
    * @param missingKeys values known to be lacking; zero if they were not counted
    * @param knownBad whether this copy is empty, damaged or old
+   * @param onlyCopied whether it counts as old only because its files were copied
    */
   public record Behind(
       int partition,
@@ -67,6 +68,7 @@ public record ShardStatus(
       long missingKeys,
       long forMillis,
       boolean knownBad,
+      boolean onlyCopied,
       long heldKeys) {
     private boolean needsRoomToServe() {
       return !stage.takesNoVote() && stage != Stage.SHORT_OF_ROOM;

@@ -59,8 +59,32 @@ final class Advice {
     } else if (looksEmpty && census.holdsMoreThanMapped()) {
       return ClusterStatus.Problem.BY_ITSELF;
     }
-    return "go on without the writes that only they held: steadytail accept-loss "
-        + census.names(lost, " ");
+    String giveUp =
+        "go on without the writes that only they held: steadytail accept-loss "
+            + census.names(lost, " ");
+    List<Integer> copies =
+        waiting.stream()
+            .filter(this::wouldEndByVouching)
+            .flatMap(wait -> wait.nodes().stream().filter(n -> isOnlyCopied(n, wait.partition())))
+            .distinct()
+            .sorted()
+            .toList();
+    if (copies.isEmpty()) {
+      return giveUp;
+    }
+    return ("the folders of %s are copies, which may be old. If each was copied after its node had stopped,"
+            + " and the original has not run since, stop those nodes, delete shard-*/origin in their"
+            + " folders, and start them again, which loses nothing. Otherwise %s")
+        .formatted(census.names(copies, ", "), giveUp);
+  }
+
+  private boolean wouldEndByVouching(Behind wait) {
+    return wait.nodes().stream().filter(node -> !isOnlyCopied(node, wait.partition())).count() < 2;
+  }
+
+  private boolean isOnlyCopied(int node, int partition) {
+    Behind copy = census.behind(node, partition);
+    return copy != null && copy.onlyCopied();
   }
 
   private boolean isEmpty(int node, int partition) {

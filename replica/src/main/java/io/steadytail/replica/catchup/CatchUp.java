@@ -139,6 +139,7 @@ public final class CatchUp {
         missing.size() + partition.damagedValues(),
         (shard.now() - behindSinceNanos) / 1_000_000,
         state.bad,
+        state.onlyCopied,
         size.values());
   }
 

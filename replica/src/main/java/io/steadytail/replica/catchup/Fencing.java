@@ -70,6 +70,7 @@ final class Fencing {
           && coverage.isSealed(peer.getKey(), peer.getValue())
           && (!allCanFence || isOutUnfit(answered))) {
         partition.incarnation.establish();
+        partition.state.onlyCopied = false; // It is about to catch up as a bad disk.
         Fence fence = partition.state.fence.restarted();
         partition.adopt(fence);
         succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true));

@@ -48,6 +48,12 @@ public final class PartitionState {
    */
   public boolean setAside;
 
+  /**
+   * It is known bad only because its files were copied, and has had no part in a fence since. So
+   * nothing rests on its being bad, and an operator's word may still make it good.
+   */
+  public boolean onlyCopied;
+
   /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
   public long caughtUpRank;
 
@@ -95,14 +101,28 @@ public final class PartitionState {
   public void reserve(int term) {
     Invariant.check(term > reserved, "reservations only rise");
     reserved = term;
+    onlyCopied = false;
     sealed = false;
     escrow = null;
   }
 
   public void markBad() {
     bad = true;
+    onlyCopied = false;
     sealed = false;
     escrow = null;
+  }
+
+  public void markCopied() {
+    boolean isOtherwiseGood = !bad || onlyCopied;
+    markBad();
+    onlyCopied = isOtherwiseGood;
+  }
+
+  /** Takes back {@link #markCopied}, if that is all that is known against it. */
+  public void vouchFor() {
+    bad &= !onlyCopied;
+    onlyCopied = false;
   }
 
   /** For a copy that has lost items, which its cursors claim it holds. */
@@ -138,6 +158,7 @@ public final class PartitionState {
             || (fence.excludesSomeone() && reserved == fence.term() && !bad),
         "only a good disk is sealed, under a fence that still excludes the third");
     Invariant.check(!sealed || escrow == null, "a seal in escrow is not in force");
+    Invariant.check(bad || !onlyCopied, "a copy that awaits an operator's word is known bad");
     Invariant.check(bad || !eras.missedPurge(), "a copy that missed a purge is known bad");
     Invariant.check(
         eras.clean() <= eras.admission() && eras.purged() <= eras.admission(),
@@ -174,7 +195,7 @@ public final class PartitionState {
     PeerFields.writeWatermarks(out, watermarks);
     PeerFields.writeStranded(out, stranded);
     PeerFields.writeIncarnations(out, incarnations);
-    out.writeBoolean(setAside);
+    out.writeBoolean(setAside).writeBoolean(onlyCopied);
     return ByteBufUtil.getBytes(out);
   }
 
@@ -206,6 +227,7 @@ public final class PartitionState {
     }
     state.incarnations = format > 3 ? PeerFields.readIncarnations(in) : Incarnations.NONE;
     state.setAside = format > 3 && in.readBoolean();
+    state.onlyCopied = format > 3 && in.readBoolean();
     return state;
   }
 }

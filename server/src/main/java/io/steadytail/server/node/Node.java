@@ -16,6 +16,7 @@ import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.quorum.QuorumCodec;
+import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.peer.PeerCodec;
@@ -66,9 +67,9 @@ public final class Node {
     return List.of(new QuorumCodec(), new PeerCodec(), new MapCodec(), new ControlCodec());
   }
 
-  /** Call it before the start, if the shards' folders may be old copies (R4). */
-  public void distrustDisks() {
-    shards.forEach(ShardLane::distrustDisk);
+  /** Call it before the start, to say whether the shards' folders may be old copies (R4). */
+  public void noteProvenance(Provenance files) {
+    shards.forEach(shard -> shard.noteProvenance(files));
   }
 
   public void start() {

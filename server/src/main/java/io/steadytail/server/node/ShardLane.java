@@ -12,6 +12,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
+import io.steadytail.replica.Provenance;
 import io.steadytail.replica.Shard;
 import io.steadytail.replica.ShardReplicas.MoveListener;
 import io.steadytail.scheduler.Scheduler;
@@ -42,7 +43,7 @@ final class ShardLane {
   private @Nullable Open open;
   private boolean closed;
   private volatile boolean warming;
-  private volatile boolean distrusted;
+  private volatile Provenance files = Provenance.OWN;
 
   ShardLane(int index, Lane lane, NodeSettings settings, Scheduler scheduler) {
     this.index = index;
@@ -77,8 +78,8 @@ final class ShardLane {
   }
 
   /** Any thread may call it, before the store opens. */
-  void distrustDisk() {
-    distrusted = true;
+  void noteProvenance(Provenance provenance) {
+    files = provenance;
   }
 
   @Nullable Open open() {
@@ -104,8 +105,8 @@ final class ShardLane {
             Runnable follow = () -> follow(new Open(store, replicas), opened);
             if (founding) {
               replicas.found(map, follow);
-            } else if (distrusted && !map.isRemoved(nodeId)) {
-              replicas.recoverFromCopy(map, follow);
+            } else if (files != Provenance.OWN && !map.isRemoved(nodeId)) {
+              replicas.recover(map, files, follow);
             } else {
               follow.run();
             }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.steadytail.replica.Provenance;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.config.Values;
 import java.io.IOException;
@@ -73,17 +74,19 @@ final class DataFolder implements AutoCloseable {
     return subfolders.getLast();
   }
 
-  /** Whether any shard's files have been copied here, and so may be from the past. */
-  boolean isCopy() throws IOException {
+  /** One shard's copied files make it a copy, and an operator vouches by deleting every mark. */
+  Provenance provenance() throws IOException {
     for (Path shard : shardFolders()) {
       if (Origin.isCopy(shard)) {
-        return true;
+        return Provenance.COPIED;
       }
     }
-    return false;
+    return shardFolders().stream().allMatch(shard -> Files.notExists(shard.resolve(Origin.FILE)))
+        ? Provenance.VOUCHED_FOR
+        : Provenance.OWN;
   }
 
-  /** It blocks. Call it only once the replicas have saved what {@link #isCopy} said. */
+  /** It blocks. Call it only once the replicas have saved what {@link #provenance} said. */
   void markAsOriginal() {
     try {
       for (Path shard : shardFolders()) {

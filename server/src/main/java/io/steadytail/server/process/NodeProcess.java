@@ -10,6 +10,7 @@ import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.redis.topology.DealByShard;
+import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.config.NodeConfig.Insecure;
@@ -108,12 +109,13 @@ public final class NodeProcess {
     openShardPorts(address, entrances);
     observer = Observer.start(httpAddress, node, control, security, config.experiments());
     folder.watch().start(failure::complete);
-    if (folder.isCopy()) {
+    Provenance files = folder.provenance();
+    if (files == Provenance.COPIED) {
       LOG.warn(
           "{} is a copy, which may be old, so it counts as a lost disk until it has caught up",
           config.data());
-      node.distrustDisks();
     }
+    node.noteProvenance(files);
     node.start();
   }
 

@@ -98,7 +98,7 @@ class ObserverTest {
 
   @Test
   void nodeThatLacksValuesIsHealthyButNotReady() throws Exception {
-    behind = List.of(new Behind(3, Stage.FETCHING_VALUES, List.of(), true, 40, 5, false, 0));
+    behind = List.of(new Behind(3, Stage.FETCHING_VALUES, List.of(), true, 40, 5, false, false, 0));
 
     assertThat(send(to("/health")).statusCode()).isEqualTo(200);
     assertThat(send(to("/ready")).statusCode()).isEqualTo(503);
@@ -135,7 +135,7 @@ class ObserverTest {
 
   @Test
   void aMoveLeavesTheNodeReady() throws Exception {
-    behind = List.of(new Behind(3, Stage.MOVING, List.of(), false, 0, 5, true, 0));
+    behind = List.of(new Behind(3, Stage.MOVING, List.of(), false, 0, 5, true, false, 0));
 
     assertThat(send(to("/ready")).statusCode()).isEqualTo(200);
   }

@@ -13,6 +13,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
@@ -52,7 +53,7 @@ public final class SimNode {
   private boolean started;
   private boolean stopping;
   private boolean destroyed;
-  private boolean onCopiedFiles;
+  private Provenance files = Provenance.OWN;
   private long clockErrorMillis;
   private int starts;
   int id = Member.NONE;
@@ -80,7 +81,12 @@ public final class SimNode {
 
   /** The last rollback was by copying files, which a node can tell, and not by a snapshot. */
   public void noteCopiedFiles() {
-    onCopiedFiles = true;
+    files = Provenance.COPIED;
+  }
+
+  /** An operator says, before the next start, that copied files lack nothing. */
+  public void vouchForFiles() {
+    files = Provenance.VOUCHED_FOR;
   }
 
   /** Does nothing if it runs already, or is destroyed. */
@@ -118,9 +124,7 @@ public final class SimNode {
             plan.cluster());
     node = new Node(settings, lanes.getFirst(), lanes.subList(1, lanes.size()), new Supervisor());
     node.maps(0).subscribe(cluster::observe);
-    if (onCopiedFiles) {
-      node.distrustDisks();
-    }
+    node.noteProvenance(files);
     node.start();
   }
 
@@ -406,7 +410,7 @@ public final class SimNode {
     @Override
     public void started() {
       started |= !twinLoops.contains(control);
-      onCopiedFiles &= !started;
+      files = started ? Provenance.OWN : files;
     }
 
     @Override

@@ -40,6 +40,91 @@ class OldCopyScenariosTest extends Scene {
     assertEveryPairReads(KEY, value);
   }
 
+  @Scenario
+  void aClusterThatWasMovedByCopyingSaysSoAndLosesNothingOnceVouchedFor() {
+    put("deleted");
+    c.crash();
+    awaitSeal(a, b);
+    delete("deleted");
+    String value = put(KEY);
+    List.of(a, b, c).forEach(SimNode::noteCopiedFiles);
+    for (int starts = 0; starts < 2; starts++) {
+      restartAll();
+      assertThat(awaitRemedyForLoss()).contains("are copies", "delete shard-*/origin");
+      assertRefused(tryRead(a, b, KEY));
+    }
+
+    List.of(a, b, c).forEach(SimNode::vouchForFiles);
+    restartAll();
+
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+    assertEveryPairReads("deleted", null);
+  }
+
+  @Scenario
+  void vouchingClearsNeitherAnEmptyDiskNorACopyThatAPeerHasShownToBeOld() {
+    put(KEY);
+    Snapshot old = dataOf(b).snapshot();
+    put(KEY);
+    pass(3000);
+    List.of(a, b, c).forEach(SimNode::crash);
+    dataOf(a).wipe();
+    dataOf(b).rollBack(old);
+    List.of(a, b).forEach(SimNode::noteCopiedFiles);
+    restartAll();
+    assertThat(awaitRemedyForLoss()).doesNotContain("origin");
+
+    // B is copied once more, while the peer that could show its age again is down.
+    c.crash();
+    for (Runnable note : List.<Runnable>of(b::noteCopiedFiles, b::vouchForFiles)) {
+      note.run();
+      restart(b);
+      await(b::hasStarted);
+    }
+    assertThat(b.behind()).singleElement().matches(copy -> copy.knownBad());
+
+    List.of(a, b).forEach(SimNode::vouchForFiles);
+    restartAll();
+
+    assertThat(List.of(a, b)).noneMatch(SimNode::isWhole);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+  }
+
+  /** The last to be vouched for may have begun to catch up as a lost disk, and then stays one. */
+  @Scenario
+  void copiesMayBeVouchedForOneByOneAtAnyPace() {
+    put("deleted");
+    putMissing(a, "missed");
+    String value = putMissing(b, KEY);
+    delete("deleted");
+    List.of(a, b, c).forEach(SimNode::noteCopiedFiles);
+    restartAll();
+
+    for (SimNode node : List.of(a, b, c)) {
+      node.vouchForFiles();
+      restart(node);
+      await(node::hasStarted);
+      pass(cluster.world().random().nextInt(300));
+    }
+
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+    assertEveryPairReads("deleted", null);
+  }
+
+  private void restartAll() {
+    List.of(a, b, c).forEach(SimNode::cutPower);
+    List.of(a, b, c).forEach(SimNode::start);
+    pass(5000);
+  }
+
+  private String awaitRemedyForLoss() {
+    awaitStatus(now -> now.problems().getFirst().remedy().contains("accept-loss"));
+    return status().problems().getFirst().remedy();
+  }
+
   /** An open bug: the disks are just as after a power cut at the moment of the snapshot. */
   @Scenario
   void aSnapshotOfAVolumeBesideAWipedDisk() throws Exception {

@@ -1,0 +1,13 @@
+package io.steadytail.replica;
+
+/** Where a disk's files come from, as far as a starting node can tell (R4). */
+public enum Provenance {
+  /** The node wrote them, or has already saved that they were copied. */
+  OWN,
+
+  /** They were copied here, and may be old. */
+  COPIED,
+
+  /** If they were copied, an operator says that they lack nothing. */
+  VOUCHED_FOR
+}
