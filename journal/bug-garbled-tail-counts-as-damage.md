@@ -6,7 +6,7 @@
 
 **Cause.** An acknowledged last batch that rotted leaves the same bytes: see [torn-or-damaged.md](torn-or-damaged.md). So no change to recovery alone can be right.
 
-**Cures that were weighed.** None was built.
+**Cures that were weighed.** The last was built: see below.
 
 | Cure | Why not |
 |---|---|
@@ -20,4 +20,19 @@
 
 ## The argument, checked
 
-An independent tester (a model) agreed that recovery alone can't cure it. A second sync or a second block for each batch would be safe, and its cost has not been measured.
+An independent tester (a model) agreed that recovery alone can't cure it.
+
+## A commit mark, built and not kept
+
+After each batch was synced, the segment's stamp and the batch's end were written behind the label and synced, and only then was the batch acknowledged. Recovery called anything bad before the mark damage, and anything past it torn. With a garbled mark, or an older format, it used the present rule.
+
+It cured the bug. `GarbledTailTest` passed, a rotten last batch still counted as damage, and the simulator's seeds passed with unsynced sectors and a further block garbled on every node at once, unmended.
+
+But it doubles a commit's time, and so halves how slow a disk may be. Two fault scenarios then failed under all five of their seeds:
+
+| Scenario | Delay of each disk operation | Result |
+|---|---|---|
+| `aLoneRequestHasOneProposerHoweverSlowTheSyncs` | 40 ms | A lone conditional write ended `UNCERTAIN` |
+| `aRebuiltCopyIsCalledWholeOnlyOnceAPowerCutWouldLeaveItSo` | 20 to 30 ms, on one node | A wiped node still waited for that one after two minutes |
+
+Neither was traced further, and the cost on real disks was not measured. Writing the mark alongside the next batch would not be a cure, since one cut could garble both. What is left to try is to mend those two, or to write "unknown" into the mark while commits are slow, which keeps the bug on slow disks only.
