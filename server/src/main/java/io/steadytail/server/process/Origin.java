@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /**
  * Tells a folder from a copy of its files, by a file that holds its own time of creation. No tool
@@ -18,8 +20,8 @@ import java.nio.file.attribute.FileTime;
 final class Origin {
   static final String FILE = "origin";
 
-  /** Java gives the time of the last change where there is none of creation, so we fix that one. */
-  private static final FileTime UNKNOWN = FileTime.fromMillis(0);
+  /** Tools that skip unchanged files compare times of change to a second or two. */
+  private static final long CHANGE_STEP_SECONDS = 2;
 
   private Origin() {}
 
@@ -33,17 +35,25 @@ final class Origin {
     return !new String(Files.readAllBytes(file), US_ASCII).equals(creationOf(file));
   }
 
-  /** Makes the folder count as the original. It blocks. */
+  /**
+   * Makes the folder count as the original. The file is always a new one, so that a restore from
+   * before now has to replace it. It blocks.
+   */
   static void mark(Path folder) throws IOException {
-    if (Files.exists(folder.resolve(FILE)) && !isCopy(folder)) {
-      return;
+    Path file = folder.resolve(FILE);
+    Instant changed = Instant.now();
+    if (Files.exists(file)) {
+      Instant least = Files.getLastModifiedTime(file).toInstant().plusSeconds(CHANGE_STEP_SECONDS);
+      changed = changed.isBefore(least) ? least : changed;
     }
     Path draft = folder.resolve(FILE + ".new");
     Files.deleteIfExists(draft);
-    Files.setLastModifiedTime(Files.createFile(draft), UNKNOWN);
-    Files.setLastModifiedTime(Files.writeString(draft, creationOf(draft)), UNKNOWN);
+    // Java gives the time of change where there is none of creation, so that is held still.
+    FileTime fixed = FileTime.from(changed.truncatedTo(ChronoUnit.SECONDS));
+    Files.setLastModifiedTime(Files.createFile(draft), fixed);
+    Files.setLastModifiedTime(Files.writeString(draft, creationOf(draft)), fixed);
     sync(draft);
-    Files.move(draft, folder.resolve(FILE), ATOMIC_MOVE);
+    Files.move(draft, file, ATOMIC_MOVE);
     sync(folder);
   }
 

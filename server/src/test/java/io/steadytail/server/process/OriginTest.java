@@ -4,10 +4,13 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +29,7 @@ class OriginTest {
   @Test
   void aCopyIsOneUntilItIsMarkedOrVouchedFor() throws Exception {
     Path original = marked("original").resolve(Origin.FILE);
-    assumeFalse(Files.readString(original).equals("0\n"), "files here have no time of creation");
+    assumeTimesOfCreation();
     // Longer than a tick of the file system's clock.
     Thread.sleep(50);
     Path copy = Files.createDirectory(dir.resolve("copy"));
@@ -41,8 +44,7 @@ class OriginTest {
 
   @Test
   void aFolderFromAFileSystemWithoutTimesOfCreationGetsOneWhereThereAreSome() throws Exception {
-    Path probe = marked("probe").resolve(Origin.FILE);
-    assumeFalse(Files.readString(probe).equals("0\n"), "files here have no time of creation");
+    assumeTimesOfCreation();
     Path arrived = Files.createDirectory(dir.resolve("arrived"));
     Path origin = Files.writeString(arrived.resolve(Origin.FILE), "0\n");
     boolean arrivedAsCopy = Origin.isCopy(arrived);
@@ -55,6 +57,41 @@ class OriginTest {
     assertThat(Origin.isCopy(copy)).as("a later copy").isTrue();
     assertThat(Origin.isCopy(arrived)).isFalse();
     assertThat(arrivedAsCopy).isTrue();
+  }
+
+  /** rsync skips a file whose size and second of change are the same. */
+  @Test
+  void aBackupFromBeforeTheLastStartIsACopyThoughOnlyChangedFilesArePutBack() throws Exception {
+    assumeTimesOfCreation();
+    Path folder = marked("folder");
+    Path origin = folder.resolve(Origin.FILE);
+    Path backup = Files.copy(origin, dir.resolve("backup"), COPY_ATTRIBUTES);
+    Thread.sleep(50);
+    Origin.mark(folder);
+    assertThat(Origin.isCopy(folder)).isFalse();
+
+    assertThat(Files.getLastModifiedTime(origin).to(TimeUnit.SECONDS))
+        .isNotEqualTo(Files.getLastModifiedTime(backup).to(TimeUnit.SECONDS));
+    Files.write(origin, Files.readAllBytes(backup));
+    assertThat(Origin.isCopy(folder)).isTrue();
+  }
+
+  @Test
+  void aCopyOfAFolderFromAReleaseWithoutMarksIsOne() throws Exception {
+    Path manifest = Files.writeString(dir.resolve("manifest"), "of 0.2.0");
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    Files.copy(manifest, copy.resolve("manifest"), COPY_ATTRIBUTES);
+    boolean noticed = Origin.isCopy(copy);
+
+    KnownBug.expectFailure("noticed", () -> assertThat(noticed).as("noticed").isTrue());
+  }
+
+  private void assumeTimesOfCreation() throws IOException {
+    Path probe =
+        Files.setLastModifiedTime(Files.createFile(dir.resolve("probe")), FileTime.fromMillis(0));
+    assumeFalse(
+        Files.getAttribute(probe, "creationTime").equals(FileTime.fromMillis(0)),
+        "files here have no time of creation");
   }
 
   private Path marked(String name) throws IOException {
