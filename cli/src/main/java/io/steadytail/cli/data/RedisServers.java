@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Protocol;
@@ -18,6 +20,8 @@ import redis.clients.jedis.Protocol;
  */
 final class RedisServers {
   private static final String REMEDY = "; repeat the import with --overwrite";
+
+  private static final Pattern OPEN_SLOT = Pattern.compile(" \\[(\\d+)-[<>]-");
 
   private record Range(long last, String primary) {}
 
@@ -66,6 +70,19 @@ final class RedisServers {
     } else if (isReplica && !field(replication, "master_link_status").equals("up")) {
       throw new CommandFailure(
           address + " is a replica that is not in sync, so it may lack keys; read its primary");
+    } else if (!slots.isEmpty()) {
+      checkNoSlotIsOpen(redis, address);
+    }
+  }
+
+  /** Some of its keys may be on a primary that has no slot yet. Only its two ends show it. */
+  private static void checkNoSlotIsOpen(Jedis redis, HostAndPort address) {
+    Matcher open = OPEN_SLOT.matcher(redis.clusterNodes());
+    if (open.find()) {
+      throw new CommandFailure(
+          ("%s says that slot %s is being moved, so keys may be missing; let that end, or run"
+                  + " 'redis-cli --cluster fix'%s")
+              .formatted(address, open.group(1), REMEDY));
     }
   }
 

@@ -126,6 +126,12 @@ class ImportIT {
       assertThat(client.getAll(List.of(bytes("bar"), bytes("foo"))))
           .containsExactly(bytes("in slot 5061"), bytes("in slot 12182"));
 
+      // In a move that has stopped halfway, keys may be on a primary that no slot names yet.
+      low.clusterSetSlotMigrating(5061, high.clusterMyId());
+      assertThat(cluster.run("import", source(port + 1), "--overwrite").failed())
+          .contains("slot 5061 is being moved");
+      low.clusterSetSlotStable(5061);
+
       // The first now takes itself for the second too.
       high.configSet("cluster-announce-port", "" + port);
       Shell.eventually(() -> assertThat(low.clusterNodes()).doesNotContain(":" + (port + 1) + "@"));
