@@ -1,6 +1,6 @@
 # An old copy of a disk brought back a failed write over a later conditional one
 
-**Found by** a developer (a model), in seed 8202799 of the simulator with `--conditional`. The forms with a newcomer were then found by reading, and shown in scenarios.
+**Found by** a developer (a model), in seed 8202799 of the simulator with `--conditional`. An independent tester (a model) of the core showed both forms with a newcomer on real processes.
 
 **How it showed.** A `SET` ends uncertain, stored on one node only. That node starts on an empty disk, as when its volume is not mounted, and is rebuilt. A conditional write of the key is acknowledged.
 The old disk comes back, and repair spreads the failed value over the later write.
@@ -20,6 +20,8 @@ which hold every acknowledged write. After an accepted loss it keeps them. A cop
 - It is left from an earlier time in the partition, and is used for a new move.
 
 A newcomer that has caught up is not marked, or one lost disk during the handover would leave two bad ones. Instead, a member that restarts during a handover takes every key for reserved until the handover is over.
+
+An item that is on its way between replicas is such a copy too. It is not stored if a fence has been taken since it was read. That form is known only by reading, so its scenario checks the rule and not the harm.
 
 ## What lost
 

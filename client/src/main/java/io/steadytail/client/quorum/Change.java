@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Change {
   /** The callers of one request. Its outcome holds an answer for each of {@link #commands}. */
   public interface Batch extends Outcome<List<Answer>> {
-    /** Those of the callers who still wait. It is asked before the read, and once after. */
+    /** Those of the callers who still wait. It is asked before the read, and as that ends. */
     List<Command> commands();
 
     /** The last {@link #commands} may be applied from now on, whoever leaves meanwhile. */
@@ -86,24 +86,13 @@ public final class Change {
         Commands.countFromNow(commands),
         background,
         deadlineNanos,
-        this::note,
+        new Reading(),
         new Step<@Nullable Found>() {
           @Override
           public void succeeded(@Nullable Found found) {
             decide(Objects.requireNonNull(read));
           }
         });
-  }
-
-  private void note(Held reply, ReadTally tally, Time soFar) {
-    if (reply.time().settled()) {
-      passedMillis = Math.min(passedMillis, reply.time().millis());
-    }
-    if (tally.need() == ReadTally.Need.NOTHING) {
-      read = tally.answer();
-      time = soFar;
-      era = tally.votes().lowestEra();
-    }
   }
 
   private void decide(Held mark) {
@@ -162,6 +151,35 @@ public final class Change {
     } catch (RuntimeException bug) {
       batch.failed(ifItThrows, "its commands could not be worked out: " + bug);
       throw bug;
+    }
+  }
+
+  private final class Reading implements Read.Listener {
+    @Override
+    public void hear(Held reply, ReadTally tally, Time soFar) {
+      if (reply.time().settled()) {
+        passedMillis = Math.min(passedMillis, reply.time().millis());
+      }
+      if (tally.need() == ReadTally.Need.NOTHING) {
+        read = tally.answer();
+        time = soFar;
+        era = tally.votes().lowestEra();
+      }
+    }
+
+    /** Whether a command finds the key must not rest on one clock, if one before it sets a time. */
+    @Override
+    public boolean rejectsTheTimes() {
+      List<Command> commands = batch.commands();
+      boolean inDoubt =
+          commands.stream()
+              .limit(Math.max(0, commands.size() - 1))
+              .map(Command::life)
+              .anyMatch(life -> mayHavePassed(life) && !hasPassed(life));
+      if (inDoubt) {
+        passedMillis = Long.MAX_VALUE;
+      }
+      return inDoubt;
     }
   }
 

@@ -23,6 +23,9 @@ public final class Read extends Operation<@Nullable Found> {
   /** Sees each reply, and what all of them say so far. */
   interface Listener {
     void hear(Held reply, ReadTally tally, Time time);
+
+    /** Whether the votes' times are too far apart for it. If so, the read starts over. */
+    boolean rejectsTheTimes();
   }
 
   private final byte[] key;
@@ -202,7 +205,8 @@ public final class Read extends Operation<@Nullable Found> {
     if (bar != null && !bar.isReachedBy(answer.version())) {
       // The write is nearly always just about to be stored.
       readAgain("an earlier write of the key may yet take effect", now);
-    } else if (time.settled() && mayHaveExpired) {
+    } else if (time.settled()
+        && (mayHaveExpired || (onReply != null && onReply.rejectsTheTimes()))) {
       readAgain(EXPIRING, now);
     } else if (time.settled() || !(needsTime || answer.expires())) {
       end(seats, found(answer, time), now);

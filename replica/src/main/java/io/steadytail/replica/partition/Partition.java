@@ -235,12 +235,16 @@ public final class Partition {
     return !peer.bad() && !missedPurge(peer);
   }
 
-  /** Whether items that a peer read under this standing may be stored now (R7, R8). */
+  /**
+   * Whether items that a peer read under this standing may be stored now (R7, R8). A start since
+   * then may have found that no member holds them, and let conditional writes go on (R1).
+   */
   public boolean mayTakeFrom(Standing peer) {
     return !closed
         && !state.eras.missedPurge()
         && !missedPurge(peer)
-        && state.eras.admits(peer.eras().admission());
+        && state.eras.admits(peer.eras().admission())
+        && peer.fence().rank() >= state.fence.rank();
   }
 
   /** Stores an item from a peer, unless it may not be taken or there is no room. */

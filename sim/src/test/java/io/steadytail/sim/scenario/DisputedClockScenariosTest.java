@@ -104,6 +104,22 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   @Scenario
+  void aCommandThatFollowsAPastExpiryInOneRequestDoesNotGoByTheSlowerClock() {
+    put(KEY);
+    c.crash();
+    a.setClockErrorMillis(-150);
+    pass(300);
+    var past = new Command.Expire(Life.at(cluster.world().wallMillis() - 20), 0, false);
+    Operation first = change(client, new Command.Append(client.newValue(KEY, 20)));
+    // These two wait for it, and then travel together.
+    change(client, past);
+    Operation next = change(client, putIfAbsent(Life.ENDLESS));
+
+    saved(first);
+    assertThat(saved(next).found().exists()).isFalse();
+  }
+
+  @Scenario
   void theThirdReplicaSettlesWhatOneCannot() {
     stop(PeerMessage.Pong.class).to(a);
     a.setClockErrorMillis(DAY_MILLIS);

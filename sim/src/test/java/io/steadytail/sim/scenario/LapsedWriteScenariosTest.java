@@ -79,6 +79,24 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void aValueThatWasFetchedBeforeAStartIsNotStoredAfterIt() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    Gate late = stop(Gate.body(Body.Items.class)).from(b).to(a);
+    Gate otherWay = stop(Gate.body(Body.Items.class)).to(c);
+    repair.lift();
+    late.awaitCatch();
+    stopRepair();
+    otherWay.lift();
+    restart(c);
+    awaitWhole(c);
+    late.deliver();
+    pass(20);
+
+    assertThat(valueOn(a, KEY)).isNull();
+  }
+
+  @Scenario
   void aNodeThatIsAwayDuringAnUpgradeIsWaitedFor() {
     Gate repair = stopRepair();
     String failed = putOnlyOn(c, KEY);
