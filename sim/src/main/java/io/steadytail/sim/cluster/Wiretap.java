@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the protocol's rarer states from what passes on the wire, so the product needn't. */
 final class Wiretap implements SimNetwork.Filter {
@@ -48,10 +49,11 @@ final class Wiretap implements SimNetwork.Filter {
   @Override
   public boolean passes(Endpoint from, Endpoint to, Message message, Runnable release) {
     if (message instanceof Exchange exchange) {
-      standings
-          .computeIfAbsent(exchange.partition(), _ -> new TreeMap<>())
-          .put(exchange.from(), exchange.standing());
-      notePurge(exchange.partition(), exchange.standing());
+      Standing before =
+          standings
+              .computeIfAbsent(exchange.partition(), _ -> new TreeMap<>())
+              .put(exchange.from(), exchange.standing());
+      notePurge(exchange.partition(), before, exchange.standing());
       noteFence(exchange.partition(), exchange.standing());
       noteMove(exchange.partition(), exchange.standing().placement());
     } else if (message instanceof Control.Envelope(_, AppendEntriesRequest append) && !mayFork) {
@@ -118,10 +120,13 @@ final class Wiretap implements SimNetwork.Filter {
     }
   }
 
-  private void notePurge(int partition, Standing standing) {
+  private void notePurge(int partition, @Nullable Standing before, Standing standing) {
     if (standing.eras().purged() > lastPurges.getOrDefault(partition, 0)) {
       lastPurges.put(partition, standing.eras().purged());
-      if (standing.fence().excludesSomeone() && purgedByPairs.add(partition)) {
+      // A replica whose disk fails may show its purge only once the third is back.
+      boolean unshown =
+          before != null && before.sealed() && before.eras().clean() >= standing.eras().purged();
+      if ((standing.fence().excludesSomeone() || unshown) && purgedByPairs.add(partition)) {
         coverage.count("replica: partitions purged by a pair");
       }
     }
