@@ -85,7 +85,7 @@ public final class Operator {
     return CompletableFuture.failedFuture(failure);
   }
 
-  /** Repeats the removals that the map has forgotten. */
+  /** Repeats the removals that the map has forgotten, or that only began a drain of a dead node. */
   void removeTheDead() {
     if (cluster.mayHaveForgotten()) {
       condemned.stream()
@@ -95,11 +95,13 @@ public final class Operator {
     for (Member member : cluster.map().present()) {
       SimNode node = cluster.withId(member.id());
       // An accepted loss may be waiting for this very removal.
-      if (openRemovals == 0
-          && cluster.mayHaveForgotten()
-          && (node.isRetired()
-              || SimCluster.lingers(node)
-              || (condemned.contains(node) && !cluster.map().equals(node.map())))) {
+      boolean forgotten =
+          cluster.mayHaveForgotten()
+              && (node.isRetired()
+                  || SimCluster.lingers(node)
+                  || (condemned.contains(node) && !cluster.map().equals(node.map())));
+      boolean diedDraining = node.isRetired() && member.status() == Member.Status.LEAVING;
+      if (openRemovals == 0 && (forgotten || diedDraining)) {
         remove(node);
       }
     }
