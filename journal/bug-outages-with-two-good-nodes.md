@@ -17,3 +17,9 @@ a member's could lose writes. Dropping escrow would bring back the outage after 
 
 An independent tester (a model) found that it holds for reboots and for the witness, if only disks and peers count as evidence. It overstates a crash of the process alone: a position of the log
 that is kept outside the volume, in memory that a reboot clears, would tell that from a rollback. That has not been tried. Nor is the founder's outage shown to have no cure.
+
+## Two cures that were weighed, and not built
+
+- **A position outside the volume** proves only that B's disk is whole. B has still forgotten its reservations, which is safe only because a start takes a new fence, and a fence needs the third member or a seal.
+  So it also needs a fence that two members can take unsealed, and a proof that two such pairs exclude each other. The position would have to be stored before each acknowledgement, and a machine that is restored with its memory would bring it back too.
+- **Counting a refused connection as silence** leaves a window of up to 1.5 s, since seals are spread out to protect reads. It does nothing after a power cut, and makes every quick restart of a crashed process cost a seal.
