@@ -1,4 +1,4 @@
-# A replaced machine that restarts while it is cut off ends its successor (open)
+# A replaced machine that restarted while it was cut off ended its successor
 
 **Found by** an independent tester (a model) of the fixes to membership.
 
@@ -8,11 +8,17 @@ In 0.2.0 neither process ends, and [both vote](bug-superseded-process.md).
 
 **Cause.** `SuccessorCheck` runs once, at the start, and takes silence for consent. The old process has not fenced, so `OwnIncarnation` takes the successor's bid for a predecessor's, and outbids it.
 
-**Way out.** Stop the old machine, and restart the successor.
+**Fix.** A replica does not hear a process that is new to it while its own link to that node is answered by another. It dials the node's address anew (`AddressCheck`). If the caller answers there, or nobody does,
+the caller is heard. Otherwise it is told so, and ends. This only withholds messages, so the rules of fencing are unchanged.
 
-**Cures that were weighed.** Neither was built.
+| Option | Verdict |
+|---|---|
+| Hold the start until some node answers, and check again | A last survivor that can't call its own address would never start, and an old machine on which the name leads to itself would pass |
+| Go by the link that is open | After a change of DNS it still leads to the replaced machine, which would then end its successor |
+| Let the caller wait | It would win as soon as one link to the successor broke |
 
-- Hold the start until some node answers, and then check again. But a last survivor that can't call its own advertised address would never start, and an old machine on which the name still leads to itself would pass.
-- Have each peer say which process its own calls reach, and let a process that has not fenced give way to that one. This looks right. It changes the rules of fencing, so it needs long sweeps of the simulator.
+**Tests.** `WrongClusterTest.aReplacedMachineThatStartsAgainWhileCutOffLeavesItsSuccessorAlone`, two scenarios in `TwinScenariosTest`, and `sim/teeth/identity.txt`.
 
-**Test.** `WrongClusterTest.aReplacedMachineThatStartsAgainWhileCutOffLeavesItsSuccessorAlone`, which is expected to fail.
+**Cost.** One message type, in wire version 3. An ordinary restart pays nothing. If the old machine still runs and a peer still resolves the name to it, the new one ends, and must be started again once the name has moved.
+
+**Limit.** A peer that can't reach the successor just then hears the old machine, which wins as before. That is safe.

@@ -28,8 +28,8 @@ folder gives two processes one seat. That can fork the map, which [costs only ti
 could follow the other's opening of it before anyone had heard of the successor. The bid must be saved *before* the term is chosen.
 
 **What remains.** A process that no peer with the bid ever talks to is an old copy of a disk. It can form no quorum, unless a second disk is lost
-([rival members](rival-members.md#no-design-cures-the-rest)). One that froze before its first fence wins on thawing, and the successor ends and must be restarted. That is safe.
-So does [one that restarts while it is cut off](bug-cut-off-restart-ends-successor.md).
+([rival members](rival-members.md#no-design-cures-the-rest)). One that froze before its first fence, or restarted while it was cut off, may outbid its successor.
+So peers first [check which of the two is at the node's address](bug-cut-off-restart-ends-successor.md).
 
 **Tests.** `TwinScenariosTest`, `WrongClusterTest.aReplacedMachineThatStartsAgainLeavesItsSuccessorAlone`, the seeds' fault "frozen node replaced",
 `faults run --faults twin`, and `sim/teeth/identity.txt`.

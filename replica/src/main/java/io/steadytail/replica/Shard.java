@@ -17,8 +17,10 @@ import io.steadytail.replica.catchup.RebuildForecast;
 import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.AddressCheck.Finding;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fitness;
+import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Peers;
@@ -72,7 +74,8 @@ public final class Shard implements ShardReplicas, Receiver {
             loop,
             network,
             settings.pingInterval().toNanos(),
-            settings.sealAfter().toNanos());
+            settings.sealAfter().toNanos(),
+            moves::superseded);
     this.shardIndex = shardIndex;
     this.shard = ShardContext.of(nodeId, loop, store, pacer, settings, peers, moves);
     this.rounds = new Rounds(shard);
@@ -232,6 +235,9 @@ public final class Shard implements ShardReplicas, Receiver {
     if (message instanceof PeerMessage.Claim claim) {
       link.send(shard.peers().judge(claim));
     } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
+      if (!mayHear(link, held.of(call.partition()), call)) {
+        return;
+      }
       Replica replica = held.learn(call);
       if (replica != null && call.body() instanceof Body.Step step) {
         rounds.serve(link, replica.partition, call, step);
@@ -244,6 +250,27 @@ public final class Shard implements ShardReplicas, Receiver {
     } else if (message instanceof PeerMessage.Inquire ask && held.isOfThisShard(ask.partition())) {
       held.onInquiry(link, ask);
     }
+  }
+
+  /**
+   * A new process's bid would end the one that has its id, so it must be the one at its address.
+   */
+  private boolean mayHear(Link link, @Nullable Replica replica, Exchange call) {
+    long life = call.standing().presence().life();
+    if (replica == null
+        || replica.partition.state.incarnations.name(call.from(), life)
+        || replica.partition.state.incarnations.supersede(call.from(), call.standing())) {
+      return true;
+    }
+    Peer peer = replica.partition.peer(call.from());
+    if (peer == null) {
+      return true;
+    }
+    Finding finding = peer.vet(life);
+    if (finding == Finding.DISPLACED) {
+      link.send(new PeerMessage.Displaced(life, peer.endpoint().address()));
+    }
+    return finding == Finding.ADMITTED;
   }
 
   private Holdings holdings(ClusterMap map) {

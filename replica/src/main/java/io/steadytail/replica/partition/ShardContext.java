@@ -45,7 +45,7 @@ public record ShardContext(
       ShardReplicas.MoveListener moves) {
     return new ShardContext(
         self,
-        new Incarnation(loop.wallMillis(), loop.random().nextLong()),
+        new Incarnation(loop.wallMillis(), peers.life()),
         loop,
         store,
         pacer,

@@ -7,6 +7,7 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
+import io.steadytail.replica.peer.PeerMessage.Displaced;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.PeerMessage.Moved;
 import io.steadytail.replica.peer.PeerMessage.Ping;
@@ -28,6 +29,8 @@ public final class Peer implements Receiver {
   private final int node;
   private final Endpoint endpoint;
   private final Loop loop;
+  private final Network network;
+  private final Consumer<Displaced> onDisplaced;
   private final long patienceNanos;
   private final Link link;
   private final WatchedClock clock;
@@ -45,16 +48,30 @@ public final class Peer implements Receiver {
   private long heldUpNanos;
 
   private @Nullable Pong pong;
+
+  /** Whether the last pong came over the present connection. */
+  private boolean pongIsCurrent;
+
+  private @Nullable AddressCheck check;
   private @Nullable Position head;
   private long headNanos;
 
   private record Call(long deadlineNanos, Consumer<@Nullable PeerMessage> done) {}
 
-  Peer(int self, int node, Endpoint endpoint, Loop loop, Network network, long pingNanos) {
+  Peer(
+      int self,
+      int node,
+      Endpoint endpoint,
+      Loop loop,
+      Network network,
+      long pingNanos,
+      Consumer<Displaced> onDisplaced) {
     this.self = self;
     this.node = node;
     this.endpoint = endpoint;
     this.loop = loop;
+    this.network = network;
+    this.onDisplaced = onDisplaced;
     this.patienceNanos = PINGS_MISSED_BY_THE_UNREACHABLE * pingNanos;
     this.nextCall = loop.random().nextLong();
     this.heardNanos = loop.nowNanos();
@@ -88,6 +105,17 @@ public final class Peer implements Receiver {
   /** Tells its present process from every other. It must be reachable. */
   public long life() {
     return Objects.requireNonNull(pong).life();
+  }
+
+  /** Whether a process that is new here may act as this node. It may, unless another answers. */
+  public AddressCheck.Finding vet(long life) {
+    if (pong == null || !pongIsCurrent || pong.life() == life || silentNanos() >= patienceNanos) {
+      return AddressCheck.Finding.ADMITTED;
+    }
+    if (check == null || check.life != life) {
+      check = new AddressCheck(self, life, endpoint, loop, network, patienceNanos);
+    }
+    return check.finding();
   }
 
   /** For how long it has stepped aside, if it does. */
@@ -140,11 +168,13 @@ public final class Peer implements Receiver {
         heardNanos = loop.nowNanos();
         wellNanos = stepsAside() ? wellNanos : heardNanos;
         pong = fresh;
+        pongIsCurrent = true;
         clock.record(fresh.wallMillis(), fresh.pingSentNanos(), heardNanos);
       }
       case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
       case PeerMessage.Verdict verdict -> answer(verdict.call(), verdict);
       case Moved moved -> answer(moved.call(), moved);
+      case Displaced displaced -> onDisplaced.accept(displaced);
       default -> {}
     }
   }
@@ -156,6 +186,7 @@ public final class Peer implements Receiver {
 
   @Override
   public void onDown(Link down) {
+    pongIsCurrent = false;
     failCalls(true);
   }
 
@@ -163,7 +194,7 @@ public final class Peer implements Receiver {
     return node;
   }
 
-  Endpoint endpoint() {
+  public Endpoint endpoint() {
     return endpoint;
   }
 

@@ -1,5 +1,7 @@
 package io.steadytail.replica.peer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
@@ -25,6 +27,7 @@ public final class PeerCodec implements Codec {
   private static final int CLAIM = 37;
   private static final int VERDICT = 38;
   private static final int OF_KEPT_COPY = 39;
+  private static final int DISPLACED = 40;
 
   private static final int HELLO = 1;
   private static final int NEWS = 2;
@@ -44,7 +47,7 @@ public final class PeerCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return type >= PING && type <= OF_KEPT_COPY;
+    return type >= PING && type <= DISPLACED;
   }
 
   @Override
@@ -67,6 +70,8 @@ public final class PeerCodec implements Codec {
               .writeInt(term);
       case Verdict(long call, boolean granted) ->
           out.writeByte(VERDICT).writeLong(call).writeBoolean(granted);
+      case PeerMessage.Displaced(long life, String address) ->
+          Wire.writeKey(out.writeByte(DISPLACED).writeLong(life), address.getBytes(ISO_8859_1));
       case Exchange exchange -> writeExchange(out.writeByte(EXCHANGE), exchange);
       case PeerMessage.OfKeptCopy(Exchange call) ->
           writeExchange(out.writeByte(OF_KEPT_COPY), call);
@@ -99,6 +104,8 @@ public final class PeerCodec implements Codec {
           new Claim(
               in.readInt(), in.readUnsignedShort(), in.readLong(), in.readLong(), in.readInt());
       case VERDICT -> new Verdict(in.readLong(), in.readBoolean());
+      case DISPLACED ->
+          new PeerMessage.Displaced(in.readLong(), new String(Wire.readKey(in), ISO_8859_1));
       case EXCHANGE -> readExchange(in);
       case OF_KEPT_COPY -> new PeerMessage.OfKeptCopy(readExchange(in));
       case MOVED ->

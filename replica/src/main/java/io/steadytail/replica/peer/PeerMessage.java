@@ -13,7 +13,7 @@ public sealed interface PeerMessage extends Message {
    *
    * @param pingSentNanos repeats the ping's, which bounds how old the clock reading is
    * @param silentNodes whom it would go on without: they step aside, or have long been silent
-   * @param life new at each start
+   * @param life new at each start, and the same as in its bids
    */
   record Pong(
       long pingSentNanos, long wallMillis, List<Integer> silentNodes, Fitness fitness, long life)
@@ -28,6 +28,9 @@ public sealed interface PeerMessage extends Message {
 
   /** Whether the seal is settled as the claim asked. */
   record Verdict(long call, boolean granted) implements PeerMessage {}
+
+  /** Answers a call from a process of that life: another one answers at its node's address. */
+  record Displaced(long life, String address) implements PeerMessage {}
 
   /** A call or its answer, which repeats {@code call}. */
   record Exchange(int from, int partition, long call, Standing standing, Body body)

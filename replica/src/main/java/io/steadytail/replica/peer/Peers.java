@@ -26,6 +26,7 @@ public final class Peers {
   private final Long2ObjectHashMap<Peer> byShard = new Long2ObjectHashMap<>(8, 0.5f, false);
   private final WatchedClock ownClock = new WatchedClock(Long.MAX_VALUE);
   private final Witness witness;
+  private final Runnable displaced;
   private SortedMap<Integer, Member> members = new TreeMap<>();
 
   /** The same, for the lookups that every write makes. */
@@ -36,7 +37,17 @@ public final class Peers {
   private Fitness ownFitness = Fitness.WELL;
   private long storedNanos;
 
-  public Peers(int self, Loop loop, Network network, long pingNanos, long sealAfterNanos) {
+  /**
+   * @param displaced runs when a peer has found another process at this node's address
+   */
+  public Peers(
+      int self,
+      Loop loop,
+      Network network,
+      long pingNanos,
+      long sealAfterNanos,
+      Runnable displaced) {
+    this.displaced = displaced;
     this.self = self;
     this.loop = loop;
     this.network = network;
@@ -45,6 +56,11 @@ public final class Peers {
     this.witness = new Witness(loop.random().nextLong());
     this.storedNanos = loop.nowNanos();
     readOwnClock(loop.nowNanos());
+  }
+
+  /** Tells this process from every other. */
+  public long life() {
+    return witness.life;
   }
 
   /** As it was last read, which each tick does. */
@@ -94,7 +110,15 @@ public final class Peers {
     long key = (long) node << 16 | member.shardOf(partition);
     Peer peer = byShard.get(key);
     if (peer == null) {
-      peer = new Peer(self, node, member.endpointOf(partition), loop, network, pingNanos);
+      peer =
+          new Peer(
+              self,
+              node,
+              member.endpointOf(partition),
+              loop,
+              network,
+              pingNanos,
+              this::onDisplaced);
       byShard.put(key, peer);
     }
     peer.markUsed();
@@ -120,7 +144,7 @@ public final class Peers {
   }
 
   public Pong pong(PeerMessage.Ping ping) {
-    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, witness.life);
+    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life());
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {
@@ -156,6 +180,14 @@ public final class Peers {
   public void noteStored(long beganNanos) {
     storedNanos = beganNanos;
     listSilentNodes();
+  }
+
+  /** A peer with an old map may have dialled an address that this node has left. */
+  private void onDisplaced(PeerMessage.Displaced word) {
+    Member own = byId.get(self);
+    if (word.life() == life() && own != null && own.address().equals(word.address())) {
+      displaced.run();
+    }
   }
 
   private boolean hasStoredSince(Peer aside) {

@@ -7,7 +7,6 @@ import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -209,7 +208,7 @@ class WrongClusterTest {
   }
 
   @Test
-  void aReplacedMachineThatStartsAgainWhileCutOffLeavesItsSuccessorAlone() throws Exception {
+  void aReplacedMachineThatStartsAgainWhileCutOffLeavesItsSuccessorAlone() {
     centre.found(3);
     Machine old = centre.node(2);
     old.kill();
@@ -233,8 +232,8 @@ class WrongClusterTest {
     }
     centre.runFor(30);
 
-    String reason = "has since been started as another process";
-    KnownBug.expectFailure(reason, () -> assertThat(successor.failure).isNull());
+    assertThat(successor.failure).isNull();
+    assertThat(old.failure).isEqualTo("node-2 has since been started as another process");
   }
 
   @Test

@@ -96,6 +96,40 @@ class TwinScenariosTest extends Scene {
     c.killTwin();
   }
 
+  @Scenario
+  void aSuccessorWinsThoughOpenLinksStillLeadToTheRunningProcess() {
+    c.freezeAsTwin();
+    c.thawTwin();
+    int starts = c.starts();
+
+    c.start();
+
+    await(() -> !c.hasTwin());
+    awaitWhole(c);
+    assertThat(c.starts()).isEqualTo(starts + 1);
+  }
+
+  @Scenario
+  void oneThatThawsBeforeItsFirstFenceEndsThoughItsBidIsHigher() {
+    c.setClockErrorMillis(60_000);
+    Gate unheard = stop(Gate.body(Body.class)).from(c);
+    restart(c);
+    unheard.awaitCatch();
+    c.freezeAsTwin();
+    c.setClockErrorMillis(0);
+    cluster.network().reset(c.name());
+    unheard.lift();
+    c.start();
+    awaitWhole(c);
+    int starts = c.starts();
+
+    c.thawTwin();
+
+    await(() -> !c.hasTwin());
+    pass(500);
+    assertThat(c.starts()).isEqualTo(starts);
+  }
+
   /** One that keeps its connection to the first C. */
   private SimClient connectedClient() {
     SimClient oldFriend = newClient();
