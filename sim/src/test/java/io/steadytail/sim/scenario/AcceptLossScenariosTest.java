@@ -133,6 +133,7 @@ class AcceptLossScenariosTest extends Scene {
     cluster.operator().remove(a);
     await(() -> cluster.map().isRemoved(a.id()));
     a.start();
+    await(a::hasStarted);
     awaitOperator(b, c);
     cluster.operator().acceptLoss(List.of(a, b));
     await(() -> placement().members().contains(d.id()));
