@@ -38,6 +38,7 @@ final class Participant {
   private @Nullable Leader leader;
   private boolean ended;
   private long ledUntilNanos;
+  private long callsToRemoved;
 
   Participant(Site site, SavedFile<Identity> file, Identity identity, SeatHolder seats) {
     this.site = site;
@@ -232,6 +233,24 @@ final class Participant {
         site.links().send(asked, new Control.Claim(self));
       }
     }
+    if (seats.seat() != null) {
+      callARemovedNode();
+    }
     site.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  /**
+   * Two removed nodes that had sealed can serve by themselves, and all whom they know to ask may be
+   * down. One that sees a newer position fetches the map, and ends.
+   */
+  private void callARemovedNode() {
+    List<Member> removed =
+        maps.current().members().values().stream()
+            .filter(member -> member.status() == Member.Status.REMOVED && !member.isStandIn())
+            .toList();
+    if (removed.size() >= 2) {
+      Member next = removed.get((int) ((self.id() + callsToRemoved++) % removed.size()));
+      site.links().send(next.control(), maps.position());
+    }
   }
 }
