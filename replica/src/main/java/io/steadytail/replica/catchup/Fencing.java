@@ -104,8 +104,13 @@ final class Fencing {
   private boolean isBetterLeftOut(Map<Integer, Standing> answered) {
     return partition.shard.peers().ownFitness() != Fitness.WELL
         && isLeftOut(answered)
-        && answered.values().stream().allMatch(Standing::whole)
+        && answered.values().stream().allMatch(Fencing::needsNoThird)
         && answered.keySet().stream().allMatch(this::isWell);
+  }
+
+  /** A sealed one that has restarted catches up from its partner, unless it can't call out. */
+  private static boolean needsNoThird(Standing peer) {
+    return peer.whole() || (peer.sealed() && !peer.presence().mute());
   }
 
   /**

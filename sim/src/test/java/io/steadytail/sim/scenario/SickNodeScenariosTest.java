@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Pong;
@@ -63,6 +64,20 @@ class SickNodeScenariosTest extends Scene {
     awaitWhole(c);
     assertThat(valueOn(c, KEY)).isEqualTo(value);
     awaitStatus(ClusterStatus::healthy);
+  }
+
+  @Scenario
+  void aFullNodeLeavesTheSealAloneWhileAPeerRestartsThroughIt() {
+    dataOf(c).capacity(dataOf(c).usedBytes());
+    awaitSeal(a, b);
+    Gate slow = stop(Gate.body(Body.ListChanges.class)).from(a).to(b);
+    restart(a);
+    pass(1000);
+    slow.lift();
+    awaitWhole(a);
+    pass(1000);
+
+    assertThat(cluster.coverage().times("replica: seals")).isEqualTo(1);
   }
 
   @Scenario
