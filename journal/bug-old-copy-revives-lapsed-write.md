@@ -21,6 +21,9 @@ which hold every acknowledged write. After an accepted loss it keeps them. A cop
 
 A newcomer that has caught up is not marked, or one lost disk during the handover would leave two bad ones. Instead, a member that restarts during a handover takes every key for reserved until the handover is over.
 
+An independent tester (a model) of this fix found that a node which runs empty without ever fencing still ended reservations, and its real disk then returned unmarked.
+Such a disk's listing now proves nothing, and nor does that of one which has yet to be sifted. A replica that restarts beside either takes every key for reserved, until it has pulled from it properly.
+
 An item that is on its way between replicas is such a copy too. It is not stored if a fence has been taken since it was read. That form is known only by reading, so its scenario checks the rule and not the harm.
 
 ## What lost
@@ -40,4 +43,4 @@ An item that is on its way between replicas is such a copy too. It is not stored
 ## Cost
 
 An old disk compares all its keys with its peers', where it used to ask only for what changed. So does a newcomer after each restart of a member.
-After a restart during a handover, conditional writes of that partition are refused until a moment after it ends. Eight more bytes for each holder in a partition's state and messages.
+After a restart during a handover, conditional writes of that partition are refused until a moment after it ends. After one beside a bad disk, they are until that has fenced and sifted, or is replaced. Eight more bytes for each holder in a partition's state and messages.

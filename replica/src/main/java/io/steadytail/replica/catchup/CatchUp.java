@@ -385,11 +385,26 @@ public final class CatchUp {
     if (!coverage.stillHolds(plan, round.pulled())) {
       restart();
       backOff();
-    } else if (step instanceof Listing) {
+      return;
+    }
+    if (!step.knowsEveryVersion() && mayHaveMissedFailedWrites()) {
+      partition.reservations.strandAll();
+    }
+    if (step instanceof Listing) {
       enter(new Fetching(plan, true));
     } else {
       becomeWhole(plan);
     }
+  }
+
+  /** No catch-up reaches a newcomer, which may be about to join with the last copy of one (R1). */
+  private boolean mayHaveMissedFailedWrites() {
+    return (state.placement.phase() == Placement.Phase.SWAPPED && !partition.isNewcomer())
+        || round.pulled().entrySet().stream()
+            .anyMatch(
+                peer ->
+                    !coverage.isAccepted(peer.getKey())
+                        && !partition.showsAllItHas(peer.getValue()));
   }
 
   private void becomeWhole(Fenced plan) {

@@ -230,6 +230,14 @@ public final class Partition {
     return peer.eras().clean() < state.eras.purged();
   }
 
+  /**
+   * Whether what a peer does not list can't come back from that node (R1). A known-bad disk that
+   * has not fenced may stand in for the real one, which nothing would then mark as an old copy.
+   */
+  public boolean showsAllItHas(Standing peer) {
+    return !missedPurge(peer) && (!peer.bad() || peer.presence().fenced());
+  }
+
   /** Whether a peer's disk is not known bad (R4). */
   public boolean isGood(Standing peer) {
     return !peer.bad() && !missedPurge(peer);

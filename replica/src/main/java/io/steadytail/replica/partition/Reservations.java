@@ -2,7 +2,6 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
-import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.ReservedVersions.Reserved;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Standing;
@@ -139,11 +138,12 @@ public final class Reservations {
   /** A replica begins to vote. It may have reserved anything up to the ceiling in a past life. */
   void resume() {
     highest = partition.state.watermarks.ceiling();
-    if (partition.state.placement.phase() == Placement.Phase.SWAPPED && !partition.isNewcomer()) {
-      // Nor does a catch-up reach a newcomer, which may be about to join with the last of a write.
-      stranded.addAll(Stranded.upTo(highest), partition.shard.now());
-      partition.save();
-    }
+  }
+
+  /** For a catch-up that has not seen all that may yet turn up. It takes every key for reserved. */
+  public void strandAll() {
+    stranded.addAll(Stranded.upTo(partition.state.watermarks.ceiling()), partition.shard.now());
+    partition.save();
   }
 
   /** A member is being left out. */

@@ -56,6 +56,7 @@ public final class Lapse {
       if (node != state.fence.out()) {
         boolean counts =
             shown != null
+                && partition.showsAllItHas(shown)
                 && shown.fence().equals(state.fence)
                 && shown.placement().equals(state.placement);
         lapsed = Math.min(lapsed, shown != null && counts ? shown.watermarks().lapsed() : -1);

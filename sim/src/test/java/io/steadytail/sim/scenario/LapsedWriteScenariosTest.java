@@ -79,6 +79,43 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void anEmptyDiskThatHasNotFencedEndsNoReservation() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    Snapshot real = runEmptyWithoutFencing();
+    repair.lift();
+    pass(300);
+
+    assertTheWriteIsWaitedForUntil(() -> rollBack(b, real));
+  }
+
+  @Scenario
+  void norDoesARestartBesideIt() {
+    stopRepair();
+    putOnlyOn(b, KEY);
+    Snapshot real = runEmptyWithoutFencing();
+    List.of(a, c).forEach(this::restart);
+    awaitWhole(a, c);
+
+    assertTheWriteIsWaitedForUntil(() -> rollBack(b, real));
+  }
+
+  @Scenario
+  void norOneBesideADiskThatHasYetToBeSifted() {
+    delete("purged");
+    awaitPurge("purged");
+    stopRepair();
+    putOnlyOn(b, KEY);
+    cluster.members().forEach(SimNode::crash);
+    SavedStates.markDamaged(this, b);
+    Gate fence = stop(Gate.body(Body.Hello.class)).from(b);
+    cluster.members().forEach(SimNode::start);
+    awaitWhole(a, c);
+
+    assertTheWriteIsWaitedForUntil(fence::lift);
+  }
+
+  @Scenario
   void aValueThatWasFetchedBeforeAStartIsNotStoredAfterIt() {
     Gate repair = stopRepair();
     putOnlyOn(b, KEY);
@@ -180,6 +217,23 @@ class LapsedWriteScenariosTest extends Scene {
     makeTheMembersForget();
     assertThat(placement().phase()).isEqualTo(Phase.SWAPPED);
     return List.of(repair, mapChanges, readiness);
+  }
+
+  /** Returns B's real disk. */
+  private Snapshot runEmptyWithoutFencing() {
+    Snapshot real = dataOf(b).snapshot();
+    stop(Gate.exchange(call -> call.body() instanceof Body.Hello && call.standing().bad())).from(b);
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+    return real;
+  }
+
+  private void assertTheWriteIsWaitedForUntil(Runnable returnOfItsHolder) {
+    assertRefused(finish(startAppend(client.newValue(KEY, 30), Duration.ofMillis(300))));
+    returnOfItsHolder.run();
+    awaitWhole(b);
+    assertThat(valueOn(b, KEY)).isNotNull();
   }
 
   private SimNode addSpare() {

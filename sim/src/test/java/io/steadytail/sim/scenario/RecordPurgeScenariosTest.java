@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Eras;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
@@ -191,17 +191,8 @@ class RecordPurgeScenariosTest extends RoundScene {
     delete("raises the floor");
     pass(200);
     cluster.members().forEach(SimNode::crash);
-    SavedStates.edit(
-        this,
-        c,
-        saved -> {
-          PartitionState state = PartitionState.decode(saved);
-          assertThat(version.counter()).isBetween(state.eras.settled() + 1, state.eras.floor());
-          // As after damage, which may have taken any tombstone.
-          state.eras = state.eras.withClean(0);
-          state.markDamaged();
-          return state.encode();
-        });
+    Eras eras = SavedStates.markDamaged(this, c);
+    assertThat(version.counter()).isBetween(eras.settled() + 1, eras.floor());
     cluster.members().forEach(SimNode::start);
     awaitWhole(c);
 

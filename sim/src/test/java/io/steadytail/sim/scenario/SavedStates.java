@@ -7,8 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.PartitionState;
+import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.PeerFields;
 import io.steadytail.sim.cluster.SimNode;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
 /** Rewrites what a stopped node has saved about a scene's partition. Its peers must be down too. */
@@ -16,7 +18,7 @@ final class SavedStates {
   private SavedStates() {}
 
   /** Edits it while the node runs alone, and so saves only its bid. */
-  static void edit(Scene scene, SimNode node, UnaryOperator<byte[]> edit) {
+  private static void edit(Scene scene, SimNode node, UnaryOperator<byte[]> edit) {
     node.start();
     scene.await(node::hasStarted);
     scene.pass(100);
@@ -24,6 +26,22 @@ final class SavedStates {
     replication.putState(0, edit.apply(replication.recoveredStates().get(0)));
     scene.pass(20);
     node.crash();
+  }
+
+  /** As after damage, which may have taken any tombstone. Returns the eras that it had. */
+  static Eras markDamaged(Scene scene, SimNode node) {
+    AtomicReference<Eras> before = new AtomicReference<>();
+    edit(
+        scene,
+        node,
+        saved -> {
+          PartitionState state = PartitionState.decode(saved);
+          before.set(state.eras);
+          state.eras = state.eras.withClean(0);
+          state.markDamaged();
+          return state.encode();
+        });
+    return before.get();
   }
 
   /** Each later format has one more number in its eras. Fields that follow them go unread. */
