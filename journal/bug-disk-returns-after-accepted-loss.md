@@ -13,7 +13,7 @@ sets its copy aside. Every call carries the loss, so that happens before the cop
 
 - A member that is set aside lists nothing, takes no write and shows itself known bad. So it counts as an empty disk, and the others can restart. It says that it can't fence, so they seal it out.
 - The old disk may remember purges that three new ones never heard of, and they would all have become known bad. So a loss moves the era on to one taken from the time.
-- Its cursors point into disks that are gone, and would have made the new ones seem old copies. A cursor counts only from a peer that knows of the last loss.
+- Its cursors point into disks that are gone, and would have made the new ones seem old copies. A cursor counts only from a peer that knows of the last loss, and a copy drops its own as it hears of one that it missed. Seed 9202595 showed that one with no keys must do so too.
 
 | Option | Verdict |
 |---|---|

@@ -200,13 +200,15 @@ final class Replica {
    * A conditional write ranks just above its base, so their items could undo those made since.
    */
   private void checkForMissedLoss(AcceptedLoss loss) {
-    if (mayHoldOldItems
-        && loss.leftOut(partition.shard.store().replication(), state.watermarks.loss())
-        && hasItems()) {
-      state.setAside = true;
-      state.markDamaged();
-      partition.save();
-      startOver();
+    if (loss.leftOut(partition.shard.store().replication(), state.watermarks.loss())) {
+      // They may point into disks that are gone, and would make the new ones seem old.
+      state.cursors.clear();
+      if (mayHoldOldItems && hasItems()) {
+        state.setAside = true;
+        state.markDamaged();
+        partition.save();
+        startOver();
+      }
     }
     mayHoldOldItems = true;
   }

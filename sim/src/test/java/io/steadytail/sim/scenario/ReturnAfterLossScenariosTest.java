@@ -103,6 +103,25 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void norDoTheCursorsOfOneThatHoldsNoKey() {
+    for (int i = 0; i < 5; i++) {
+      restart(b);
+      awaitWhole(a, b, c);
+    }
+    pass(2000);
+    missing = dataOf(a).snapshot();
+    acceptLossOf(a, b, c);
+    String since = put("since");
+    List.of(a, b, c).forEach(SimNode::crash);
+    rollBack(a, missing);
+    b.start();
+    c.start();
+    awaitWhole(a, b, c);
+
+    assertEveryPairReads("since", since);
+  }
+
+  @Scenario
   void aSecondLossNeitherWaitsForItNorUsesIt() {
     loseWhatAAndBWrote();
     put("deleted");
