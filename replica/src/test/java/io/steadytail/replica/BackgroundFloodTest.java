@@ -9,17 +9,13 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.UnlimitedPacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs: background reads that wait for the scheduler count as a queue of clients' requests.
- * See journal/bug-refusals-out-of-order.md.
- */
+/** Background reads that wait for the scheduler are no queue of clients' requests. */
 class BackgroundFloodTest implements Rig.Parts {
   private static final int BUDGET_MICROS = 1_000_000;
 
@@ -35,19 +31,18 @@ class BackgroundFloodTest implements Rig.Parts {
   }
 
   @Test
-  void noWriteIsRefusedForBackgroundReadsThatWait() throws Exception {
+  void noWriteIsRefusedForBackgroundReadsThatWait() {
     rig.a.write(item("fare", 1, "12"));
     int era = rig.a.held("fare").stamp().era();
 
     readInBackground(33_000);
     Reply reply = rig.a.write(item("fare", 2, "13"), era);
 
-    KnownBug.expectFailure(
-        "BUSY", () -> assertThat(reply).as("%s", reply).isInstanceOf(Reply.Stored.class));
+    assertThat(reply).as("%s", reply).isInstanceOf(Reply.Stored.class);
   }
 
   @Test
-  void backgroundReadsThatNobodyAwaitsAnyMoreShedNothing() throws Exception {
+  void backgroundReadsThatNobodyAwaitsAnyMoreShedNothing() {
     UnlimitedPacer pacer = pacers.getFirst();
     readInBackground(600);
     rig.idle();
@@ -55,9 +50,7 @@ class BackgroundFloodTest implements Rig.Parts {
 
     rig.a.write(item("fare", 1, "12"));
 
-    KnownBug.expectFailure(
-        "reports of a full queue",
-        () -> assertThat(pacer.fullReports()).as("reports of a full queue").isZero());
+    assertThat(pacer.fullReports()).as("reports of a full queue").isZero();
   }
 
   private void readInBackground(int reads) {

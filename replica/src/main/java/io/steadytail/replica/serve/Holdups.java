@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a coordinator's request goes on, waits or is declined. */
 final class Holdups {
-  /** Bounds the requests that wait for a sync, a peer or the scheduler. */
+  /** Bounds the requests that wait for a sync or a peer, and apart from them for the scheduler. */
   private static final int MAX_WAITING = 32_768;
 
   /** Half of what a client keeps in flight before it holds writes back, and then refuses them. */
@@ -26,6 +26,7 @@ final class Holdups {
   private final Pacer pacer;
   private final ReplicaCounters counters;
   private int waiting;
+  private int paced;
   private boolean crowded;
   private long crowdedSinceNanos;
 
@@ -67,6 +68,20 @@ final class Holdups {
             then.run();
           });
     }
+  }
+
+  /** The same for background requests, which are no reason to shed or refuse anything else. */
+  void awaitTurn(Link link, long id, Consumer<Runnable> turn, Runnable then) {
+    if (paced >= MAX_WAITING) {
+      decline(link, id, Reason.BUSY);
+      return;
+    }
+    paced++;
+    turn.accept(
+        () -> {
+          paced--;
+          then.run();
+        });
   }
 
   /** Counts a request as waiting, or else says "busy" and returns false. */

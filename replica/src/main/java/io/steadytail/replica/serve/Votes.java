@@ -171,7 +171,11 @@ final class Votes {
         read.want() == Want.VALUE
             ? new Cost(1, bytes, 0, bytes)
             : isToWrite(read) ? new Cost(0, 0, 1024, 1024) : Cost.CPU_ONLY;
-    readAfter(then -> pacer.submit(Work.REBALANCE, cost, then), link, partition, read);
+    holdups.awaitTurn(
+        link,
+        read.id(),
+        then -> pacer.submit(Work.REBALANCE, cost, then),
+        lookUpLater(link, partition, read, voice.nowNanos()));
   }
 
   private void lookUpWhenSaved(
@@ -209,14 +213,15 @@ final class Votes {
       Partition partition,
       Request.Read read,
       long arrivedNanos) {
-    holdups.await(
-        link,
-        read.id(),
-        event,
-        () -> {
-          voice.readClock();
-          lookUp(link, partition, read, arrivedNanos);
-        });
+    holdups.await(link, read.id(), event, lookUpLater(link, partition, read, arrivedNanos));
+  }
+
+  private Runnable lookUpLater(
+      Link link, Partition partition, Request.Read read, long arrivedNanos) {
+    return () -> {
+      voice.readClock();
+      lookUp(link, partition, read, arrivedNanos);
+    };
   }
 
   private static boolean isToWrite(Request.Read read) {
