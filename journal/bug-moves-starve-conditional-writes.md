@@ -1,6 +1,6 @@
 # With CPU short, growing the cluster fails conditional writes
 
-**Open.** No cure has been built.
+**Open.** Pacing the inquiries has narrowed it.
 
 **Found by** the [fault tests](independent-check.md) on a crowded machine, and again by an independent tester (a model) of the core.
 
@@ -8,17 +8,21 @@
 
 **Cause.** The moves are enough. In the simulator, where starting is free and each message costs a shared core 0.3 ms, the same join fails about 70 requests, nearly all conditional.
 
-Until a partition has settled, each of its holders asks all the others who holds it (`Holding.ask`). It asks on every tick, every new map and every piece of news, whether or not its last question has been answered.
+Until a partition has settled, each of its holders asks all the others who holds it (`Holding.ask`). It asked on every tick, every new map and every piece of news, whether or not its last question had been answered.
 These messages bypass the scheduler, and their number grows with the partitions that move at once. At the peak `Inquire` and `Moved` were 3,100 of the 6,700 messages that the core could take in two seconds,
 and the wait for it rose from 40 ms to 280. A put waits three times, and still fits in 1.5 s. A conditional write waits about twice as often, and its steps then outlast their patience and are repeated.
 One that was confirmed by then can only end uncertain.
 
 With those two kinds of message made free, and nothing else changed, three seeds failed no request, against 69, 64 and 65.
 
-**The cure to try.** Keep one inquiry open for each partition and peer, and back off while the answers don't change, since news is pushed anyway. Put all of a peer's partitions in one message.
-Start fewer moves while the nodes shed work. These inquiries decide when members change, so any change needs sweeps of membership seeds.
+**Tried.** A partition now has one inquiry waiting at a time, and with no news rests eight times as long as that took (`InquiryPace`). The join then sends 1,500 inquiries instead of 3,800.
+The simulated core no longer falls to 5 requests a second for two seconds, but to about 80 for one. That is still too few: clients [refuse for overload](bug-crowd-swamps-replicas.md) in that second, and a few increments end uncertain.
 
-**Test,** expected to fail: `KnownStarvationTest.growingFailsNoRequest`.
+On real processes, on a busy machine, one run each: 6,203 requests succeeded before, 261 were uncertain and 31 refused. Now 5,764 succeed, 15 are uncertain and 2,279 are refused, reads and puts among them. Those callers retry at once.
+
+**Left to try.** Start fewer moves while the nodes shed work: each node may receive 64 at once. Put all of a peer's partitions in one message.
+
+**Test,** expected to fail: `StarvationTest.growingFailsNoRequest`.
 
 **Not shown.** Large puts that timed out in growth, and a node that did not serve a minute after a restart, were not tried. Nor were the six sets of fault tests run again with few cores.
 Starting JVMs may well fail requests by themselves, as [any overload](bug-crowd-swamps-replicas.md) does.

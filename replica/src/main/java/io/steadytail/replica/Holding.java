@@ -45,6 +45,7 @@ final class Holding {
   private final int id;
   private final ShardContext shard;
   private final Register register;
+  private final InquiryPace pace;
   private PartitionState state;
   private @Nullable Replica replica;
   private boolean keepsCopy;
@@ -59,6 +60,7 @@ final class Holding {
   private Map<Integer, Moved> lastAnswers = Map.of();
   private int savesInFlight;
   private boolean aboutToAsk;
+  private boolean asksWhenAnswered;
   private boolean hasNews;
 
   Holding(int id, PartitionState state, Placement mapped, ShardContext shard, Register register) {
@@ -67,6 +69,7 @@ final class Holding {
     this.mapped = mapped;
     this.shard = shard;
     this.register = register;
+    pace = new InquiryPace(shard.loop(), 2 * shard.settings().retryInterval().toNanos());
     noteChange();
     if (namesSelf(state.placement)) {
       open();
@@ -128,7 +131,7 @@ final class Holding {
   }
 
   void tick() {
-    if (!isSettled()) {
+    if (!isSettled() && pace.hasRested()) {
       ask();
     }
   }
@@ -236,16 +239,24 @@ final class Holding {
     }
   }
 
+  /** All that happens while an inquiry waits shares the next one. Only one stranger is kept. */
   private void ask() {
-    if (!aboutToAsk) {
+    boolean isKnown = stranger == Member.NONE || involved().contains(stranger);
+    asksWhenAnswered = pace.isWaiting() && isKnown && !aboutToAsk;
+    if (!aboutToAsk && !asksWhenAnswered) {
       aboutToAsk = true;
       shard.loop().execute(() -> whenSaved(this::askNow));
     }
   }
 
-  private void askNow() {
+  private Set<Integer> involved() {
     Set<Integer> nodes = new TreeSet<>(state.placement.holders());
     nodes.addAll(mapped.members());
+    return nodes;
+  }
+
+  private void askNow() {
+    Set<Integer> nodes = involved();
     nodes.add(stranger);
     Set<Integer> involved = Set.copyOf(nodes);
     if (state.doubt.wantsCanvass()) {
@@ -263,13 +274,16 @@ final class Holding {
     Map<Integer, Moved> all = new TreeMap<>();
     state.doubt.unheard = rivals(lastAnswers).unheard(List.copyOf(nodes));
     lastAnswers = all;
+    int inquiry = pace.begin();
     for (int node : nodes) {
       Peer peer = shard.peers().of(node, id);
       if (peer != null) {
+        pace.onCall();
         peer.call(
             call -> new PeerMessage.Inquire(shard.self(), id, call, news),
             shard.settings().retryInterval().toNanos(),
             answer -> {
+              pace.onEnd(inquiry, answer != null);
               if (answer instanceof Moved moved
                   && tenure().equals(asking)
                   && changes == changesBefore
@@ -282,6 +296,9 @@ final class Holding {
                   answers.put(node, moved);
                 }
                 act(succession(answers), rivals(all));
+              }
+              if (asksWhenAnswered) {
+                ask();
               }
             });
       }
