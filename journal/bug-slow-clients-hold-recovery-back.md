@@ -1,6 +1,6 @@
 # Slow clients hold an idle node's recovery back
 
-**Open.** No cure has been built.
+**Fixed** for tails of up to 150 ms.
 
 **Found by** the benchmarks of [the fleet](fleet-crowd.md) and of [a crowd](crowd-results.md).
 
@@ -14,7 +14,9 @@ On the fleet the network was, so that state had no end.
 
 The rigs show that such reports are enough. The fleet's own counters were not looked at again.
 
-**The cure to try.** Let clients' reports hold work back only while that helps: if the tail has not fallen after some seconds at the floor, and the node's loop and disk are prompt, take it as the new baseline.
-Let `noteFetch` ask whether this node is dropping writes, rather than hedges.
+**Fix.** If clients' tails stay long through a second of shedding while the loop and the disk are prompt, the node ignores tails of up to 150 ms for 30 s, and then tries again (`Distance`).
+A client that holds requests back for overload reports a longer wait than that, so its nodes still shed first.
 
-**Tests,** both expected to fail: `KnownPacingBugsTest.aCacheIsRefilledInThreeMinutesThoughClientsAreFarAway` and `KnownStarvationTest.droppedWritesGetTheirThirdCopyThoughClientsAreFarAway`.
+**Cost.** During those 30 s only the node's own loop and disk hold background work back, unless tails pass 150 ms.
+
+**Tests.** `DistanceTest.aCacheIsRefilledInThreeMinutesThoughClientsAreFarAway` and `StarvationTest.droppedWritesGetTheirThirdCopyThoughClientsAreFarAway`. It was not tried on real processes.

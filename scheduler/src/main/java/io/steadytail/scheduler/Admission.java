@@ -126,7 +126,9 @@ final class Admission {
   }
 
   void clientWaited(long nanos) {
-    swampedVotes += nanos > SWAMPED_CLIENT_NANOS ? 1 : -1;
+    boolean swamped =
+        nanos > SWAMPED_CLIENT_NANOS && controller.orders().isSlow(Wait.CLIENT_TAIL, nanos);
+    swampedVotes += swamped ? 1 : -1;
   }
 
   /**

@@ -14,6 +14,8 @@ final class Pressure {
 
   private final double[] baselineNanos = new double[Wait.ALL.size()];
 
+  private final Distance distance = new Distance();
+
   Pressure() {
     Arrays.fill(baselineNanos, Double.MAX_VALUE);
   }
@@ -38,6 +40,7 @@ final class Pressure {
 
   /** A standing queue must not become the norm, so a saturated node only lowers its baselines. */
   void observe(Tally window, boolean saturated) {
+    distance.observe(window, saturated && find(window) == Wait.CLIENT_TAIL);
     for (Wait wait : Wait.ALL) {
       if (window.waits(wait) > 0) {
         double shortest = (double) window.shortestNanos(wait);
@@ -57,6 +60,8 @@ final class Pressure {
       slow[wait.ordinal()] =
           known ? Math.clamp(relative, wait.harmlessNanos, ALWAYS_SLOW_NANOS) : wait.harmlessNanos;
     }
+    int tail = Wait.CLIENT_TAIL.ordinal();
+    slow[tail] = Math.max(slow[tail], distance.excusedNanos());
     return slow;
   }
 }
