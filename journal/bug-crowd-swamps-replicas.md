@@ -1,13 +1,13 @@
 # Overload ends in timeouts and uncertain writes, and retries keep it going
 
-**Open.** No cure has been released.
+**Fixed,** but for the first seconds of a sudden spike, and for nodes that stall.
 
 **Found by** the benchmarks ([the fleet's filling](fleet-crowd.md), [a crowd](crowd-slice.md), [the Redis port](redis-capacity.md)), and on real processes by an independent tester (a model) of the core.
 
 **How it showed.** Twelve clients with 4,000 puts each got 12,030 and 20,761 uncertain writes. A filling that retried at once kept three nodes swamped for four minutes. The Redis port timed out for two
 minutes past its limit. Ordinary requests failed beside 2,000 increments a second.
 
-**Cause.** The queue is in sockets, where a node can't see it, so only clients can refuse. They have no limit that shrinks, and their one detector, `Backlog`, fails in four ways.
+**Cause.** The queue is in sockets, where a node can't see it, so only clients can refuse. They had no limit that shrinks, and their one detector, `Backlog`, failed in four ways.
 
 1. **It is blind in a crowd.** It needs 64 of the client's *own* reads in flight to one shard. With 256 clients a second of queue is 16 each.
 2. **It prices a write as one wait.** A write is admitted while the wait is under a fifth of its time, or a quarter for one in eight, but waits three times, in a queue that its own later steps lengthen.
@@ -29,23 +29,38 @@ So the replicas stay busy with first steps of writes that will never be finished
 
 Whole simulated nodes on one shared core do the same. Beside 600 puts a second no read fails, and beside 600 increments 108 of 600 do.
 
-**The cure to try** is a window for each client and shard, like TCP's.
+Three more causes showed while it was being fixed.
 
-- It counts *operations*, from admission until their end, and is checked only at admission. Later steps are never held, so work that has begun is finished. A conditional write counts twice.
-- It shrinks with delay, which every client of a queue sees alike, however many they are. The delay is that of first steps, less the link's least. Past a tenth of the timeout, the window is cut by a third, once a round trip.
-  Otherwise it grows by one a round trip while it is full. It starts unbounded, and is first set from what is in flight, so a pause or a slow disk is still served late.
-- It may fall below one, as a share of the time, or a large enough crowd overloads at one each.
-- A call that finds it full is refused at once, which costs the nodes nothing. Retries then can't raise their load.
-- Apart from that, a write sends its value only if the time left is twice what its reservation took. That alone would turn most uncertain writes into refusals, but would save no more of them.
+5. **Asking again fed the queue.** A quiet client expects replies in 1 ms. In any queue it hedged, probed, took replicas for dead and resent. So 256 clients collapsed replicas that were only 90% busy.
+6. **Conditional writes fed it too.** A proposer repeats its question every few milliseconds, and each copy was answered: 8,897 confirmations in one second. Prepares timed out after 100 ms, however long they had lately taken.
+7. **On real nodes the longest queue is the log's.** Versions came back in 0 to 50 ms while stores took over a second. A window that went by versions alone cured every rig, and left 28,716 writes uncertain on real processes.
 
-The risks are refusals where only a neighbour is slow, unfairness between near and far clients, and lost throughput on long links. Each needs real runs.
+**Fix.** `Backlog` is gone. A client has two `Window`s for each shard, one for all operations and one for plain writes. They follow the delay of reads and of stores, less the least ever seen.
 
-**An attempt that was not kept** had one window for a whole client, cut every 100 ms while its quickest replies took over 100 ms, and the rule for sending a value. Both spikes then left no write uncertain,
-and the retrying crowd recovered. But 2,536 of the 256 clients' reads still timed out. The reader beside the increments failed 331 reads instead of 108, probably because its small window was cut like the flooder's large one.
-It also refused calls while the cluster grew, and broke `WriteTest.aShortBusySpellFailsNoWriteOfAQuietClient`. So a window must spare light clients, and the rule for values may need to leave pauses out.
+- An operation is counted from admission to its end, and weighs as much as it has steps. Only admission waits (`Entrance`), so work that has begun is finished, and a refusal costs the nodes nothing.
+- A full window makes calls wait in line before it refuses them. So a mistaken limit mostly costs time. The worse of the best two voters decides, so one slow node limits nothing.
+- Small windows bear more delay, which spares a light reader beside a flood. If the first cut leaves the delay as it was, that is taken for distance.
+- Judging reads by their slowest replies too, and cutting writers without a floor, refused 7,252 of 12,543 requests while nodes joined on one core. So a delay under 200 ms leaves a writer about 40 writes.
+- The window for stores starts at 64 writes, since what overshoots there ends uncertain.
+- While a queue stands, a value or a confirmation is sent only if the time left covers what the earlier steps predict. Callers who share a conditional request and have too little time are refused first.
+- Nothing is asked again while two replicas' last replies explain the wait. A slow prepare raises the rounds' patience.
+- A client that holds requests back reports a long wait, so that nodes go on shedding hedges and background work.
 
-**Tests,** all expected to fail. In `KnownOverloadsTest`: `aSpikeOfWritesIsSavedOrRefused`, `aSpikeEndsThoughClientsRetryAtOnce` and `tooManyReadsAreRefusedInTimeHoweverManyClientsShareThem`.
-In `KnownStarvationTest`: `aCrowdsWritesAreSavedOrRefused` and `tooManyConditionalWritesAreRefusedAndReadsGoOn`.
+The load generator retries at once again.
 
-**Not shown.** The Redis port uses the same coordinator, but no test here goes through the port, so that its timeouts had this cause is an inference. The 5,701 writes that failed through the shards' ports,
-the 20,380 failures of a starved client with a hot key, and three older bursts were not reproduced: simulated clients have no CPU to run short of. Uncertain conditional writes with a full index, or just after an upgrade, were not tried.
+**Failed attempts.** One window for a whole client, with no line, refused a light reader's calls (331 of 600) and broke a short busy spell. Judging a value by the last reply's delay refused three times as many writes after a pause as judging it by its own steps.
+A limit of 3.1 that admitted two writes of weight 3 kept 256 retrying clients at no writes saved.
+
+**Result.** After the first two seconds, scripted replicas save about all that they can under two or five times the load from 12 clients, with none uncertain.
+The tester's flood, on a busy machine, saved 21,530 writes and left 1,255 uncertain, against 746 and 19,208. Another run left 203. So that case still fails.
+
+**Cost.** Nodes that are slow for lack of CPU now get reads and puts refused too, as in [a starved join](bug-moves-starve-conditional-writes.md).
+A stall of two replicas at once can now end in refusals where writes were served late: 400 ms at half load refuses 110 to 160 of 750 writes from 1 or 12 clients, and most of them from 256.
+So can a link to all replicas that suddenly grows by 150 ms, for about a second. A new client needs a few round trips to reach a high rate of writes, so `OverloadTest`'s stall now comes after a second of load.
+Two disks that suddenly take over about 200 ms a sync are taken for a queue, and get as few as 8 writes at a time from each client.
+
+**Tests.** `CrowdTest`, and in `StarvationTest` `aCrowdsWritesAreSavedOrRefused`, `aCrowdsConditionalWritesAreAppliedOrRefused` and `tooManyConditionalWritesAreRefusedAndReadsGoOn`.
+
+**Still open.** A client learns of a queue only from replies, so what a sudden fivefold spike sends before then times out: for a second with 12 clients, and for four with 256.
+`CrowdTest.aSuddenFivefoldSpikeTimesNothingOut` is expected to fail. A write whose value has been sent when two replicas stall still ends uncertain.
+No window follows the log's queue for conditional writes or values of 64 KiB and more. Uncertain conditional writes with a full index, or just after an upgrade, were not tried, nor was a starved client with a hot key.

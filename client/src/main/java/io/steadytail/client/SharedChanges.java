@@ -134,6 +134,7 @@ final class SharedChanges {
   private final class Flight implements Change.Batch {
     private final Line line;
     private final List<Caller> callers;
+    private long deadlineNanos;
 
     Flight(Line line, List<Caller> callers) {
       this.line = line;
@@ -146,10 +147,11 @@ final class SharedChanges {
         last = caller.deadlineNanos - last.deadlineNanos >= 0 ? caller : last;
       }
       last.stopWatching();
+      deadlineNanos = last.deadlineNanos;
       if (requests == 0) {
         id = loop.random().nextLong();
       }
-      new Change(context, line.key.bytes(), id, ++requests, background, last.deadlineNanos, this)
+      new Change(context, line.key.bytes(), id, ++requests, background, deadlineNanos, this)
           .start();
     }
 
@@ -162,6 +164,16 @@ final class SharedChanges {
     @Override
     public boolean isAwaited() {
       return callers.stream().noneMatch(Caller::hasLeft);
+    }
+
+    @Override
+    public void refuseThoseDueBy(long nanos, String reason) {
+      for (Caller caller : callers) {
+        boolean early = caller.deadlineNanos - nanos < 0 && caller.deadlineNanos != deadlineNanos;
+        if (early && !caller.ended) {
+          caller.leave(reason);
+        }
+      }
     }
 
     @Override

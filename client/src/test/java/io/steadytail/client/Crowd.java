@@ -2,6 +2,7 @@ package io.steadytail.client;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Crowd {
 
   final Rig rig = new Rig(CoordinatorSettings.defaults());
   int served;
+  int refused;
   int uncertain;
   int timedOut;
 
@@ -39,9 +41,21 @@ final class Crowd {
     next().read(key(), true, rig.deadline(), counted(_ -> {}));
   }
 
+  /** Every request takes this much longer to arrive. */
+  void moveAway(int millis) {
+    rig.network.addFilter(
+        (_, _, message, release) -> {
+          if (message instanceof Request) {
+            rig.world.schedule(millis * Rig.MILLI, release);
+          }
+          return !(message instanceof Request);
+        });
+  }
+
   /** Starts calls at a steady rate, whatever becomes of them. The counts start again with it. */
   void offer(int perSecond, int seconds, Runnable call) {
     served = 0;
+    refused = 0;
     uncertain = 0;
     timedOut = 0;
     for (int i = 0; i < perSecond * seconds; i++) {
@@ -74,6 +88,7 @@ final class Crowd {
 
       @Override
       public void failed(Failure failure, String reason) {
+        refused += failure == Failure.REFUSED ? 1 : 0;
         uncertain += failure == Failure.UNCERTAIN ? 1 : 0;
         timedOut += reason.startsWith("the deadline passed") ? 1 : 0;
         then.accept(false);

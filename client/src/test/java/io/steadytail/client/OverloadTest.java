@@ -81,6 +81,12 @@ class OverloadTest {
   /** The links' windows carry 45,000 writes a second, so the stall takes over a second to clear. */
   @Test
   void writesThatAStallHeldBackAreNotStarvedByLaterOnes() {
+    // A client's window starts small, so it gets up to speed first.
+    rig.voters().forEach(node -> node.syncNanos = () -> 22 * MILLI);
+    for (int i = 0; i < 40_000; i++) {
+      rig.coordinator.put(nextKey(), new byte[1], Expiry.NEVER, rig.deadline(), rig.new Heard<>());
+      rig.world.runFor(Duration.ofSeconds(1).dividedBy(40_000));
+    }
     long stallEnds = rig.world.nowNanos() + 200 * MILLI;
     for (ScriptedReplica node : rig.voters()) {
       node.syncNanos = () -> Math.max(0, stallEnds - rig.world.nowNanos()) + 22 * MILLI;

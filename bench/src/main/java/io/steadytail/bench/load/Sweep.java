@@ -18,9 +18,6 @@ public final class Sweep {
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Retried at once, many generators' failures keep the slowest three nodes overloaded. */
-  private static final int NEW_KEYS_PER_RETRY = 64;
-
   private final Requests requests;
   private final Workload workload;
   private final Draws draws;
@@ -40,7 +37,7 @@ public final class Sweep {
     long start = System.nanoTime();
     long shown = start;
     for (int key = workload.generator; key < workload.keys; key += workload.generators) {
-      retryFailed(key / workload.generators % NEW_KEYS_PER_RETRY == 0 ? 1 : 0);
+      retryFailed();
       put(key);
       if (System.nanoTime() - shown > PROGRESS_NANOS) {
         shown = System.nanoTime();
@@ -56,7 +53,7 @@ public final class Sweep {
   /** Writes keys as the workload draws them, so that the log fills with garbage as it would. */
   public void overwrite(int count) throws InterruptedException {
     for (int i = 0; i < count; i++) {
-      retryFailed(Integer.MAX_VALUE);
+      retryFailed();
       put(draws.writeKey(0));
     }
     finish();
@@ -80,19 +77,19 @@ public final class Sweep {
 
   private void finish() throws InterruptedException {
     do {
-      retryFailed(Integer.MAX_VALUE);
+      retryFailed();
       room.acquire(IN_FLIGHT);
       room.release(IN_FLIGHT);
     } while (!retries.isEmpty());
   }
 
-  private void retryFailed(int most) throws InterruptedException {
-    for (int i = 0; i < most && !retries.isEmpty(); i++) {
+  private void retryFailed() throws InterruptedException {
+    for (Integer key = retries.poll(); key != null; key = retries.poll()) {
       if (System.nanoTime() - lastSuccessNanos > PATIENCE_NANOS) {
         throw new IllegalStateException("no write has succeeded for a minute: " + lastFailure);
       }
       TimeUnit.MICROSECONDS.sleep(50);
-      put(retries.remove());
+      put(key);
     }
   }
 

@@ -4,6 +4,7 @@ import io.steadytail.client.Count;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.ReadTally;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
@@ -11,6 +12,7 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
@@ -29,6 +31,9 @@ public final class Change {
   public interface Batch extends Outcome<List<Answer>> {
     /** Those of the callers who still wait. It is asked before the read, and as that ends. */
     List<Command> commands();
+
+    /** Refuses the callers whose deadlines come before this, and before the request's own. */
+    void refuseThoseDueBy(long nanos, String reason);
 
     /** The last {@link #commands} may be applied from now on, whoever leaves meanwhile. */
     void onProposing();
@@ -96,6 +101,7 @@ public final class Change {
   }
 
   private void decide(Held mark) {
+    refuseTheHurried();
     List<Command> commands = batch.commands().stream().map(this::endingPastLives).toList();
     if (!time.settled() && commands.stream().map(Command::life).anyMatch(this::mayHavePassed)) {
       context.counters.add(Count.REFUSED);
@@ -113,6 +119,16 @@ public final class Change {
     var proposal = new Proposal(commands, mark);
     new HandOver(context, request, mark.value(), background, beganNanos, deadlineNanos, proposal)
         .start(context.loop.nowNanos());
+  }
+
+  /** The request lasts until its last caller's deadline. In a queue, others would end uncertain. */
+  private void refuseTheHurried() {
+    long now = context.loop.nowNanos();
+    Route route = context.routes.ofSlot(Slots.of(key), now);
+    if (route != null && route.requests.areLimited(now)) {
+      batch.refuseThoseDueBy(
+          now + HandOver.STEPS * route.requests.dueNanos(now), Entrance.OVERLOADED);
+    }
   }
 
   /** So that the commands after it in the request find no key. */

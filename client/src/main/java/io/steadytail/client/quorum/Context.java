@@ -33,7 +33,13 @@ public final class Context {
   final Budget accounts;
   final Overdue overdue;
   final Alarms alarms;
-  final HeldWrites heldWrites;
+  final Entrance entrance;
+
+  /** Writes pass this one first, so that no read waits in line for a slow log. */
+  final Entrance storeEntrance;
+
+  /** Writes that have their version, while their voters have too many stores in flight. */
+  final Lines heldWrites;
 
   private final BusySpell spell = new BusySpell();
   private long nextWriter;
@@ -52,7 +58,9 @@ public final class Context {
     accounts = Budget.forAccounts(loop.nowNanos());
     overdue = new Overdue(settings.hedging(), patience, counters, hedges, retries);
     alarms = new Alarms(loop);
-    heldWrites = new HeldWrites(loop);
+    entrance = new Entrance(loop);
+    storeEntrance = new Entrance(loop);
+    heldWrites = new Lines(loop);
   }
 
   /** A call that shares another's requests still earns its share of retries. */
@@ -101,16 +109,21 @@ public final class Context {
     return nextWriter++;
   }
 
-  /** Counts an operation in. Returns why it can't go ahead, if so; it leaves either way. */
-  @Nullable String enter(int bytes) {
+  /**
+   * Counts an operation in. Returns why it can't go ahead, if so; it leaves either way. Background
+   * work gets only half of the room.
+   */
+  @Nullable String enter(int bytes, boolean background) {
     pending++;
     pendingBytes += bytes;
     if (closed) {
       return CLOSED;
     }
+    int share = background ? 2 : 1;
     boolean full =
-        pending > settings.maxPending()
-            || (bytes > 0 && pendingBytes - bytes >= settings.maxPendingBytes());
+        pending > Math.ceilDiv(settings.maxPending(), share)
+            || (bytes > 0
+                && pendingBytes - bytes >= Math.ceilDiv(settings.maxPendingBytes(), share));
     return full ? "too many operations are in progress in this client" : null;
   }
 

@@ -82,16 +82,13 @@ final class FirstRound extends Alarmed implements Call.Caller {
     Route route = context.hasRoomForRead() ? context.routes.ofSlot(slot, now) : null;
     if (route == null
         || deadlineNanos - now <= 0
+        || !route.requests.admitAtOnce(now)
         || !ValueRequests.beginsPlainly(context, route, slot, callers, now)) {
       return false;
     }
     int free = 0;
     for (int index = 0; index < route.size(); index++) {
-      Peer peer = route.voter(index);
-      if (peer.backlogNanos(now) > 0) {
-        return false;
-      }
-      free |= peer.isUp() ? 1 << index : 0;
+      free |= route.voter(index).isUp() ? 1 << index : 0;
     }
     return Integer.bitCount(free) >= 2
         && new FirstRound(context, key, slot, callers, deadlineNanos, outcome, route, now)
@@ -110,7 +107,8 @@ final class FirstRound extends Alarmed implements Call.Caller {
     if (valueCall == null) {
       return false;
     }
-    context.enter(0);
+    context.enter(0, false);
+    route.requests.enter(1);
     context.retries.earn(now);
     dueNanos = now + Math.min(context.patience.lateNanos(), deadlineNanos - now);
     context.alarms.set(this, dueNanos, now);
@@ -130,9 +128,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
     if (witness != NONE) {
       versionCall = send(witness, Want.VERSION, Kind.VERSION, Request.Read.ANY_WAIT, now);
     }
-    for (int index = 0; index < route.size(); index++) {
-      route.voter(index).probeIfSilent(key, now);
-    }
+    route.probeSilent(key, now);
     if (versionCall == null) {
       wake(now);
     }
@@ -190,6 +186,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
     context.alarms.cancel(this);
     context.releaseValues(heldBytes);
     context.leave(0);
+    route.requests.leave(1, now - startNanos);
     outcome.succeeded(Read.found(value, time));
   }
 

@@ -7,6 +7,7 @@ import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Condition;
 import io.steadytail.client.tail.ReplicaChoice;
+import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Seen;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * its callers waited. So a failure before the first confirmation is a refusal.
  */
 final class HandOver extends Operation<Seen> {
+  /** The read, the request, a prepare and its promise, the confirmation, and two synced steps. */
+  static final int STEPS = 9;
+
   private static final int BULKY_BYTES = 64 << 10;
   private static final String CROWDED =
       "the replicas are overloaded: too many conditional writes wait for their rounds";
@@ -51,6 +55,7 @@ final class HandOver extends Operation<Seen> {
   private Reply.@Nullable Pending note;
 
   private Reply.@Nullable Pending confirmed;
+  private long confirmedNanos;
   private boolean hasQueued;
 
   /** {@code beganNanos} is when the request's read began. */
@@ -125,16 +130,28 @@ final class HandOver extends Operation<Seen> {
             && confirmed.ticket() == asked.ticket()
             && confirmed.question() == asked.question();
     if (repeated) {
-      seat.peer.confirm(asked.ticket(), asked.question());
+      // The question comes again every few milliseconds, also while its answer is in a queue.
+      if (!seat.route().requests.explain(now - confirmedNanos, now)) {
+        confirmedNanos = now;
+        seat.peer.confirm(asked.ticket(), asked.question());
+      }
     } else if (leftNanos(now) <= 0 || isTooLateToBegin(now)) {
       fail(Failure.REFUSED, hasQueued ? CROWDED : "the deadline passed before its round began");
+    } else if (confirmed == null && !hasTimeInQueue(nanosToApply(seat.route(), now), now)) {
+      fail(Failure.REFUSED, Entrance.OVERLOADED);
     } else if (!isAwaited()) {
       fail(Failure.REFUSED, Outcome.GONE);
     } else {
       confirmed = asked;
+      confirmedNanos = now;
       listener.onConfirming(asked.value());
       seat.peer.confirm(asked.ticket(), asked.question());
     }
+  }
+
+  /** Three waits are behind it and five to come, in a queue that may have grown meanwhile. */
+  private long nanosToApply(Route route, long now) {
+    return Math.max(2 * atWorkNanos(now), 3 * route.requests.dueNanos(now));
   }
 
   /** Rounds are slow where they queue, and one that ends after the deadline answers nobody. */
@@ -151,12 +168,17 @@ final class HandOver extends Operation<Seen> {
   /** The wait grows with each send, in case the network is slow. */
   private boolean isAtWork(Seat seat, long now) {
     long patienceNanos = context.patience.lostNanos() << Math.min(sends - 1, 3);
-    return seat.call != null && now - seat.call.notedNanos() < patienceNanos;
+    if (seat.call == null) {
+      return false;
+    }
+    long silentNanos = now - seat.call.notedNanos();
+    return silentNanos < patienceNanos || seat.route().requests.explain(silentNanos, now);
   }
 
   /** A round's silence says nothing of the proposer. Silence to this makes it count as dead. */
   private void probe(Seat seat, long now) {
-    if (now - probedNanos >= context.patience.deadNanos()) {
+    if (now - probedNanos >= context.patience.deadNanos()
+        && !seat.route().requests.explain(now - probedNanos, now)) {
       probedNanos = now;
       seat.peer.probe(request.key(), now);
     }
@@ -236,9 +258,13 @@ final class HandOver extends Operation<Seen> {
     return confirmed != null;
   }
 
-  /** Its read was admitted a moment ago. */
   @Override
-  boolean wouldQueueTooLong(Seats seats, long leftNanos, long now) {
-    return false;
+  int weight() {
+    return STEPS;
+  }
+
+  @Override
+  boolean hasBegun() {
+    return true;
   }
 }

@@ -51,8 +51,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   /** How long this loop, and no replica, has kept it waiting. */
   private long oversleptNanos;
 
+  private Entrance.@Nullable Place place;
+  private Entrance.@Nullable Place storePlace;
   private boolean done;
-  private boolean admitted;
   private boolean paused;
   private boolean resting;
   private long pausedUntilNanos;
@@ -120,9 +121,36 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return deadlineNanos - now;
   }
 
-  /** Whether to refuse it at once, rather than let it and those behind it time out. */
-  boolean wouldQueueTooLong(Seats seats, long leftNanos, long now) {
-    return seats.queueLongerThan(leftNanos / 4, now);
+  /** How many times it waits in the replicas' queues, from its beginning to its answer. */
+  int weight() {
+    return 1;
+  }
+
+  /** A large value takes other links, and its time tells of its size. */
+  boolean storesSmallValue() {
+    return false;
+  }
+
+  /** Whether it is the rest of a request that has been admitted. */
+  boolean hasBegun() {
+    return false;
+  }
+
+  /** False if a queue stands, and less than this is left. After a mere pause, it is worth a try. */
+  final boolean hasTimeInQueue(long nanos, long now) {
+    return leftNanos(now) > nanos || current == null || !current.route.requests.areLimited(now);
+  }
+
+  /** The same for the queues of the replicas' logs. */
+  final boolean hasTimeToStore(long now) {
+    return current == null
+        || !current.route.stores.areLimited(now)
+        || !current.route.stores.explain(leftNanos(now), now);
+  }
+
+  /** Since it began, less its wait to be admitted. */
+  final long atWorkNanos(long now) {
+    return now - (place == null ? startNanos : place.sinceNanos());
   }
 
   final boolean isHalfwayToDeadline(long now) {
@@ -145,7 +173,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   final void start(long now) {
     startNanos = now;
     dueNanos = now;
-    String refusal = context.enter(bytes());
+    String refusal = context.enter(bytes(), background);
     if (refusal != null) {
       fail(Failure.REFUSED, refusal);
     } else {
@@ -158,7 +186,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   final Seats takeOver(Route route, long sinceNanos, long alarmNanos, long now) {
     startNanos = sinceNanos;
     dueNanos = alarmNanos;
-    admitted = true;
+    place = new Entrance.Place(route.requests, weight(), sinceNanos);
     Seats seats = new Seats(this, route, now);
     current = seats;
     return seats;
@@ -208,6 +236,8 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   final void startOver() {
     if (current != null) {
       current.abandonCalls();
+      context.entrance.forget(this);
+      context.storeEntrance.forget(this);
       forgetVotes();
     }
     current = null;
@@ -328,16 +358,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     }
     long wait = Long.MAX_VALUE;
     Seats seats = current;
-    if (seats != null && !admitted) {
-      admitted = true;
-      if (!background && wouldQueueTooLong(seats, deadlineNanos - now, now)) {
-        fail(
-            Failure.REFUSED,
-            "the replicas are overloaded: their queues are too long for the deadline");
-        return;
-      }
-    }
-    if (seats != null) {
+    if (seats != null && isAdmitted(seats, now)) {
       if (!resting) {
         plan(seats, now);
       }
@@ -351,6 +372,24 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
       dueNanos = now + Math.min(wait, deadlineNanos - now);
       context.alarms.set(this, dueNanos, now);
     }
+  }
+
+  /** The nodes pace background work themselves. */
+  private boolean isAdmitted(Seats seats, long now) {
+    if (background || place != null) {
+      return true;
+    }
+    Route route = seats.route;
+    if (storePlace == null && storesSmallValue()) {
+      if (!context.storeEntrance.admits(seats, route.stores, now)) {
+        return false;
+      }
+      storePlace = Entrance.Place.take(route.stores, weight(), now);
+    }
+    if (hasBegun() || context.entrance.admits(seats, route.requests, now)) {
+      place = Entrance.Place.take(route.requests, weight(), now);
+    }
+    return place != null;
   }
 
   private String whyTooLate(long now) {
@@ -374,6 +413,12 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     startOver();
     context.alarms.cancel(this);
     context.leave(bytes());
+    if (place != null) {
+      place.leave(context.loop.nowNanos());
+    }
+    if (storePlace != null) {
+      storePlace.leave(place == null ? storePlace.sinceNanos() : context.loop.nowNanos());
+    }
   }
 
   private void declined(Seats seats, Seat seat, Reason reason, long now) {

@@ -68,6 +68,9 @@ final class Overdue {
       return;
     }
     long waited = now - call.notedNanos();
+    if (call.isOpen() && isInQueue(seats, waited, now)) {
+      return;
+    }
     if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.condition.isDead(now))) {
       giveUp(seats, seat, Count.REPLACEMENTS);
       seat.restUntilNanos =
@@ -91,6 +94,11 @@ final class Overdue {
         && seats.operation.mayHedge(call)) {
       hedge(seats, seat, call, now);
     }
+  }
+
+  private static boolean isInQueue(Seats seats, long waited, long now) {
+    return seats.route.requests.explain(waited, now)
+        || (seats.operation.mayHaveApplied() && seats.route.stores.explain(waited, now));
   }
 
   /** A large value may not seem lost until the deadline has passed, and a hedge can be denied. */

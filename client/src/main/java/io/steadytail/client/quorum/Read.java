@@ -121,6 +121,11 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   @Override
+  int weight() {
+    return bar == null ? 1 : HandOver.STEPS;
+  }
+
+  @Override
   int valueBytes() {
     return valueBytes;
   }

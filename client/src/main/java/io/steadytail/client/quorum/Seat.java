@@ -3,6 +3,7 @@ package io.steadytail.client.quorum;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Peer;
+import io.steadytail.client.tail.Route;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ final class Seat implements Call.Caller {
     this.index = index;
     this.peer = peer;
     restUntilNanos = now;
+  }
+
+  Route route() {
+    return seats.route;
   }
 
   int bit() {

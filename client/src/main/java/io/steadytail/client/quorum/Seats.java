@@ -91,16 +91,7 @@ final class Seats {
     return where(seat -> seat.call != null && !context.patience.isLate(seat.call, now));
   }
 
-  /** Whether the voters whose requests would queue for longer leave too few for a quorum. */
-  boolean queueLongerThan(long nanos, long now) {
-    int set = 0;
-    for (Seat seat : all) {
-      set |= seat.peer.backlogNanos(now) > nanos ? seat.bit() : 0;
-    }
-    return areNeeded(set);
-  }
-
-  /** The same for the voters that have more stores in flight. */
+  /** Whether the voters that have more stores in flight leave too few for a quorum. */
   boolean storeMoreThan(int stores, long now) {
     int set = 0;
     for (Seat seat : all) {
@@ -126,8 +117,11 @@ final class Seats {
   }
 
   void probeSilent(byte[] key, long now) {
-    for (Seat seat : all) {
-      seat.peer.probeIfSilent(key, now);
+    route.probeSilent(key, now);
+    if (operation.isBulky()) {
+      for (Seat seat : all) {
+        seat.peer.probeIfSilent(key, now);
+      }
     }
   }
 

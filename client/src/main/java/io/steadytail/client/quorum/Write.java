@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Write extends Operation<Boolean> {
   private static final int BULKY_BYTES = 64 << 10;
+  private static final int STEPS = 3;
+  private static final int STORES_IN_FLIGHT = 1024;
 
   /** With less than a quarter of its time left, or than this, it would likely end uncertain. */
   private static final long MOST_MARGIN_NANOS = 100_000_000;
@@ -51,6 +53,7 @@ public final class Write extends Operation<Boolean> {
 
   private @Nullable Item item;
   private int era;
+  private long learningNanos;
   private boolean existed;
   private boolean reserving;
   private boolean sent;
@@ -95,11 +98,14 @@ public final class Write extends Operation<Boolean> {
     return copies != null;
   }
 
-  /** Writes give way before reads, but one in eight is judged like a read, so that some pass. */
   @Override
-  boolean wouldQueueTooLong(Seats seats, long leftNanos, long now) {
-    return seats.queueLongerThan(leftNanos / 5, now)
-        && (context.loop.random().nextInt(8) > 0 || super.wouldQueueTooLong(seats, leftNanos, now));
+  int weight() {
+    return STEPS;
+  }
+
+  @Override
+  boolean storesSmallValue() {
+    return bytes() < BULKY_BYTES;
   }
 
   @Override
@@ -153,7 +159,8 @@ public final class Write extends Operation<Boolean> {
       fail(Failure.REFUSED, Time.DISPUTED);
     } else if (item == null) {
       gather(seats, now);
-    } else if (!reserving && context.heldWrites.holds(seats, now)) {
+    } else if (!reserving
+        && context.heldWrites.holds(seats, seats.storeMoreThan(STORES_IN_FLIGHT, now))) {
       if (isHalfwayToDeadline(now)) {
         fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them");
       }
@@ -250,8 +257,20 @@ public final class Write extends Operation<Boolean> {
       fail(Failure.REFUSED, Outcome.GONE);
     } else if (!sent && leftNanos(now) < marginNanos) {
       fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline");
+    } else if (!sent && !(hasTimeInQueue(nanosToSave(now), now) && hasTimeToStore(now))) {
+      fail(Failure.REFUSED, Entrance.OVERLOADED);
     }
     return !isDone();
+  }
+
+  /** What the rest may take. A queue that grew from one step to the next may grow as much again. */
+  private long nanosToSave(long now) {
+    if (item == null) {
+      return atWorkNanos(now);
+    }
+    long reservingNanos = atWorkNanos(now) - learningNanos;
+    double growth = (double) reservingNanos / Math.max(1, learningNanos);
+    return (long) (reservingNanos * Math.clamp(2 * growth, 2, 6));
   }
 
   /** A life starts at the time, and a delete answers whether the key existed (R7). */
@@ -272,6 +291,7 @@ public final class Write extends Operation<Boolean> {
       Version version = new Version(basis.counter(), context.newWriter(), 0);
       item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
       era = basis.era();
+      learningNanos = atWorkNanos(now);
       existed = basis.existed();
       startOver();
     }

@@ -37,9 +37,11 @@ public final class Call {
   @Nullable Caller caller;
 
   long notedNanos;
+  int unwantedNotes;
   long tookNanos;
   boolean open = true;
   boolean hedge;
+  boolean store;
 
   Call(Kind kind, long sentNanos, long graceNanos, @Nullable Caller caller) {
     this.kind = kind;

@@ -19,6 +19,10 @@ final class OpenCalls {
   private long sweptNanos;
   private long touchedId;
 
+  // The last call that was forgotten unanswered.
+  private long forgottenId;
+  private long forgottenSentNanos;
+
   /** Keeps the compiler from dropping the loads. */
   @SuppressWarnings("UnusedVariable")
   private int touched;
@@ -26,6 +30,7 @@ final class OpenCalls {
   OpenCalls(long firstId) {
     oldestId = firstId;
     nextId = firstId;
+    forgottenId = firstId - 1;
   }
 
   long nextId() {
@@ -71,6 +76,11 @@ final class OpenCalls {
       count(call, -1);
     }
     return call;
+  }
+
+  /** The least that a reply has taken if its call has been forgotten, or else zero. */
+  long forgottenNanos(long id, long now) {
+    return id - forgottenId <= 0 ? now - forgottenSentNanos : 0;
   }
 
   List<Call> removeAll() {
@@ -122,6 +132,8 @@ final class OpenCalls {
           return;
         }
         remove(oldestId);
+        forgottenSentNanos = call.sentNanos;
+        forgottenId = oldestId;
       }
     }
   }

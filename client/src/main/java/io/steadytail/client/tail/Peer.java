@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard of one node: the link to it, and the calls that it has not answered. */
 public final class Peer {
+  /** A window hides the wait that there would be, and the node must go on shedding for it. */
+  private static final int SWAMPED_MICROS = 1_000_000;
+
   public final Condition condition;
+  final Window requests = new Window(Window.Tuning.REQUESTS);
+  final Window stores = new Window(Window.Tuning.STORES);
   final Endpoint endpoint;
 
   private final int nodeId;
@@ -26,7 +31,6 @@ public final class Peer {
   private final Counters counters;
   private final OpenCalls calls;
   private final LatencyReport report;
-  private final Backlog backlog;
   private final Link link;
 
   private long probedNanos;
@@ -50,7 +54,6 @@ public final class Peer {
     condition = new Condition(patience, now);
     calls = new OpenCalls(loop.random().nextLong());
     report = new LatencyReport(now);
-    backlog = new Backlog(now);
     probedNanos = now - patience.lostNanos();
     link = network.connect(endpoint, new Replies());
   }
@@ -84,13 +87,17 @@ public final class Peer {
   public @Nullable Call send(Request request, Kind kind, @Nullable Caller caller, long now) {
     // The report waits for a request, so that it costs no packet of its own.
     if (report.isDue(now)) {
-      link.send(new Request.Latency(report.takeMicros(now)));
+      int micros = report.takeMicros(now);
+      link.send(
+          new Request.Latency(
+              requests.isPressed(now) || stores.isPressed(now) ? SWAMPED_MICROS : micros));
     }
     if (!link.send(request)) {
       return null;
     }
     Call call = new Call(kind, now, graceNanos(request, kind, now), caller);
     call.hedge = request instanceof Request.Read read && read.hedge();
+    call.store = request instanceof Request.Write;
     calls.add(call);
     condition.sent(call);
     return call;
@@ -123,11 +130,6 @@ public final class Peer {
   /** See {@link Request.Confirm}. */
   public void confirm(long ticket, int question) {
     link.send(new Request.Confirm(ticket, question));
-  }
-
-  /** See {@link Backlog#waitNanos}. */
-  public long backlogNanos(long now) {
-    return backlog.waitNanos(calls.reads(), now);
   }
 
   /** Writes, and the few other requests that wait for a sync. */
@@ -170,12 +172,22 @@ public final class Peer {
     }
     Call call = calls.remove(reply.id());
     if (call == null) {
+      // In a queue that outlasts their calls, replies would otherwise tell of no delay at all.
+      long tookNanos = calls.forgottenNanos(reply.id(), now);
+      if (tookNanos > 0) {
+        (reply instanceof Reply.Stored ? stores : requests).record(tookNanos, now);
+      }
       return;
     }
     call.tookNanos = now - call.sentNanos;
     condition.answered(call, reply, now);
     if (call.kind != Kind.UNTIMED) {
       time(call, reply, now);
+    } else if (call.store && reply instanceof Reply.Stored) {
+      stores.follow(requests);
+      stores.record(call.tookNanos, now);
+    } else if (reply instanceof Reply.Reserved) {
+      stores.widenForLink(requests, call.tookNanos);
     }
     if (call.caller != null) {
       call.caller.answered(call, reply, now);
@@ -187,7 +199,9 @@ public final class Peer {
     if (call != null) {
       call.notedNanos = now;
     }
-    if (call == null || call.caller == null || !call.caller.pending(call, note, now)) {
+    boolean wanted = call != null && call.caller != null && call.caller.pending(call, note, now);
+    // Notes keep coming while a withdrawal is in a queue, so ever fewer of them are answered.
+    if (!wanted && (call == null || Integer.bitCount(++call.unwantedNotes) == 1)) {
       confirm(note.ticket(), Request.Confirm.WITHDRAWN);
     }
   }
@@ -204,7 +218,7 @@ public final class Peer {
         && held.valueBytes() >= Bulky.LARGE_BYTES) {
       return;
     }
-    backlog.record(waitNanos, now);
+    requests.record(waitNanos, now);
     if (reply instanceof Reply.Held) {
       condition.waited(call, waitNanos, now);
       patience.record(waitNanos);

@@ -145,7 +145,7 @@ public final class ReplicaChoice {
 
   /** The one cost. Versions can go anywhere, so they also even out the requests in flight. */
   private static long cost(Route route, Peer peer, int slot, Errand errand, long now) {
-    long wait = Math.max(peer.condition.waitNanos(now), peer.backlogNanos(now));
+    long wait = Math.max(peer.condition.waitNanos(now), peer.requests.delayNanos(now));
     long cost =
         switch (errand) {
           case VERSION -> Math.max(wait, TURN_NANOS) * (1 + peer.readsInFlight(now));
@@ -179,6 +179,8 @@ public final class ReplicaChoice {
       return Standing.NOT_VOTING;
     }
     // Costs stop growing at about this wait, so a longer queue is passed over like silence.
-    return peer.backlogNanos(now) > Condition.LONGEST_WAIT_NANOS ? Standing.SILENT : Standing.WELL;
+    return peer.requests.delayNanos(now) > Condition.LONGEST_WAIT_NANOS
+        ? Standing.SILENT
+        : Standing.WELL;
   }
 }

@@ -9,6 +9,12 @@ import java.util.stream.IntStream;
 public final class Route {
   private static final long AVOID_NANOS = 250_000_000;
 
+  /** For every operation, since all wait for the replicas' loops. */
+  public final Windows requests;
+
+  /** For plain writes, which also wait for their logs. */
+  public final Windows stores;
+
   private final int epoch;
   private final Peer[] voters;
   private final long[] avoidUntilNanos;
@@ -32,6 +38,8 @@ public final class Route {
       byPlace[placement.members().indexOf(voters[index].nodeId())] = index;
     }
     this.voters = voters;
+    requests = new Windows(voters, peer -> peer.requests);
+    stores = new Windows(voters, peer -> peer.stores);
     own =
         IntStream.range(0, voters.length)
             .filter(i -> voters[i].isLocal())
@@ -90,6 +98,16 @@ public final class Route {
       count += voter.condition.load(now).shortOfDisk() ? 1 : 0;
     }
     return count >= 2;
+  }
+
+  /** See {@link Peer#probeIfSilent}. */
+  public void probeSilent(byte[] key, long now) {
+    for (Peer voter : voters) {
+      if (voter.condition.isSilent(now)
+          && !requests.explain(voter.condition.silentNanos(now), now)) {
+        voter.probeIfSilent(key, now);
+      }
+    }
   }
 
   boolean has(Peer[] others) {

@@ -20,7 +20,7 @@ final class Poll {
 
   /**
    * @param graceNanos how long the other votes are awaited once one replica has shown trouble
-   * @param timing hears how long a synced step took to get two votes, even if they came too late
+   * @param timing hears how long a step took to get two votes, even if they came too late
    */
   record Waits(long patienceNanos, long graceNanos, LongConsumer timing) {}
 
@@ -35,7 +35,7 @@ final class Poll {
   private final Waits waits;
   private final long startNanos;
   private long patienceNanos;
-  private int synced;
+  private int firstVotes;
   private long highestBid;
   private Loop.@Nullable Timer timer;
   private int sends;
@@ -85,8 +85,8 @@ final class Poll {
   }
 
   private void hear(int node, int send, @Nullable Body answer) {
-    if (send == 1 && answer instanceof Body.Voted && ++synced == 2) {
-      waits.timing().accept(loop.nowNanos() - startNanos);
+    if (send == 1 && answer instanceof Body.Vote vote && ++firstVotes == 2) {
+      time(vote, loop.nowNanos() - startNanos);
     }
     if (over) {
       return;
@@ -115,6 +115,13 @@ final class Poll {
     }
     if (send == sends && (--unanswered == 0 || refusals >= 2)) {
       fail();
+    }
+  }
+
+  /** A promise needs no sync, but where queues make it slow, no round may get to a synced step. */
+  private void time(Body.Vote second, long tookNanos) {
+    if (!isPromise(second) || tookNanos > waits.patienceNanos() / 3) {
+      waits.timing().accept(tookNanos);
     }
   }
 

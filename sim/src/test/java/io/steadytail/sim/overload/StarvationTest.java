@@ -21,11 +21,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs of overload, on whole nodes. Each test first shows that the same cluster keeps the
- * promise without the bug's trigger.
- */
-class KnownStarvationTest {
+/** Overload on whole nodes. Each test first tries the same cluster without it. */
+class StarvationTest {
 
   /** See journal/bug-moves-starve-conditional-writes.md. */
   @Test
@@ -37,35 +34,48 @@ class KnownStarvationTest {
         "failed requests", () -> assertThat(failed).as("failed requests").isZero());
   }
 
-  /** See journal/bug-crowd-swamps-replicas.md, also for the next. */
   @Test
-  void tooManyConditionalWritesAreRefusedAndReadsGoOn() throws Exception {
+  void tooManyConditionalWritesAreRefusedAndReadsGoOn() {
     StarvedCluster calm = new StarvedCluster(1);
     assertThat(failures(readsBeside(calm, client -> calm.put(client, NOTHING)))).isZero();
 
     StarvedCluster starved = new StarvedCluster(1);
     long failed = failures(readsBeside(starved, client -> starved.increment(client, NOTHING)));
-    KnownBug.expectFailure("failed reads", () -> assertThat(failed).as("failed reads").isZero());
+    assertThat(failed).as("failed reads").isZero();
+  }
+
+  /** The core can apply about 550 a second. */
+  @Test
+  void aCrowdsConditionalWritesAreAppliedOrRefused() {
+    StarvedCluster starved = new StarvedCluster(1);
+    List<SimClient> crowd = Stream.generate(starved::newClient).limit(12).toList();
+    starved.shareOneCore(100);
+    List<Operation> calls = new ArrayList<>();
+    starved.offer(
+        1_500,
+        4,
+        () -> calls.add(starved.increment(crowd.get(calls.size() % crowd.size()), NOTHING)));
+
+    assertThat(calls).noneMatch(call -> call.hasEnded() && call.result() == Result.UNCERTAIN);
+    assertThat(calls.stream().filter(call -> call.result() == Result.OK).count())
+        .isGreaterThan(4 * 400);
   }
 
   @Test
-  void aCrowdsWritesAreSavedOrRefused() throws Exception {
+  void aCrowdsWritesAreSavedOrRefused() {
     assertThat(failures(putsOfACrowd(600))).isZero();
 
     long uncertain =
         putsOfACrowd(2_500).stream().filter(put -> put.result() == Result.UNCERTAIN).count();
-    KnownBug.expectFailure(
-        "uncertain writes", () -> assertThat(uncertain).as("uncertain writes").isZero());
+    assertThat(uncertain).as("uncertain writes").isZero();
   }
 
-  /** See journal/bug-slow-clients-hold-recovery-back.md. */
   @Test
-  void droppedWritesGetTheirThirdCopyThoughClientsAreFarAway() throws Exception {
+  void droppedWritesGetTheirThirdCopyThoughClientsAreFarAway() {
     assertThat(lackingAfterABurst(1)).isZero();
 
     long lacking = lackingAfterABurst(60);
-    KnownBug.expectFailure(
-        "writes on two disks", () -> assertThat(lacking).as("writes on two disks").isZero());
+    assertThat(lacking).as("writes on two disks").isZero();
   }
 
   /** Forty-eight callers each read, put or increment 1 ms after their last call has ended. */

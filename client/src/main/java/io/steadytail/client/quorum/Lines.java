@@ -12,12 +12,11 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Keeps a write in the client, where it can still be refused, while its voters have too many in
- * flight. Writes with the same voters wait in one line: left to compete, new ones would take every
- * free place, and those that a short stall had held would fail.
+ * Keeps operations in the client, where they can still be refused, while their voters have no room.
+ * Those with the same voters wait in one line: left to compete, new ones would take every free
+ * place, and those that a short stall had held would fail.
  */
-final class HeldWrites {
-  private static final int STORES_IN_FLIGHT = 1024;
+final class Lines {
   private static final long LOOK_NANOS = 250_000;
 
   private final Loop loop;
@@ -25,31 +24,30 @@ final class HeldWrites {
   private final Map<Operation<?>, SequencedSet<Operation<?>>> lineOf = new HashMap<>();
   private boolean lookDue;
 
-  HeldWrites(Loop loop) {
+  Lines(Loop loop) {
     this.loop = loop;
   }
 
-  /** Whether a write must wait. If so, it is woken in its turn. */
-  boolean holds(Seats seats, long now) {
-    boolean full = seats.storeMoreThan(STORES_IN_FLIGHT, now);
+  /** Whether an operation must wait. If so, it is woken in its turn. */
+  boolean holds(Seats seats, boolean full) {
     if (!full && lineOf.isEmpty()) {
       return false;
     }
-    Operation<?> write = seats.operation;
-    SequencedSet<Operation<?>> line = lineOf.computeIfAbsent(write, unused -> join(seats));
-    if (!full && line.getFirst().equals(write)) {
-      forget(write);
+    Operation<?> operation = seats.operation;
+    SequencedSet<Operation<?>> line = lineOf.computeIfAbsent(operation, unused -> join(seats));
+    if (!full && line.getFirst().equals(operation)) {
+      forget(operation);
       return false;
     }
     lookSoon();
     return true;
   }
 
-  /** Call it when a write ends or changes its voters. */
-  void forget(Operation<?> write) {
-    SequencedSet<Operation<?>> line = lineOf.isEmpty() ? null : lineOf.remove(write);
+  /** Call it when an operation ends or changes its voters. */
+  void forget(Operation<?> operation) {
+    SequencedSet<Operation<?>> line = lineOf.isEmpty() ? null : lineOf.remove(operation);
     if (line != null) {
-      line.remove(write);
+      line.remove(operation);
     }
   }
 

@@ -1,0 +1,237 @@
+package io.steadytail.client.tail;
+
+/**
+ * How much work this client may have in progress in one queue of one shard. A node can't see the
+ * queue in its sockets, nor the values that are on their way. But all its clients see the same
+ * delay, however many they are, so each of them shrinks its window until that is short again.
+ *
+ * <p>An operation weighs as much as it has steps. A queue stands when the shard keeps answering and
+ * even its quickest answers are slow, so a pause is none. See journal/bug-crowd-swamps-replicas.md.
+ */
+final class Window {
+  private static final long MILLI = 1_000_000;
+  private static final long ROUND_NANOS = 100 * MILLI;
+
+  /** Small windows bear more delay, so the clients that cause a queue are the ones to give way. */
+  private static final long LIGHT_TARGET_NANOS = 480 * MILLI;
+
+  /**
+   * A node may be slow for reasons of its own, and writers' targets are low. So a bearable delay
+   * leaves them a modest window.
+   */
+  private static final long BEARABLE_NANOS = 200 * MILLI;
+
+  private static final double MODEST_LIMIT = 128;
+
+  private static final long LEAST_QUEUE_NANOS = 8 * MILLI;
+  private static final long SHORT_LINK_NANOS = 10 * MILLI;
+  private static final long LONGEST_BASE_NANOS = 200 * MILLI;
+
+  /** By then the nodes have heard of these waits, and have shed all else. */
+  private static final long REFUSES_AFTER_NANOS = 400 * MILLI;
+
+  private static final long MEMORY_NANOS = 3_000 * MILLI;
+  private static final double DEEPEST_CUT = 0.125;
+  private static final double MOST_GROWTH = 4;
+  private static final long NONE = Long.MAX_VALUE;
+
+  /**
+   * @param firstLimit the least that it allows while no queue stands. Prompt replies raise that
+   * @param targetNanos the queue that is left standing, so that the shard never runs out of work
+   * @param wholeTargetNanos the most for all the steps of one operation
+   * @param heedsSlowest whether a round's slowest reply counts too, once a queue stands. A node
+   *     that is short of CPU answers in bursts
+   */
+  record Tuning(
+      double firstLimit,
+      double leastLimit,
+      long targetNanos,
+      long wholeTargetNanos,
+      boolean heedsSlowest) {
+    /** What waits here can still be refused, so a burst may be tried. */
+    static final Tuning REQUESTS =
+        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, false);
+
+    /** A value that is late leaves its write uncertain, so this one starts small: at 64 writes. */
+    static final Tuning STORES = new Tuning(192, 24, 150 * MILLI, 450 * MILLI, true);
+  }
+
+  private final Tuning tuning;
+  private int open;
+  private int waiting;
+  private double usualWeight = 1;
+  private long operationNanos;
+
+  private double limit;
+  private boolean limited;
+  private long limitedNanos;
+  private long pressedNanos;
+  private long changedNanos;
+  private boolean wasFull;
+
+  /** What a reply takes with no queue. */
+  private long baseNanos = LONGEST_BASE_NANOS;
+
+  private long latestNanos;
+  private long heardNanos;
+  private long roundStartNanos;
+  private long quickestNanos = NONE;
+  private long slowestNanos;
+
+  /** The delay that showed a queue, until the next round has shown what the cut did to it. */
+  private long firstDelayNanos = NONE;
+
+  Window(Tuning tuning) {
+    this.tuning = tuning;
+    limit = tuning.firstLimit();
+  }
+
+  /** Whether a queue stands, or would without the limit. */
+  boolean isLimited(long now) {
+    if (limited && now - pressedNanos >= MEMORY_NANOS) {
+      release();
+    }
+    return limited;
+  }
+
+  /** Whether it has only just shrunk, or kept an operation waiting. */
+  boolean isPressed(long now) {
+    return limited && now - pressedNanos < REFUSES_AFTER_NANOS;
+  }
+
+  boolean isFull(long now) {
+    return open + usualWeight > room(now);
+  }
+
+  /** What the last reply took, if a queue stands, or else zero. */
+  long delayNanos(long now) {
+    return isLimited(now) ? latestNanos : 0;
+  }
+
+  /**
+   * How long a reply may take for the queue that the last one showed, or zero if it showed none.
+   */
+  long dueNanos(long now) {
+    long queueNanos = latestNanos - baseNanos;
+    return queueNanos >= LEAST_QUEUE_NANOS && now - heardNanos < MEMORY_NANOS
+        ? latestNanos + queueNanos
+        : 0;
+  }
+
+  /** How long a new operation would wait for room, or zero while it is too early to refuse one. */
+  long waitNanos(long now) {
+    if (!isLimited(now) || now - limitedNanos < REFUSES_AFTER_NANOS) {
+      return 0;
+    }
+    double room = room(now);
+    return (long) (Math.max(0, open + waiting + usualWeight - room) / room * operationNanos);
+  }
+
+  boolean hasLine() {
+    return waiting > 0;
+  }
+
+  void enter(int weight) {
+    open += weight;
+    usualWeight += (weight - usualWeight) / 8;
+  }
+
+  void leave(int weight, long tookNanos) {
+    open -= weight;
+    // One that was refused at once says nothing of how long the others take.
+    operationNanos += tookNanos == 0 ? 0 : (tookNanos - operationNanos) / 8;
+  }
+
+  /** Negative for one that stops waiting. */
+  void queue(int weight, long now) {
+    waiting += weight;
+    if (isFull(now)) {
+      wasFull = true;
+      pressedNanos = now;
+    }
+  }
+
+  /** No reply is quicker than those of a queue that its request passes first. */
+  void follow(Window earlier) {
+    baseNanos = Math.max(baseNanos, earlier.baseNanos);
+  }
+
+  /** A reply that takes just what the quickest did shows a long link, which holds more at once. */
+  void widenForLink(Window earlier, long tookNanos) {
+    if (!limited && Math.abs(tookNanos - earlier.baseNanos) < earlier.baseNanos / 16) {
+      limit = Math.max(limit, tuning.firstLimit() * earlier.baseNanos / SHORT_LINK_NANOS);
+    }
+  }
+
+  /** Hears what a reply took. */
+  void record(long delayNanos, long now) {
+    latestNanos = delayNanos;
+    heardNanos = now;
+    baseNanos = Math.min(baseNanos, delayNanos);
+    if (!isLimited(now)) {
+      boolean prompt = Math.max(delayNanos, slowestNanos) - baseNanos < tuning.targetNanos() / 2;
+      limit += prompt && 2 * open > limit ? usualWeight : 0;
+    } else if (now - delayNanos - changedNanos < 0) {
+      return; // It was sent under the limit before this one.
+    }
+    if (quickestNanos == NONE) {
+      roundStartNanos = now;
+      slowestNanos = 0;
+    }
+    slowestNanos = Math.max(slowestNanos, delayNanos);
+    quickestNanos = Math.min(quickestNanos, delayNanos);
+    if (now - roundStartNanos >= ROUND_NANOS) {
+      endRound(quickestNanos, now);
+      quickestNanos = NONE;
+    }
+  }
+
+  /** One operation always fits. */
+  private double room(long now) {
+    return isLimited(now) ? Math.max(limit, usualWeight) : limit;
+  }
+
+  private void endRound(long delayNanos, long now) {
+    if (limited && Math.abs(delayNanos - firstDelayNanos) < delayNanos / 16) {
+      // Sending less changed nothing, so the network or the disk has become slower.
+      baseNanos = Math.min(LONGEST_BASE_NANOS, delayNanos);
+      if (baseNanos == delayNanos) {
+        release();
+      }
+    }
+    firstDelayNanos = NONE;
+
+    double used = Math.max(tuning.leastLimit(), Math.min(limit, open));
+    long judgedNanos =
+        limited && tuning.heedsSlowest() ? (delayNanos + slowestNanos) / 2 : delayNanos;
+    double ratio = targetNanos(used) / Math.max(1, judgedNanos - baseNanos);
+    if (!tuning.heedsSlowest() && usualWeight > 1.5 && judgedNanos < BEARABLE_NANOS) {
+      ratio = Math.max(ratio, Math.min(MOST_GROWTH, MODEST_LIMIT / used));
+    }
+    if (ratio < 1) {
+      limit = Math.max(tuning.leastLimit(), used * Math.max(DEEPEST_CUT, ratio));
+      pressedNanos = now;
+      changedNanos = now;
+      if (!limited) {
+        limited = true;
+        limitedNanos = now;
+        firstDelayNanos = delayNanos;
+      }
+    } else if (wasFull) {
+      // A write's later steps add to the queue only rounds later, so growth is damped.
+      limit *= Math.min(MOST_GROWTH, Math.sqrt(ratio));
+      changedNanos = now;
+    }
+    wasFull = false;
+  }
+
+  private double targetNanos(double used) {
+    return Math.min((double) tuning.targetNanos(), tuning.wholeTargetNanos() / usualWeight)
+        + LIGHT_TARGET_NANOS / (usualWeight * Math.sqrt(used));
+  }
+
+  private void release() {
+    limited = false;
+    limit = Math.max(limit, tuning.firstLimit());
+  }
+}

@@ -1,0 +1,163 @@
+package io.steadytail.client;
+
+import static io.steadytail.client.Crowd.READS_A_SECOND;
+import static io.steadytail.client.Crowd.WRITES_A_SECOND;
+import static io.steadytail.client.Rig.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** Overload by many clients, none of which has a long queue of its own. */
+class CrowdTest {
+  @Test
+  void aSpikeOfWritesIsSavedOrRefused() {
+    Crowd crowd = new Crowd(12);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    assertThat(crowd.uncertain + crowd.timedOut).isZero();
+
+    crowd.offer(2 * WRITES_A_SECOND, 3, () -> crowd.put(_ -> {}));
+    assertThat(crowd.uncertain).as("uncertain writes").isZero();
+    assertThat(crowd.timedOut).isZero();
+    assertThat(crowd.served).isGreaterThan(3 * WRITES_A_SECOND * 3 / 4);
+  }
+
+  @Test
+  void aSpikeEndsThoughClientsRetryAtOnce() {
+    int usual = WRITES_A_SECOND / 2;
+    Crowd givingUp = new Crowd(12);
+    spikeAndCalm(givingUp, () -> givingUp.put(_ -> {}));
+    assertThat(givingUp.served).isGreaterThan(usual * 9 / 10);
+
+    Crowd retrying = new Crowd(12);
+    spikeAndCalm(retrying, () -> putUntilSaved(retrying));
+    assertThat(retrying.served).as("writes saved after the spike").isGreaterThan(usual * 9 / 10);
+  }
+
+  @Test
+  void tooManyReadsAreRefusedInTimeHoweverManyClientsShareThem() {
+    assertThat(floodedWithReads(1).timedOut).isZero();
+
+    Crowd many = floodedWithReads(256);
+    assertThat(many.timedOut).as("reads that timed out").isZero();
+  }
+
+  /** Each client is too quiet to have learned how long replies take. */
+  @Test
+  void aCrowdBelowCapacityDoesNotSwampTheReplicasByAskingAgain() {
+    Crowd crowd = new Crowd(256);
+    crowd.offer(READS_A_SECOND * 9 / 10, 3, crowd::read);
+
+    assertThat(crowd.served).isGreaterThan(3 * READS_A_SECOND * 85 / 100);
+    assertThat(crowd.refused).isZero();
+  }
+
+  /** Versions are still answered at once, so only the stores show this queue. */
+  @Test
+  void aSpikeThatOnlyTheLogsCannotTakeIsSavedOrRefused() {
+    Crowd crowd = new Crowd(12);
+    for (ScriptedReplica node : crowd.rig.voters()) {
+      long[] freeAtNanos = new long[1];
+      node.nanosPerRequest = 0;
+      node.syncNanos =
+          () -> {
+            long now = crowd.rig.world.nowNanos();
+            freeAtNanos[0] = Math.max(freeAtNanos[0], now) + MILLI / 2;
+            return freeAtNanos[0] - now;
+          };
+    }
+    crowd.offer(6_000, 4, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.uncertain).isZero();
+    assertThat(crowd.served).isGreaterThan(4 * 2_000 * 3 / 4);
+  }
+
+  /** An open bug: see journal/bug-crowd-swamps-replicas.md. */
+  @Test
+  void aSuddenFivefoldSpikeTimesNothingOut() throws Exception {
+    Crowd crowd = new Crowd(12);
+    crowd.offer(5 * READS_A_SECOND, 2, crowd::read);
+    int atFirst = crowd.timedOut;
+    crowd.offer(5 * READS_A_SECOND, 1, crowd::read);
+    crowd.offer(5 * READS_A_SECOND, 1, crowd::read);
+    assertThat(crowd.timedOut).isZero();
+
+    KnownBug.expectFailure(
+        "reads that timed out", () -> assertThat(atFirst).as("reads that timed out").isZero());
+  }
+
+  @Test
+  void overloadIsRefusedWhileOneReplicaIsFrozen() {
+    Crowd crowd = new Crowd(12);
+    crowd.rig.loop(1).pause();
+    crowd.offer(2 * WRITES_A_SECOND, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.uncertain + crowd.timedOut).isZero();
+    assertThat(crowd.served).isGreaterThan(3 * WRITES_A_SECOND * 2 / 3);
+  }
+
+  @Test
+  void oneSwampedReplicaRefusesNothing() {
+    Crowd crowd = new Crowd(12);
+    crowd.rig.node(1).nanosPerRequest *= 5;
+    crowd.offer(READS_A_SECOND / 2, 3, crowd::read);
+
+    assertThat(crowd.refused).isZero();
+  }
+
+  @Test
+  void aLongLinkIsNoQueue() {
+    Crowd crowd = new Crowd(1);
+    crowd.moveAway(150);
+    crowd.offer(WRITES_A_SECOND / 2, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
+  void aLinkThatGrowsLongIsSoonKnownToBeNoQueue() {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    crowd.moveAway(150);
+    crowd.offer(WRITES_A_SECOND / 2, 2, () -> crowd.put(_ -> {}));
+    crowd.offer(WRITES_A_SECOND / 2, 2, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
+  void aClientsBackgroundWorkLeavesRoomForItsOtherCalls() {
+    Rig rig = new Rig(CoordinatorSettings.defaults().withMaxPending(100, 1 << 20));
+    rig.hold(1, 1, 1);
+    assertThat(rig.get()).isEqualTo("v1");
+
+    Coordinator background = rig.coordinator.background();
+    for (int i = 0; i < 100; i++) {
+      background.read(Rig.bytes("key" + i), true, rig.deadline(), rig.new Heard<>());
+    }
+    String refusal = rig.read().reason;
+    assertThat(refusal).isNull();
+  }
+
+  /** Leaves the counts of the fifth second after the spike. */
+  private static void spikeAndCalm(Crowd crowd, Runnable put) {
+    crowd.offer(2 * WRITES_A_SECOND, 2, put);
+    crowd.offer(WRITES_A_SECOND / 2, 4, put);
+    crowd.offer(WRITES_A_SECOND / 2, 1, put);
+  }
+
+  private static void putUntilSaved(Crowd crowd) {
+    crowd.put(
+        saved -> {
+          if (!saved) {
+            crowd.rig.world.schedule(100 * MILLI, () -> putUntilSaved(crowd));
+          }
+        });
+  }
+
+  private static Crowd floodedWithReads(int clients) {
+    Crowd crowd = new Crowd(clients);
+    crowd.offer(2 * READS_A_SECOND, 3, crowd::read);
+    return crowd;
+  }
+}
