@@ -326,11 +326,12 @@ class FailedWriteScenariosTest extends Scene {
 
   /** More of them than a partition's saved state can name. */
   private void strandManyKeys() {
-    SimClient unlucky = newClient();
-    stop(Request.Write.class).from(unlucky);
-    IntStream.range(0, 200).forEach(i -> startPut(unlucky, "key" + i));
+    // A new client keeps only 64 writes in progress.
+    List<SimClient> unlucky = IntStream.range(0, 4).mapToObj(_ -> newClient()).toList();
+    unlucky.forEach(each -> stop(Request.Write.class).from(each));
+    IntStream.range(0, 200).forEach(i -> startPut(unlucky.get(i % 4), "key" + i));
     pass(20);
-    unlucky.crash();
+    unlucky.forEach(SimClient::crash);
     a.crash();
     awaitSeal(b, c);
   }

@@ -116,12 +116,13 @@ class FullIndexScenariosTest extends Scene {
     Gate aFromB = stop(PeerMessage.Exchange.class).from(a, b).to(a, b);
     pass(200);
     Gate slow = stop(Request.Write.class).to(a);
-    SimClient slowWriter = newClient();
+    // A new client keeps only 64 writes in progress.
+    List<SimClient> slowWriters = IntStream.range(0, 5).mapToObj(_ -> newClient()).toList();
     for (int key = 0; key < 250; key++) {
-      startPut(slowWriter, "late" + key);
+      startPut(slowWriters.get(key % 5), "late" + key);
       pass(12);
     }
-    slowWriter.loop().pause();
+    slowWriters.forEach(writer -> writer.loop().pause());
 
     // An emptied B takes its fence from C and its eras from A, and shows both to C.
     b.crash();
@@ -144,7 +145,7 @@ class FullIndexScenariosTest extends Scene {
     slow.deliver();
     await(() -> entryOn(a, KEY) == null);
     assertThat(valueOn(c, KEY)).isNotNull();
-    slowWriter.crash();
+    slowWriters.forEach(SimClient::crash);
     List.of(aFromB, aFromC, missed, deaf).forEach(Gate::lift);
     pass(2000);
     List<Stage> stages = b.behind().stream().map(Behind::stage).toList();
