@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ final class DataFolder implements AutoCloseable {
 
   static final String CONTROL = "control";
   private static final String LOCK = "lock";
+  private static final long MARK_AGAIN_NANOS = 1_000_000_000;
 
   private final List<Path> subfolders = new ArrayList<>();
   private final Path path;
@@ -86,14 +88,27 @@ final class DataFolder implements AutoCloseable {
         : Provenance.OWN;
   }
 
-  /** It blocks. Call it only once the replicas have saved what {@link #provenance} said. */
+  /**
+   * It blocks until it succeeds, which on a full disk may take long. Call it only once the replicas
+   * have saved what {@link #provenance} said.
+   */
   void markAsOriginal() {
-    try {
-      for (Path shard : shardFolders()) {
-        Origin.mark(shard);
+    for (Path shard : shardFolders()) {
+      for (int tries = 0; lock.isOpen() && !tryToMark(shard, tries == 0); tries++) {
+        LockSupport.parkNanos(MARK_AGAIN_NANOS);
       }
+    }
+  }
+
+  private static boolean tryToMark(Path shard, boolean warns) {
+    try {
+      Origin.mark(shard);
+      return true;
     } catch (IOException cause) {
-      LOG.warn("Can't mark {} so as to tell it from its copies: {}", path, cause.toString());
+      if (warns) {
+        LOG.warn("Can't yet mark {} so as to tell it from its copies: {}", shard, cause.toString());
+      }
+      return false;
     }
   }
 

@@ -86,6 +86,22 @@ class OriginTest {
     KnownBug.expectFailure("noticed", () -> assertThat(noticed).as("noticed").isTrue());
   }
 
+  @Test
+  void aMarkThatFailsIsTriedAgain() throws Exception {
+    try (DataFolder folder = DataFolder.lock(dir)) {
+      Path shard = folder.subfolder("shard-0");
+      Path obstacle = Files.createDirectories(shard.resolve(Origin.FILE + ".new/obstacle"));
+      Thread marker = Thread.ofPlatform().daemon().start(folder::markAsOriginal);
+      while (marker.isAlive() && marker.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      Files.delete(obstacle);
+      marker.join();
+
+      assertThat(shard.resolve(Origin.FILE)).exists();
+    }
+  }
+
   private void assumeTimesOfCreation() throws IOException {
     Path probe =
         Files.setLastModifiedTime(Files.createFile(dir.resolve("probe")), FileTime.fromMillis(0));
