@@ -115,7 +115,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A decimal amount out of range hung the client, or failed other callers](bug-bad-decimal.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
-- [A closed connection's writes started long after the close](bug-closed-connection-writes-on.md)
+- [A closed connection's writes started long after the close (open after a cut)](bug-closed-connection-writes-on.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bug-crash-loop-looks-like-rollback.md)
 - [Overload ends in timeouts and uncertain writes, and retries keep it going](bug-crowd-swamps-replicas.md)
 - [A node that was cut off advertised every slot as its own](bug-cut-off-node-claims-every-slot.md)
@@ -133,6 +133,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
 - [Spring and Django hide refusals (open)](bug-frameworks-hide-refusals.md)
 - [More ways in which a full disk jammed](bug-full-disk-jams-again.md)
+- [After a start on a full disk, a restored folder went unnoticed](bug-full-disk-leaves-origin-stale.md)
 - [A full disk stopped deletes and reads](bug-full-disk-stops-deletes.md)
 - [A disk too full for large values dropped them all, and was called healthy](bug-full-disk-unseen-with-large-values.md)
 - [A full node ended the seal when a peer restarted](bug-full-node-ends-seal-at-restart.md)
@@ -179,6 +180,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bug-scans-contradict-reads.md)
 - [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
+- [Beside a disk that is set aside, a restart stops conditional writes (open)](bug-set-aside-holds-conditional-writes.md)
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)
 - [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)

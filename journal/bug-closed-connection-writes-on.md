@@ -1,4 +1,4 @@
-# A closed connection's writes started long after the close
+# A closed connection's writes started long after the close (open after a cut)
 
 **Found by** independent testers (models) of the core and of the Redis clients, in [an earlier fix](bug-abandoned-write.md).
 
@@ -20,6 +20,10 @@ If no reply is ready it sends the first byte of the next, which is known for pla
 ## What can't be cured
 
 If the close arrives after the write has started, even by a moment, the server knew no more than it does of a client that waits.
+
+An independent tester (a model) of this fix showed that this is the usual case after a cut: 130 of 140 small values came back. Linux sends the command again alone, and the close only once that is acknowledged,
+up to 40 ms later. So the fix cures the first row above, and the second only for larger values. What is left to try is to acknowledge at once after a silence, and hold the write for a round trip.
+The same tester saw 4 of 10 writes go on whose close came within 0.05 ms, since they had begun before it was reported. `norIsOneWhoseCloseWaitsForThat` is expected to fail.
 
 ## Tests
 

@@ -31,6 +31,7 @@ An item that is on its way between replicas is such a copy too. It is not stored
 | Option | Why not |
 |---|---|
 | Go by the peers' cursors, which show most old disks | Tried. A conditional write can be acknowledged before anyone has pulled from the rebuilt disk. One scenario in five showed it |
+| Start the count of fences from the time, so that it outlasts the loss of every disk | Tried. After a fast clock, a lost disk that turned up made sound ones seem old (seeds 9304957 and 9306410). Counts from before an accepted loss are now dropped |
 | Drop only versions below the `lapsed` counter | Reservations also end by a restart, and with a seal |
 | Store the base again above the failed version | It races with conditional writes on that base, and nobody knows the version after a restart |
 

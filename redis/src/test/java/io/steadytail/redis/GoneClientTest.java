@@ -178,6 +178,24 @@ class GoneClientTest {
     assertThat(server.store.values).isEmpty();
   }
 
+  /** After a cut, the client's kernel sends its close only once the command is acknowledged. */
+  @Test
+  void norIsOneWhoseCloseWaitsForThat() throws Exception {
+    var silent = server.connect();
+    silent.call("PING");
+    Thread.sleep(300);
+    silent.send("SET k v\r\n");
+    while (server.store.callersAskedFor.get() == 0) {
+      Thread.sleep(1);
+    }
+    Thread.sleep(40);
+    silent.socket.close();
+    awaitIdle();
+
+    KnownBug.expectFailure(
+        "what was written", () -> assertThat(server.store.values).as("what was written").isEmpty());
+  }
+
   @ParameterizedTest
   @CsvSource({"SET k v,+OK", "MSET a 1 b 2,+OK", "DEL k,:0", "PING;SET k v NX,+PONG;+OK"})
   void butOneWhoseClientHasOnlyEndedItsOutputIs(String commands, String replies) throws Exception {

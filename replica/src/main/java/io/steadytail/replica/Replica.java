@@ -112,8 +112,13 @@ final class Replica {
       partition.shard.moves().superseded();
       return;
     }
-    checkForOldCopy(peer);
-    learnIncarnations(peer);
+    checkForMissedLoss(peer.watermarks().loss());
+    // What a peer remembers from before a loss is of disks that are gone. A reply shows it later.
+    boolean knowsLastLoss = peer.watermarks().loss().mark() >= state.watermarks.loss().mark();
+    if (knowsLastLoss) {
+      checkForOldCopy(peer);
+    }
+    learnIncarnations(peer, knowsLastLoss);
     if (peer.placement().epoch() == state.placement.epoch()) {
       lastShown.put(from, peer);
     }
@@ -124,10 +129,8 @@ final class Replica {
       startOver();
     }
     learnEras(peer.eras());
-    checkForMissedLoss(peer.watermarks().loss());
     partition.inherit(peer.watermarks());
-    if (peer.watermarks().loss().mark() >= state.watermarks.loss().mark()) {
-      // A cursor from before a loss points into a disk that is gone. A reply shows a later one.
+    if (knowsLastLoss) {
       checkForRollback(peer.cursor());
     }
     if (peer.reserved() > state.reserved) {
@@ -150,15 +153,15 @@ final class Replica {
     return Holdings.hasItems(partition.shard.store(), partition.id);
   }
 
-  private void learnIncarnations(Standing peer) {
+  private void learnIncarnations(Standing peer, boolean withFences) {
     if (catchUp.hasFenced()
         && peer.fence().rank() > state.fence.rank()
         && !partition.incarnation.isNamedBy(peer)) {
       // The others have forgotten this process, so another may have taken that fence in its name.
       startOver();
     }
-    Incarnations merged =
-        state.incarnations.inheriting(peer.incarnations(), state.placement.holders());
+    Incarnations shown = withFences ? peer.incarnations() : peer.incarnations().withoutFences();
+    Incarnations merged = state.incarnations.inheriting(shown, state.placement.holders());
     if (!merged.equals(state.incarnations)) {
       state.incarnations = merged;
       partition.save();
@@ -201,8 +204,9 @@ final class Replica {
    */
   private void checkForMissedLoss(AcceptedLoss loss) {
     if (loss.leftOut(partition.shard.store().replication(), state.watermarks.loss())) {
-      // They may point into disks that are gone, and would make the new ones seem old.
+      // These tell of disks that are gone, and would make the new ones seem old.
       state.cursors.clear();
+      state.incarnations = state.incarnations.withoutFences();
       if (mayHoldOldItems && hasItems()) {
         state.setAside = true;
         state.markDamaged();

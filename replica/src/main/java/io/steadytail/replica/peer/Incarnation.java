@@ -17,11 +17,8 @@ public record Incarnation(long number, long life, long fences) {
     return new Incarnation(winner.number, winner.life, Math.max(fences, other.fences));
   }
 
-  /**
-   * Like the bid, it starts from the time, in case all who knew the count have lost their disks.
-   */
   public Incarnation afterFence() {
-    return new Incarnation(number, life, Math.max(fences + 1, number));
+    return new Incarnation(number, life, fences + 1);
   }
 
   public boolean outranks(Incarnation other) {

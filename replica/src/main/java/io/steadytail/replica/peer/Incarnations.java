@@ -56,6 +56,12 @@ public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
     return merged;
   }
 
+  public Incarnations withoutFences() {
+    SortedMap<Integer, Incarnation> bids = new TreeMap<>(byNode);
+    bids.replaceAll((_, bid) -> new Incarnation(bid.number(), bid.life()));
+    return new Incarnations(bids);
+  }
+
   public Incarnations only(List<Integer> holders) {
     return NONE.inheriting(this, holders);
   }

@@ -6,7 +6,10 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.time.Duration;
 import java.util.List;
 
 /** A member's own disk turns up after its loss was accepted (R11). */
@@ -119,6 +122,44 @@ class ReturnAfterLossScenariosTest extends Scene {
     awaitWhole(a, b, c);
 
     assertEveryPairReads("since", since);
+  }
+
+  @Scenario
+  void norDoesItsCountOfFencesThoughClocksWereFast() {
+    b.setClockErrorMillis(Duration.ofDays(1).toMillis());
+    for (int i = 0; i < 3; i++) {
+      restart(b);
+      awaitWhole(a, b, c);
+    }
+    b.setClockErrorMillis(0);
+    put(KEY);
+    pass(500);
+    missing = dataOf(a).snapshot();
+    acceptLossOf(a, b, c);
+    String since = put("since");
+    List.of(a, b, c).forEach(SimNode::crash);
+    rollBack(a, missing);
+    c.start();
+    pass(1000);
+    b.start();
+    awaitWhole(b, c);
+
+    assertThat(read(b, c, "since")).isEqualTo(since);
+  }
+
+  @Scenario
+  void aRestartAsItReturnsHoldsNoConditionalWriteBack() throws Exception {
+    loseWhatAAndBWrote();
+    rollBack(a, missing);
+    restart(b);
+    awaitWhole(b, c);
+    pass(2000);
+    var append = new Command.Append(client.newValue("new", 30));
+    Operation change =
+        finish(client.change("new", List.of(append), Duration.ofSeconds(1), NOTHING));
+    discardCopyOfA();
+
+    KnownBug.expectFailure("an earlier write of the key may yet take effect", () -> saved(change));
   }
 
   @Scenario
