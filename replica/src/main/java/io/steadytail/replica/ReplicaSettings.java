@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param retryInterval how long a request to a peer waits before it is sent again
  * @param repairInterval how often a whole partition asks each peer what changed
  * @param sealAfter how long a peer is silent before the other two go on without it
- * @param eraInterval the least length of an era; a write that takes longer may be refused
+ * @param eraInterval the usual length of an era; a write that takes longer may be refused
  * @param rescanInterval how often all versions are compared, for what cursors can't see
  * @param pageEntries the most keys in one listing
  * @param missingKeysBudget how many lacking keys a shard tracks so as to vote before it is whole

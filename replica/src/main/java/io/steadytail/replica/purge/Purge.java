@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Purge {
   private static final int ENTRIES_PER_SLICE = 256;
   private static final long ROOM_WAIT_NANOS = 100_000_000;
+  private static final int HURRIED_ERAS_PER_INTERVAL = 10;
 
   private final Partition partition;
   private final PartitionState state;
@@ -106,14 +107,22 @@ public final class Purge {
     }
   }
 
-  /**
-   * After an upgrade, conditional writes of new keys wait for this purge, so its eras are short.
-   */
   private boolean mayEndEra(List<Standing> peers) {
     return state.eras.clean() == era
         && peers.stream().allMatch(peer -> peer.eras().clean() == era)
-        && (!state.eras.hasSettledItsPurges()
-            || shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos());
+        && shard.now() - eraSinceNanos >= leastEraNanos();
+  }
+
+  /** A short era is as safe as a long one, but a store that outlasts it may be refused (R7). */
+  private long leastEraNanos() {
+    if (!state.eras.hasSettledItsPurges()) {
+      // After an upgrade, conditional writes of new keys wait for this purge.
+      return 0;
+    }
+    long usual = shard.settings().eraInterval().toNanos();
+    // A pair began its proof late, and what room is left may not last for two usual eras.
+    boolean hurries = state.sealed && shard.store().indexShare() >= shard.settings().pairPurgesAt();
+    return hurries ? usual / HURRIED_ERAS_PER_INTERVAL : usual;
   }
 
   /** For a pair. Nothing is gained by waiting for a third that is removed. */
