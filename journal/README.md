@@ -167,6 +167,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A node that connects in one direction only stopped every key](bug-one-way-node.md)
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
+- [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)
 - [A command saw a key that the one before it had given a past expiry](bug-past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bug-plain-writes-starve-pins.md)
 - [Prompt Redis clients were closed for memory that others held](bug-prompt-clients-closed.md)

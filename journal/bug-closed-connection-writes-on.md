@@ -25,6 +25,8 @@ An independent tester (a model) of this fix showed that this is the usual case a
 up to 40 ms later. So the fix cures the first row above, and the second only for larger values. What is left to try is to acknowledge at once after a silence, and hold the write for a round trip.
 The same tester saw 4 of 10 writes go on whose close came within 0.05 ms, since they had begun before it was reported. `norIsOneWhoseCloseWaitsForThat` is expected to fail.
 
+Behind a TCP relay, the same tester's long `MSET` ran on after its client had closed, in 7 of 8 rounds. The relay passes the close on as a half-close and acknowledges replies, exactly as a client that still reads would.
+
 ## Tests
 
 In `GoneClientTest`: `aLongCommandGoesNoFurtherOnceItsClientHasClosed` and the four after it, and `soIsOneWhoseOnlyCommandTakesLong`.
