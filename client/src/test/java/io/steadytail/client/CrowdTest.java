@@ -6,6 +6,7 @@ import static io.steadytail.client.Rig.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** Overload by many clients, none of which has a long queue of its own. */
@@ -112,6 +113,35 @@ class CrowdTest {
     crowd.offer(WRITES_A_SECOND / 2, 3, () -> crowd.put(_ -> {}));
 
     assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
+  void norIsOneThatAWriteOnlyJustCrossesInTime() throws Exception {
+    Crowd crowd = new Crowd(1);
+    crowd.moveAway(280);
+    crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+    crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+
+    KnownBug.expectFailure(
+        "writes saved", () -> assertThat(crowd.served).as("writes saved").isGreaterThan(300));
+  }
+
+  @Test
+  void writesAreTakenAgainSoonAfterASpellOfSlowSyncs() {
+    for (int spellMillis = 1200; spellMillis < 2400; spellMillis += 100) {
+      Crowd crowd = new Crowd(1);
+      crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+      crowd.rig.voters().forEach(node -> node.syncNanos = () -> 600 * MILLI);
+      crowd.rig.world.schedule(
+          spellMillis * MILLI, () -> crowd.rig.voters().forEach(node -> node.syncNanos = () -> 0));
+      for (int i = 0; i < (spellMillis + 1500) / 5; i++) {
+        crowd.put(_ -> {});
+        crowd.rig.world.runFor(Duration.ofMillis(5));
+      }
+      crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+
+      assertThat(crowd.refused).as("refused after a spell of %d ms", spellMillis).isZero();
+    }
   }
 
   @Test

@@ -145,7 +145,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   final boolean hasTimeToStore(long now) {
     return current == null
         || !current.route.stores.areLimited(now)
-        || !current.route.stores.explain(leftNanos(now), now);
+        || leftNanos(now) >= current.route.stores.freshDueNanos(now);
   }
 
   /** Since it began, less its wait to be admitted. */

@@ -118,6 +118,11 @@ final class Window {
         : 0;
   }
 
+  /** The same, but zero once that queue has had time to drain. Only a new request can tell then. */
+  long freshDueNanos(long now) {
+    return now - heardNanos < latestNanos ? dueNanos(now) : 0;
+  }
+
   /** How long a new operation would wait for room, or zero while it is too early to refuse one. */
   long waitNanos(long now) {
     if (!isLimited(now) || now - limitedNanos < REFUSES_AFTER_NANOS) {

@@ -48,6 +48,11 @@ public final class Windows {
     return ofQuorum(Window::dueNanos, now);
   }
 
+  /** See {@link Window#freshDueNanos}. */
+  public long freshDueNanos(long now) {
+    return ofQuorum(Window::freshDueNanos, now);
+  }
+
   /**
    * Whether queues explain such a wait. Asking again would then only lengthen them, and a crowd of
    * clients would keep them long with that alone.
