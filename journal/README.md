@@ -158,6 +158,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Lettuce's cluster client loses the order of commands when a node dies (open)](bug-lettuce-reorders-at-failover.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bug-locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bug-lock-file-shuts-out-owner.md)
+- [Behind a link of 280 ms, an idle cluster saves no write (open)](bug-long-link-saves-no-write.md)
 - [Over 15 native links with the largest value at once get one closed (open)](bug-many-large-values-close-a-link.md)
 - [A cluster that was moved by copying had no plain way out](bug-moved-cluster-has-no-way-out.md)
 - [With CPU short, growing the cluster fails conditional writes](bug-moves-starve-conditional-writes.md)
@@ -177,6 +178,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
 - [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
 - [Two intact disks that were brought back counted as lost](bug-returned-disks.md)
+- [After all of a partition's disks and the map are lost, its holders can wait for each other for ever (open)](bug-rival-hearsay-never-ends.md)
 - [A restore with `rsync` passed for the original folder (partly open)](bug-rsync-restore-unnoticed.md)
 - [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bug-scans-contradict-reads.md)
@@ -193,4 +195,5 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)
 - [Retired passwords and removed users kept their access](bug-withdrawn-users-keep-access.md)
+- [After a spell of slow disks, every write was refused for 3 s more](bug-writes-refused-after-disks-heal.md)
 - [A node took one word for which cluster it is in](bug-wrong-cluster.md)
