@@ -209,7 +209,8 @@ class RotationIT {
     for (int to : List.of(edgePort, sidecarPort)) {
       eventually(() -> assertThat(redis(to, password(), "get", "intruder")).isEqualTo("in"));
     }
-    assertThat(http(edgeHttpPort, "ready")).isEqualTo("ready 200");
+    // Partitions catch up one by one, and the probe reads another key.
+    eventually(() -> assertThat(http(edgeHttpPort, "ready")).isEqualTo("ready 200"));
   }
 
   private void aRemovedUserLosesItsConnections(SteadytailClient client) throws Exception {
