@@ -183,7 +183,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bug-scans-contradict-reads.md)
 - [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
-- [Beside a disk that is set aside, a restart stops conditional writes (open)](bug-set-aside-holds-conditional-writes.md)
+- [Beside a disk that is set aside, a restart stopped conditional writes](bug-set-aside-holds-conditional-writes.md)
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)
 - [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)
@@ -192,6 +192,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
+- [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)
 - [Retired passwords and removed users kept their access](bug-withdrawn-users-keep-access.md)

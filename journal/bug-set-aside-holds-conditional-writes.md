@@ -1,11 +1,18 @@
-# Beside a disk that is set aside, a restart stops conditional writes (open)
+# Beside a disk that is set aside, a restart stopped conditional writes
 
-**Found by** an independent tester (a model) of the fixes to old copies. [One of those](bug-old-copy-revives-lapsed-write.md) caused it, and is kept, since the bug that it cured lost writes.
+**Found by** an independent tester (a model) of the fixes to old copies. [One of those](bug-old-copy-revives-lapsed-write.md) caused it.
 
-**How it shows.** A lost disk turns up after `accept-loss`, and a peer restarts before the two others have sealed that node out. Conditional writes of keys with no plain write since are refused until `node discard`.
+**How it showed.** A lost disk turns up after `accept-loss`, and a peer restarts before the two others have sealed that node out. Conditional writes of keys with no plain write since were refused until `node discard`.
 
-**Cause.** The node may have another disk, from after the loss, that holds a failed write. A copy that is set aside never fences, so nothing would mark that disk as old, and the restarted peer takes every key for reserved.
+**Cause.** The node may have another disk, from after the loss, that holds a failed write. A copy that is set aside never fences, so nothing would mark that disk as old, and the restarted peer took every key for reserved.
 
-**Fix.** None yet. Counting the copy as the node's whole word would be unsafe for that reason. What is left to try is that a copy which is set aside raises its node's count of fences, above what both peers know.
+**Fix.** A replica that fences beside such a copy counts the fence for that node too, and names the process that answered as its only one. Every member saves that with the reservation. So any other disk of that node is an old copy, and is sifted.
 
-**Test.** `ReturnAfterLossScenariosTest.aRestartAsItReturnsHoldsNoConditionalWriteBack`, expected to fail.
+| Option | Why not |
+|---|---|
+| Take the copy for the node's whole word | Its other disk would bring the failed write back |
+| Let the copy raise its own count | It must first hear from both peers, and a peer's catch-up can be over by then |
+
+**Tests.** `aRestartAsItReturnsHoldsNoConditionalWriteBack` and `theDiskThatItStoodInForBringsBackNoFailedWrite` in `ReturnAfterLossScenariosTest`, with a break in `sim/teeth/reservations.txt`.
+
+**Cost.** One byte in each message between replicas. If the node's other disk returns, it compares all its keys with its peers'.

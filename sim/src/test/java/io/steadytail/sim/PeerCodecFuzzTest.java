@@ -22,6 +22,7 @@ import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.FenceCount;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
@@ -64,8 +65,8 @@ class PeerCodecFuzzTest {
             true,
             new Escrow(5, 6, true),
             Cursor.START,
-            Incarnations.NONE.with(1, new Incarnation(7, 8, 9)),
-            new Presence(8, true, true, false));
+            Incarnations.NONE.with(1, new Incarnation(7, 8, new FenceCount(9, 10))),
+            new Presence(8, true, true, false, true));
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),

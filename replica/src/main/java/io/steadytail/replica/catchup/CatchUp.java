@@ -387,7 +387,7 @@ public final class CatchUp {
       backOff();
       return;
     }
-    if (!step.knowsEveryVersion() && mayHaveMissedFailedWrites()) {
+    if (!step.knowsEveryVersion() && mayHaveMissedFailedWrites(plan)) {
       partition.reservations.strandAll();
     }
     if (step instanceof Listing) {
@@ -398,12 +398,13 @@ public final class CatchUp {
   }
 
   /** No catch-up reaches a newcomer, which may be about to join with the last copy of one (R1). */
-  private boolean mayHaveMissedFailedWrites() {
+  private boolean mayHaveMissedFailedWrites(Fenced plan) {
     return (state.placement.phase() == Placement.Phase.SWAPPED && !partition.isNewcomer())
         || round.pulled().entrySet().stream()
             .anyMatch(
                 peer ->
                     !coverage.isAccepted(peer.getKey())
+                        && !plan.setAside().contains(peer.getKey())
                         && !partition.showsAllItHas(peer.getValue()));
   }
 

@@ -3,11 +3,13 @@ package io.steadytail.replica.catchup;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.partition.Doubt;
 import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Standing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,8 +32,13 @@ final class Fencing {
   /** How the try ended. */
   sealed interface Outcome {}
 
-  /** Listings count if the sources give them at a fence of at least this rank. */
-  record Fenced(List<Integer> sources, long rank, boolean throughSeal) implements Outcome {}
+  /**
+   * Listings count if the sources give them at a fence of at least this rank.
+   *
+   * @param setAside those whose copies are, and for whom this fence counts too
+   */
+  record Fenced(List<Integer> sources, long rank, boolean throughSeal, List<Integer> setAside)
+      implements Outcome {}
 
   record Waiting(Stage stage, List<Integer> nodes) implements Outcome {}
 
@@ -73,7 +80,7 @@ final class Fencing {
         partition.state.onlyCopied = false; // It is about to catch up as a bad disk.
         Fence fence = partition.state.fence.restarted();
         partition.adopt(fence);
-        succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true));
+        succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true, List.of()));
         return;
       }
     }
@@ -83,7 +90,7 @@ final class Fencing {
     }
     if (allCanFence) {
       partition.incarnation.establish();
-      reserveAt(List.copyOf(answered.keySet()));
+      reserveAt(List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
       return;
     }
     if (needsOperator) {
@@ -147,7 +154,24 @@ final class Fencing {
     done.accept(new Waiting(Stage.WAITING_FOR_PEERS, List.of()));
   }
 
-  private void reserveAt(List<Integer> others) {
+  /**
+   * Such a node never fences, so nothing else would mark another disk of its as an old copy. That
+   * may hold a failed write (R1). Everyone saves the count with the reservation.
+   */
+  private List<Integer> fenceForThoseSetAside(Map<Integer, Standing> answered) {
+    List<Integer> nodes = new ArrayList<>();
+    PartitionState state = partition.state;
+    answered.forEach(
+        (node, peer) -> {
+          if (peer.presence().setAside()) {
+            state.incarnations = state.incarnations.leavingOnly(node, peer.presence().life());
+            nodes.add(node);
+          }
+        });
+    return nodes;
+  }
+
+  private void reserveAt(List<Integer> others, List<Integer> setAside) {
     // Their answers have already raised our own reservation to the highest of theirs.
     int term = partition.state.reserved + 1;
     partition.state.reserve(term);
@@ -170,7 +194,8 @@ final class Fencing {
               new Fenced(
                   others.stream().filter(partition.sources()::contains).toList(),
                   fence.rank(),
-                  false));
+                  false,
+                  setAside));
         });
   }
 

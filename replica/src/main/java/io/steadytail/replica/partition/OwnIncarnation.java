@@ -3,6 +3,7 @@ package io.steadytail.replica.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.replica.peer.FenceCount;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Presence;
@@ -72,7 +73,8 @@ public final class OwnIncarnation {
 
   /** Whether the node has taken a fence that this disk never saw, and so ran on another. */
   public boolean ranElsewhere(Standing peer) {
-    return peer.incarnations().fencesOf(self()) > partition.state.incarnations.fencesOf(self());
+    FenceCount own = partition.state.incarnations.fencesOf(self());
+    return !own.includes(peer.incarnations().fencesOf(self()));
   }
 
   public boolean isSupersededBy(Standing peer) {
@@ -86,8 +88,8 @@ public final class OwnIncarnation {
         life(),
         fenced,
         partition.reaches(receiver),
-        partition.state.setAside
-            || (!fenced && partition.sources().stream().anyMatch(this::isLongSilent)));
+        partition.state.setAside,
+        !fenced && partition.sources().stream().anyMatch(this::isLongSilent));
   }
 
   private boolean isLongSilent(int node) {

@@ -29,9 +29,14 @@ public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
     return bid != null && bid.life() == shown.presence().life() && outrank(sender, bid);
   }
 
-  public long fencesOf(int node) {
+  public FenceCount fencesOf(int node) {
     Incarnation known = of(node);
-    return known == null ? 0 : known.fences();
+    return known == null ? FenceCount.NONE : known.fences();
+  }
+
+  /** Ends the node's other processes, and makes each of its other disks an old copy. */
+  public Incarnations leavingOnly(int node, long life) {
+    return with(node, byNode.getOrDefault(node, new Incarnation(0, life)).succeededBy(life));
   }
 
   /** Returns these very ones if the bid adds nothing. */

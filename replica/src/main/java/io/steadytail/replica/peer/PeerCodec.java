@@ -143,7 +143,8 @@ public final class PeerCodec implements Codec {
     PeerFields.writeIncarnations(out, standing.incarnations());
     Presence presence = standing.presence();
     out.writeLong(presence.life()).writeBoolean(presence.fenced());
-    out.writeBoolean(presence.reachesReceiver()).writeBoolean(presence.mute());
+    out.writeBoolean(presence.reachesReceiver()).writeBoolean(presence.setAside());
+    out.writeBoolean(presence.unheard());
   }
 
   private static Standing readStanding(ByteBuf in) {
@@ -160,7 +161,8 @@ public final class PeerCodec implements Codec {
         PeerFields.readEscrow(in),
         PeerFields.readCursor(in),
         PeerFields.readIncarnations(in),
-        new Presence(in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean()));
+        new Presence(
+            in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean()));
   }
 
   private static void writeBody(ByteBuf out, Body body) {

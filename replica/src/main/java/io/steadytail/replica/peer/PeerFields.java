@@ -107,13 +107,17 @@ public final class PeerFields {
                 out.writeInt(node)
                     .writeLong(bid.number())
                     .writeLong(bid.life())
-                    .writeLong(bid.fences()));
+                    .writeLong(bid.fences().count())
+                    .writeLong(bid.fences().lastBy()));
   }
 
   public static Incarnations readIncarnations(ByteBuf in) {
     SortedMap<Integer, Incarnation> byNode = new TreeMap<>();
     for (int left = in.readUnsignedByte(); left > 0; left--) {
-      byNode.put(in.readInt(), new Incarnation(in.readLong(), in.readLong(), in.readLong()));
+      byNode.put(
+          in.readInt(),
+          new Incarnation(
+              in.readLong(), in.readLong(), new FenceCount(in.readLong(), in.readLong())));
     }
     return new Incarnations(byNode);
   }

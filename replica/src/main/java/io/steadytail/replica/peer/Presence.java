@@ -6,7 +6,13 @@ package io.steadytail.replica.peer;
  * @param life new at each start
  * @param fenced it has taken a fence since it last started over
  * @param reachesReceiver its own calls get through to the receiver
- * @param mute it can't fence, since its copy is set aside, or its calls have long failed to get
- *     through to a member
+ * @param setAside its copy is, so it lists nothing and takes no write
+ * @param unheard it has yet to fence, and its calls have long failed to get through to a member
  */
-public record Presence(long life, boolean fenced, boolean reachesReceiver, boolean mute) {}
+public record Presence(
+    long life, boolean fenced, boolean reachesReceiver, boolean setAside, boolean unheard) {
+  /** Whether it can't fence. */
+  public boolean mute() {
+    return setAside || unheard;
+  }
+}

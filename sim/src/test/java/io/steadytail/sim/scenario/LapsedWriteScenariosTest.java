@@ -31,6 +31,25 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void norOneThatHadTakenAFenceOfWhichNobodyHeard() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    Gate unheard = stop(Gate.exchange(call -> call.standing().presence().fenced())).from(b);
+    restart(b);
+    unheard.awaitCatch();
+    b.crash();
+    unheard.lift();
+    Snapshot old = dataOf(b).snapshot();
+    wipe(b);
+    repair.lift();
+    awaitWhole(a, b, c);
+    String later = appendToNothing();
+    rollBack(b, old);
+
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
   void norThroughASealedPeer() {
     Gate repair = stopRepair();
     putOnlyOn(b, KEY);

@@ -6,8 +6,6 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.sim.history.Operation;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -148,18 +146,33 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   @Scenario
-  void aRestartAsItReturnsHoldsNoConditionalWriteBack() throws Exception {
+  void aRestartAsItReturnsHoldsNoConditionalWriteBack() {
     loseWhatAAndBWrote();
     rollBack(a, missing);
     restart(b);
     awaitWhole(b, c);
-    pass(2000);
-    var append = new Command.Append(client.newValue("new", 30));
-    Operation change =
-        finish(client.change("new", List.of(append), Duration.ofSeconds(1), NOTHING));
-    discardCopyOfA();
 
-    KnownBug.expectFailure("an earlier write of the key may yet take effect", () -> saved(change));
+    append("new");
+    discardCopyOfA();
+  }
+
+  @Scenario
+  void theDiskThatItStoodInForBringsBackNoFailedWrite() {
+    loseWhatAAndBWrote();
+    Gate repair = stopRepair();
+    putOnlyOn(a, "new");
+    Snapshot real = dataOf(a).snapshot();
+    rollBack(a, missing);
+    List.of(b, c).forEach(this::restart);
+    awaitWhole(b, c);
+    repair.lift();
+    append("new");
+    String later = valueOn(c, "new");
+    rollBack(a, real);
+    awaitWhole(a, b, c);
+    pass(500);
+
+    assertEveryPairReads("new", later);
   }
 
   @Scenario
