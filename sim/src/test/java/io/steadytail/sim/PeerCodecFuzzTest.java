@@ -66,7 +66,7 @@ class PeerCodecFuzzTest {
             new Escrow(5, 6, true),
             Cursor.START,
             Incarnations.NONE.with(1, new Incarnation(7, 8, new FenceCount(9, 10))),
-            new Presence(8, true, true, false, true));
+            new Presence(8, true, true, false, true, 11));
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),

@@ -89,7 +89,8 @@ public final class OwnIncarnation {
         fenced,
         partition.reaches(receiver),
         partition.state.setAside,
-        !fenced && partition.sources().stream().anyMatch(this::isLongSilent));
+        !fenced && partition.sources().stream().anyMatch(this::isLongSilent),
+        partition.reservations.proven());
   }
 
   private boolean isLongSilent(int node) {

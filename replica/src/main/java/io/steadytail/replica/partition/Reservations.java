@@ -2,6 +2,7 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.ReservedVersions.Reserved;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Standing;
@@ -30,6 +31,9 @@ public final class Reservations {
   private final ReservedVersions open;
   private final ReservedVersions stranded;
   private long highest;
+  private @Nullable Proof proof;
+
+  private record Proof(long counter, Fence fence, Placement placement) {}
 
   /** Bounds the heap that one shard's partitions spend on this. */
   public static final class Budget {
@@ -94,6 +98,25 @@ public final class Reservations {
         .filter(counter -> counter < leastLive)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * No member can still be sent a version up to this counter, and this replica has each that any
+   * has. Negative if nothing is proven under the present fence.
+   */
+  public long proven() {
+    return proof != null
+            && partition.isWhole()
+            && proof.fence().equals(partition.state.fence)
+            && proof.placement().equals(partition.state.placement)
+        ? proof.counter()
+        : -1;
+  }
+
+  public void noteProof(long counter) {
+    if (counter > proven()) {
+      proof = new Proof(counter, partition.state.fence, partition.state.placement);
+    }
   }
 
   /** For those that no member can still be sent, and that this replica has if any has. */

@@ -144,7 +144,7 @@ public final class PeerCodec implements Codec {
     Presence presence = standing.presence();
     out.writeLong(presence.life()).writeBoolean(presence.fenced());
     out.writeBoolean(presence.reachesReceiver()).writeBoolean(presence.setAside());
-    out.writeBoolean(presence.unheard());
+    out.writeBoolean(presence.unheard()).writeLong(presence.proven());
   }
 
   private static Standing readStanding(ByteBuf in) {
@@ -162,7 +162,12 @@ public final class PeerCodec implements Codec {
         PeerFields.readCursor(in),
         PeerFields.readIncarnations(in),
         new Presence(
-            in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readBoolean()));
+            in.readLong(),
+            in.readBoolean(),
+            in.readBoolean(),
+            in.readBoolean(),
+            in.readBoolean(),
+            in.readLong()));
   }
 
   private static void writeBody(ByteBuf out, Body body) {

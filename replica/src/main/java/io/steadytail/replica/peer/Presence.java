@@ -8,9 +8,15 @@ package io.steadytail.replica.peer;
  * @param reachesReceiver its own calls get through to the receiver
  * @param setAside its copy is, so it lists nothing and takes no write
  * @param unheard it has yet to fence, and its calls have long failed to get through to a member
+ * @param proven it holds each version up to this counter that any member has or can yet be sent
  */
 public record Presence(
-    long life, boolean fenced, boolean reachesReceiver, boolean setAside, boolean unheard) {
+    long life,
+    boolean fenced,
+    boolean reachesReceiver,
+    boolean setAside,
+    boolean unheard,
+    long proven) {
   /** Whether it can't fence. */
   public boolean mute() {
     return setAside || unheard;

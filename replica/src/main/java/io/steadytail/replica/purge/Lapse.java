@@ -7,6 +7,7 @@ import io.steadytail.replica.partition.Reservations;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Watermarks;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a whole replica's reservations whose values never came, on proof and never on age (R1).
@@ -19,6 +20,7 @@ public final class Lapse {
   private final PartitionState state;
   private final Reservations reservations;
   private final Map<Integer, Standing> lastPulled;
+  private long lastLapsed;
 
   /**
    * @param lastPulled what each peer showed when its log was last pulled to the head
@@ -28,40 +30,68 @@ public final class Lapse {
     this.state = partition.state;
     this.reservations = partition.reservations;
     this.lastPulled = lastPulled;
+    this.lastLapsed = state.watermarks.lapsed();
   }
 
-  /** Returns whether a pull from the peers would now end a reservation. */
+  /** Returns whether a pull from the peers would now end a reservation, here or at a peer. */
   public boolean tick() {
+    boolean waits = reservations.prune();
     // A newcomer may have copied what its source has since lost, and nobody pulls from it.
-    if (!reservations.prune() || state.placement.phase() != Placement.Phase.STABLE) {
+    if (state.placement.phase() != Placement.Phase.STABLE) {
       return false;
     }
-    long overdue = reservations.overdueUpTo(partition.shard.now());
-    partition.inherit(new Watermarks(0, overdue));
-    long proven = lapsedAtEveryVoter();
+    long overdue = waits ? reservations.overdueUpTo(partition.shard.now()) : 0;
+    if (overdue > 0) {
+      partition.inherit(new Watermarks(0, overdue));
+    }
+    long lapsed = state.watermarks.lapsed();
+    if (reservations.proven() < lapsed) {
+      reservations.noteProof(Math.max(lapsedAtEveryVoter(), provenByAPeer()));
+    }
+    long proven = reservations.proven();
+    boolean mayHelpAPeer = lapsed > lastLapsed && proven < lapsed;
+    lastLapsed = lapsed;
+    if (!waits) {
+      return mayHelpAPeer;
+    }
     reservations.forgetOpenUpTo(proven);
     // Stranded versions were reserved under an earlier fence, so any pull under this one will do.
     boolean mayEndStranded = reservations.hasStranded() && !state.fence.excludesSomeone();
     if (mayEndStranded && proven >= 0) {
       reservations.forgetStranded();
     }
-    return overdue > Math.max(0, proven) || (mayEndStranded && proven < 0);
+    return mayHelpAPeer || overdue > Math.max(0, proven) || (mayEndStranded && proven < 0);
   }
 
   /** Negative until each has been pulled under this fence. One that is out takes no store of it. */
   private long lapsedAtEveryVoter() {
     long lapsed = state.watermarks.lapsed();
     for (int node : partition.sources()) {
-      Standing shown = lastPulled.get(node);
       if (node != state.fence.out()) {
-        boolean counts =
-            shown != null
-                && partition.showsAllItHas(shown)
-                && shown.fence().equals(state.fence)
-                && shown.placement().equals(state.placement);
-        lapsed = Math.min(lapsed, shown != null && counts ? shown.watermarks().lapsed() : -1);
+        Standing shown = pulledUnderThisFence(node);
+        lapsed = Math.min(lapsed, shown == null ? -1 : shown.watermarks().lapsed());
       }
     }
     return lapsed;
+  }
+
+  /** Where a link is broken, the third replica has pulled from both ends, and has all they had. */
+  private long provenByAPeer() {
+    long proven = -1;
+    for (int node : partition.sources()) {
+      Standing shown = pulledUnderThisFence(node);
+      proven = Math.max(proven, shown == null ? -1 : shown.presence().proven());
+    }
+    return proven;
+  }
+
+  private @Nullable Standing pulledUnderThisFence(int node) {
+    Standing shown = lastPulled.get(node);
+    return shown != null
+            && partition.showsAllItHas(shown)
+            && shown.fence().equals(state.fence)
+            && shown.placement().equals(state.placement)
+        ? shown
+        : null;
   }
 }

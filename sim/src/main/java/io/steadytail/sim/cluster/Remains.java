@@ -22,9 +22,9 @@ import java.util.Objects;
 
 /**
  * What the nodes, members or not, held of one partition just before an operator accepted its loss,
- * and so what must be there afterwards (R11): the newest value of every key, unless a good copy
- * shows that it may be a deleted one. Then it must be gone. A node that is no member and that the
- * command can't reach is named as unheard, and need not be used. One that is stopped for the
+ * and so what must be there afterwards (R11): the newest readable value of every key, unless a good
+ * copy shows that it may be a deleted one. Then it must be gone. A node that is no member and that
+ * the command can't reach is named as unheard, and need not be used. One that is stopped for the
  * command counts all the same: it must keep its copy until the operator discards it.
  */
 final class Remains {
@@ -65,6 +65,7 @@ final class Remains {
         if (mayBeDeleted) {
           dropped.add(entry);
         } else if ((holders.contains(node) || cluster.operator().reaches(node))
+            && !node.storeOf(partition).integrity().isValueLost(partition, entry.key())
             && copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))) {
           kept.add(entry);
           running.forEach(holder -> spareIfProposedToEnd(holder, entry));

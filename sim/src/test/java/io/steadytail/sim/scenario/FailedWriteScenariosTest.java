@@ -7,6 +7,7 @@ import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
@@ -159,6 +160,31 @@ class FailedWriteScenariosTest extends Scene {
     pass(200);
 
     assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void itLapsesThoughALinkBetweenReplicasIsBroken() {
+    put(KEY);
+    separate(a, b);
+    Gate stores = failInTheNetwork();
+    saved(take(Duration.ofSeconds(3)));
+    stores.deliver();
+    pass(200);
+
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void butNotBeforeTheValueHasComeTheLongWayRound() {
+    put(KEY);
+    separate(a, b);
+    Gate values = stop(Gate.body(Body.Items.class)).to(c);
+    String failed = putOnlyOn(a, KEY);
+    stop(Request.class).from(client).to(a);
+    assertRefused(finish(take(Duration.ofSeconds(3))));
+    values.lift();
+
+    assertThat("v" + saved(take(PATIENT)).found().valueBytes()).isEqualTo(failed);
   }
 
   @Scenario
