@@ -15,7 +15,7 @@ Netty is at 4.2.21. Source was at hand for its `transport` module. The rest was 
 | `afterRunningAllTasks` runs every turn, even with no Netty task | Our flushes | `SingleThreadEventExecutor.runAllTasks(long)` | Holds. It is a protected hook, so check it at each upgrade |
 | A call that is queued without a wake-up runs when the gathering timer fires | `NettyLoop.submit` | `SingleThreadIoEventLoop.run` runs timers and then that hook in one turn | Holds |
 | Waking a loop that has ended writes to no closed descriptor | Closing a client twice | `EpollIoHandler.wakeup` writes only to a loop that sleeps | Holds |
-| A write reports its progress | `StallWatch` | `ChannelOutboundBuffer.progress` | Holds in plain text. Not checked under TLS, where a reply may count only once it has all left |
+| A write reports its progress | `StallWatch` | `ChannelOutboundBuffer.progress` | Not under TLS, so `StallWatch` writes a reply in parts |
 | With auto-read off, nothing more is read | `Doorway` | `AbstractEpollChannel.epollRdHupReady` reads to the end regardless, and closes unless half closure is on | **Wrong, fixed.** A command that came with the end of input was dropped unrun. One test met this by chance, and a new one meets it at once |
 | A half-closed socket can still be written to | Redis replies | Bytecode of `DefaultEpollIoRegistration.submit`: no interest means `EPOLL_CTL_DEL`, yet the next interest is `EPOLL_CTL_MOD`, which fails with `ENOENT` | **Wrong, fixed** by `AlwaysPolled`. Replies were cut off once they filled the socket. Drop the class when `PipeliningTest` passes without it |
 | A buffer is about as large as its contents | `BufferBudget` | `AbstractByteBufAllocator.calculateNewCapacity` doubles, and above 4 MiB adds 4 MiB | **Wrong, fixed.** The largest value took 8 MiB at each end |

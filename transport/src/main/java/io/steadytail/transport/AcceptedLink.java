@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A link that a peer opened. It lasts as long as its socket.
  *
- * <p>It stops reading requests while replies are piling up. The dialling end never stops reading,
- * so the two can't wait for each other.
+ * <p>It stops reading requests while replies are piling up. The dialling end stops only for a
+ * {@link ValueRoom turn} that does not depend on this, so the two can't wait for each other.
  */
 final class AcceptedLink extends Connection implements Link {
   private static final int PAUSE_BYTES = 1 << 20;
@@ -31,7 +31,7 @@ final class AcceptedLink extends Connection implements Link {
   private @Nullable SignIn awaitingAnswer;
 
   AcceptedLink(NettyNetwork network, Channel channel, Receiver receiver, Rights rights) {
-    super(network, channel);
+    super(network, channel, false);
     this.receiver = receiver;
     this.rights = rights;
     reassuredNanos = loop.nowNanos();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * current turn counts against its loop's {@link BufferBudget}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
-abstract class Connection extends ChannelInboundHandlerAdapter {
+abstract class Connection extends ChannelInboundHandlerAdapter implements ValueRoom.Taker {
   private static final int MAX_UNSENT_BYTES = 16 << 20;
 
   /** More than this in one system call saves nothing, and keeps the peer waiting. */
@@ -31,6 +31,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private final PieceSender largeOut;
   private final PieceReceiver largeIn = new PieceReceiver();
+  private final ValueRoom.Place place;
   private final FrameInput input;
   private final Consumer<ByteBuf> frameReader = this::readFrame;
 
@@ -44,7 +45,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   private boolean toldCluster;
   private boolean sameCluster;
 
-  Connection(NettyNetwork network, Channel channel) {
+  Connection(NettyNetwork network, Channel channel, boolean dialled) {
     this.loop = network.loop();
     this.codecs = network.codecs();
     this.cluster = network.cluster();
@@ -53,6 +54,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     input = new FrameInput(channel.alloc());
     output = new FrameOutput(loop, channel, this::settleAccount, this::sent);
     account = loop.buffers().open(this::close);
+    place = loop.valueRoom().open(this, dialled);
   }
 
   abstract void onMessage(Message message);
@@ -164,6 +166,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** {@link #onClosed} follows later, never within this call. */
+  @Override
   public void close() {
     closed = true;
     channel.close();
@@ -179,13 +182,33 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     schedulePiece();
     if (paused && !shouldPause(output.unsentBytes(), largeOut.heldBytes())) {
       paused = false;
-      loop.execute(this::resume);
+      readOn();
+    }
+  }
+
+  @Override
+  public final void begin(int valueBytes) {
+    largeIn.begin(valueBytes);
+    account.progressed();
+    settleAccount();
+  }
+
+  @Override
+  public final void readOn() {
+    loop.execute(this::resume);
+  }
+
+  /** The peer may be sending, and must not be taken for silent, nor take this end for it. */
+  @Override
+  public final void onKeptWaiting() {
+    if (!closed) {
+      onInput(true);
     }
   }
 
   private void resume() {
     readFrames();
-    channel.config().setAutoRead(!paused);
+    channel.config().setAutoRead(!paused && !place.isWaiting());
   }
 
   private void settleAccount() {
@@ -213,8 +236,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         break;
       }
       int length = input.nextLength();
+      int valueBytes = input.nextValueBytes();
       if (length < 1 || length > Frames.MAX_BYTES) {
         object("a frame has the impossible length " + length);
+      } else if (largeIn.isNew(valueBytes) && !place.enter(valueBytes)) {
+        channel.config().setAutoRead(false);
+        break;
       } else if (!input.read(frameReader)) {
         break;
       }
@@ -233,6 +260,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   private void readFrame(ByteBuf frame) {
     Message message;
+    boolean amidValue = largeIn.heldBytes() > 0;
     try {
       int type = frame.readUnsignedByte();
       if (type == Frames.SIGNAL) {
@@ -243,6 +271,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException malformed) {
       object("a frame is malformed: " + malformed.getMessage());
       return;
+    }
+    if (amidValue && largeIn.heldBytes() == 0) {
+      settleAccount();
+      place.leave();
     }
     // This end may have learned its own cluster only after the handshake.
     if (sameCluster || acceptCluster(peerCluster)) {
@@ -258,7 +290,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     if (signal == Frames.CLUSTER) {
       acceptCluster(Frames.readCluster(fields));
     } else if (signal == Frames.PIECE) {
-      largeIn.take(fields);
+      place.moved(largeIn.take(fields));
       account.progressed();
     } else {
       onSignal(signal, fields);
@@ -271,6 +303,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     largeOut.clear();
     largeIn.clear();
     keepUnread();
+    place.leave();
     loop.guarded(this::onClosed);
   }
 

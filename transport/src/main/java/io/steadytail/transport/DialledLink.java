@@ -200,7 +200,7 @@ final class DialledLink implements Link {
     private int ticksSincePing = -1;
 
     Attempt(Channel channel, @Nullable Credentials signIn) {
-      super(network, channel);
+      super(network, channel, true);
       this.signIn = signIn;
     }
 

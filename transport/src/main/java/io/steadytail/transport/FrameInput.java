@@ -39,6 +39,17 @@ final class FrameInput {
     return bytes.getInt(bytes.readerIndex());
   }
 
+  /** The length of the value that the next frame is a piece of, or zero if none is to be seen. */
+  int nextValueBytes() {
+    int type = bytes.readerIndex() + Integer.BYTES;
+    return bytes.writerIndex() - type >= Frames.PIECE_HEADER_BYTES
+            && bytes.getByte(type) == Frames.SIGNAL
+            && bytes.getByte(type + 1) == Frames.PIECE
+            && nextLength() > Frames.PIECE_HEADER_BYTES
+        ? bytes.getInt(type + 2)
+        : 0;
+  }
+
   /** Shows the next frame to a reader, if all of it is here. Its length must have been checked. */
   boolean read(Consumer<ByteBuf> reader) {
     ByteBuf in = bytes;

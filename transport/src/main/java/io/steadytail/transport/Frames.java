@@ -31,6 +31,8 @@ final class Frames {
   /** The 32-bit length of a large value, then its next bytes. */
   static final int PIECE = 6;
 
+  static final int PIECE_HEADER_BYTES = 2 + Integer.BYTES;
+
   /** The next batch of requests is about so many microseconds behind this one, in 16 bits. */
   static final int NEXT_BATCH = 7;
 
@@ -68,7 +70,7 @@ final class Frames {
   }
 
   static void writePiece(ByteBuf out, byte[] value, int from, int length) {
-    out.writeInt(2 + Integer.BYTES + length).writeByte(SIGNAL).writeByte(PIECE);
+    out.writeInt(PIECE_HEADER_BYTES + length).writeByte(SIGNAL).writeByte(PIECE);
     out.writeInt(value.length).writeBytes(value, from, length);
   }
 

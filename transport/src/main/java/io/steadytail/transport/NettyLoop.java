@@ -32,6 +32,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
+  private final ValueRoom valueRoom = new ValueRoom(this, buffers);
   private final Consumer<Throwable> onFatal;
   private final @Nullable Loan loan;
   private final Turns turns;
@@ -184,6 +185,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   public BufferBudget buffers() {
     return buffers;
+  }
+
+  ValueRoom valueRoom() {
+    return valueRoom;
   }
 
   /** Reports a failure after which the loop's state can't be trusted. */

@@ -15,17 +15,25 @@ final class PieceReceiver {
     return value == null ? 0 : value.length;
   }
 
-  void take(ByteBuf fields) {
+  /** Whether a piece of a value of this length would be the first, and so needs {@link #begin}. */
+  boolean isNew(int valueBytes) {
+    return value == null && valueBytes > 0 && valueBytes <= Limits.MAX_VALUE_BYTES;
+  }
+
+  void begin(int valueBytes) {
+    value = new byte[valueBytes];
+  }
+
+  /** Returns the length of the piece. */
+  int take(ByteBuf fields) {
     int total = fields.readInt();
-    if (value == null && total > 0 && total <= Limits.MAX_VALUE_BYTES) {
-      value = new byte[total];
-    }
     int length = fields.readableBytes();
     if (value == null || total != value.length || length == 0 || length > total - filledBytes) {
       throw new IllegalArgumentException("a piece doesn't fit its value");
     }
     fields.readBytes(value, filledBytes, length);
     filledBytes += length;
+    return length;
   }
 
   /** Gives a message its value, if it is the one that follows the last piece. */

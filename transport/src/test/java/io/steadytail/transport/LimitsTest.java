@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import static io.steadytail.transport.PieceSender.PIECE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.testkit.KnownBug;
 import java.io.DataInputStream;
@@ -16,8 +18,11 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +36,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A peer that misbehaves costs bounded memory, and a well-behaved one carries on. */
 class LimitsTest {
   private static final long BUDGET_BYTES = 64 << 20;
+  private static final byte[] LARGEST = new byte[4 << 20];
+
+  static {
+    new Random(1).nextBytes(LARGEST);
+  }
 
   private final List<Socket> sockets = new ArrayList<>();
   private Rig rig;
@@ -147,41 +157,98 @@ class LimitsTest {
     }
   }
 
+  /** The bystander's value waits behind them for longer than it would bear a silent node. */
   @Test
-  void unfinishedValuesShareTheSameBudget() throws IOException {
-    for (int i = 0; i < 60; i++) {
-      ByteBuf piece = Unpooled.buffer();
-      Frames.writePiece(piece, new byte[4 << 20], 0, 1);
-      Frames.writeSignal(piece, Frames.PING);
-      Socket socket = welcomed();
-      send(socket, piece);
-      assertThat(socket.getInputStream().readNBytes(6)).endsWith(Frames.PONG);
-      assertThat(heldBytes()).isBetween(4L << 20, BUDGET_BYTES);
+  void unfinishedValuesShareTheSameBudgetAndGiveWayToOthers() throws Exception {
+    beginTheLargestValueOn(60, 1);
+    assertThat(heldBytes()).isBetween(4L << 20, BUDGET_BYTES);
+    for (Socket socket : sockets.subList(24, 60)) {
+      socket.close();
+    }
+    assertThat(bystander.echo(new Note(-1, new byte[4 << 20])).body()).hasSize(4 << 20);
+  }
+
+  @Test
+  void fortyLinksThatSendTheLargestValueAtOnceAllStayOpen() throws Exception {
+    var received = new Semaphore(0);
+    rig.serve(
+        (link, message) -> {
+          if (Arrays.equals(((Note) message).body(), LARGEST)) {
+            received.release();
+          } else {
+            link.send(message);
+          }
+        });
+    ByteBuf rest = Unpooled.buffer();
+    for (int from = PIECE_BYTES; from < LARGEST.length; from += PIECE_BYTES) {
+      Frames.writePiece(rest, LARGEST, from, PIECE_BYTES);
+    }
+    new Codecs(List.of(Note.CODEC)).writeFrame(new Note(-1, new byte[0]), rest);
+    byte[] bytes = ByteBufUtil.getBytes(rest);
+
+    beginTheLargestValueOn(40, PIECE_BYTES);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var sent = new ArrayList<Future<?>>();
+      for (Socket socket : sockets) {
+        sent.add(
+            threads.submit(
+                () -> {
+                  socket.getOutputStream().write(bytes);
+                  return true;
+                }));
+      }
+      for (Future<?> each : sent) {
+        each.get();
+      }
+    }
+    assertThat(received.tryAcquire(40, 30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void aClientThatIsSentTheLargestValueOnManyLinksAtOnceKeepsThemAll() throws Exception {
+    try (var second = new Rig();
+        var third = new Rig()) {
+      List<Rig.Peer> peers = new ArrayList<>();
+      for (Rig node : List.of(rig, second, third)) {
+        node.serve(
+            (link, note) -> link.send(((Note) note).number() == 7 ? new Note(-7, LARGEST) : note));
+        for (int i = 0; i < 12; i++) {
+          peers.add(rig.dial(node.listener.port(), ClusterId.unknown(), Access.PLAIN).awaitUp());
+        }
+      }
+      var request = new Note(7, new byte[0]);
+      assertThat(Rig.on(rig.clientLoop, () -> peers.stream().allMatch(p -> p.link.send(request))))
+          .isTrue();
+      for (Rig.Peer peer : peers) {
+        assertThat(peer.next())
+            .isInstanceOfSatisfying(Note.class, note -> assertThat(note.body()).isEqualTo(LARGEST));
+      }
     }
   }
 
   @Test
-  void twentyLinksThatSendTheLargestValueAtOnceAllStayOpen() throws Exception {
-    byte[] value = new byte[4 << 20];
-    int closed = 0;
+  void twentyLinksThatAreAnsweredWithTheLargestValueAtOnceAllStayOpen() throws Exception {
+    List<Link> readers = new ArrayList<>();
+    rig.serve(
+        (link, note) -> {
+          if (((Note) note).number() == 7) {
+            readers.add(link);
+          }
+          link.send(note);
+        });
     for (int i = 0; i < 20; i++) {
-      welcomed();
+      rig.dial().awaitUp().echo(new Note(7, new byte[0]));
     }
-    for (int piece = 0; piece < 2; piece++) {
-      for (Socket socket : sockets) {
-        ByteBuf bytes = Unpooled.buffer();
-        Frames.writePiece(bytes, value, piece * PieceSender.PIECE_BYTES, PieceSender.PIECE_BYTES);
-        Frames.writeSignal(bytes, Frames.PING);
-        try {
-          send(socket, bytes);
-          closed += socket.getInputStream().readNBytes(6).length == 0 ? 1 : 0;
-        } catch (SocketException _) {
-          closed++;
-        }
-      }
-    }
-    int lost = closed;
-    KnownBug.expectFailure("closed links", () -> assertThat(lost).as("closed links").isZero());
+    long closed =
+        Rig.on(
+            rig.nodeLoop,
+            () -> {
+              readers.forEach(link -> link.send(new Note(-7, LARGEST)));
+              long lost = readers.stream().filter(link -> !link.isUp()).count();
+              readers.forEach(Link::close);
+              return lost;
+            });
+    KnownBug.expectFailure("closed links", () -> assertThat(closed).as("closed links").isZero());
   }
 
   @ParameterizedTest
@@ -239,6 +306,22 @@ class LimitsTest {
     assertThat(rig.listener.connections()).isEqualTo(3001);
     assertThat(heldBytes()).isZero();
     assertThat(directBytes() - directBytesBefore).isLessThan(4 << 20);
+  }
+
+  /** Returns once the node has seen the first piece of each. */
+  private void beginTheLargestValueOn(int links, int pieceBytes) throws IOException {
+    ByteBuf first = Unpooled.buffer();
+    Frames.writePiece(first, LARGEST, 0, pieceBytes);
+    Frames.writeSignal(first, Frames.PING);
+    for (int i = 0; i < links; i++) {
+      welcomed();
+    }
+    for (Socket socket : sockets) {
+      send(socket, first);
+    }
+    for (Socket socket : sockets) {
+      assertThat(socket.getInputStream().readNBytes(6)).endsWith(Frames.PONG);
+    }
   }
 
   private Socket open() throws IOException {
