@@ -17,15 +17,27 @@ An independent tester (a model) of this fix then sent each guess from another ad
 
 **Cost.** During a flood, the delay tells a name that exists from one that doesn't.
 
-## Still open
+## Guesses that look just like the client
 
-A guesser who has the user's name, keeps connections open, and uses the client's address or ever new ones, differs from the client only in the password. Any order that doesn't look at that treats both alike.
-`aRightPasswordGoesAheadOfGuessesThatLookJustLikeIt` and `aRightPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses` are expected to fail.
+A guesser who has the user's name, keeps connections open, and uses the client's address or ever new ones, differs from the client only in the password. So the order has to look at that.
 
-| What could tell them apart | Verdict |
+**Fix, for the random passwords that `user` and `up --secure` make.** Their 128 bits need no slow hash. The last four bytes of the salt are now a fast hash of the password and the rest of the salt, and an attempt that matches
+goes first. The slow hash still decides, and the file's format is the same. Such a password ends in a checksum (`RandomPasswords`), so it is known wherever it is given, as in a gateway's password file,
+and the hex digest of a word is not taken for one.
+
+**Test.** `SecurityTest.aRandomPasswordGoesAheadOfGuessesThatLookJustLikeIt`. On real processes, under 20 guesses a second with the users' names and the client's address, 24 of 24 sign-ins passed after a rolling restart.
+With chosen passwords none of 12 did.
+
+**Cost.** Random passwords have 40 characters instead of 32. A thief of the users file needs 2^128 fast hashes for one, instead of as many slow ones. Those that 0.2.0 made have no hint until they are changed.
+
+## Still open, for chosen passwords
+
+Suppose that a right password were answered within a time T among N guesses that differ in nothing else. Then a guesser could send N guesses, wait for T, and strike out all that were not welcomed.
+So any cure lets passwords be tried as fast as they can be sent, which is what the slow hash is there to prevent. Fair turns only make the wait N fifths of a second: 80 minutes at the limit of connections, where clients wait for seconds.
+`aChosenPasswordGoesAheadOfGuessesThatLookJustLikeIt` and `aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses` are expected to fail.
+
+| What else could tell them apart | Verdict |
 |---|---|
-| A few bits of a fast hash in the users file | Lets the thief of that file skip the slow hash for nearly every guess |
-| The same, only for the random passwords that `user` draws | Safe, but it needs a new format of the file, and helps no password that exists or is chosen |
 | Addresses that have signed in before | Must outlive a restart, and doesn't help against the same address |
 | That a client sends the same pair again | So can a guesser |
 | A puzzle, or a token from an earlier sign-in | Redis clients can't answer with either |

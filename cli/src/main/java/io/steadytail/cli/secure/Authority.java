@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.UUID;
 import javax.net.ssl.SNIHostName;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -65,7 +66,7 @@ public final class Authority {
                 + " has ca.key but not ca.pem. Copy that back, or use an empty folder for a new authority");
       }
       KeyPair keys = newKeys();
-      var name = new X500Name("CN=Steadytail authority " + SecretFiles.newPassword());
+      var name = new X500Name("CN=Steadytail authority " + UUID.randomUUID());
       var draft =
           draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))

@@ -4,6 +4,7 @@ import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.linux.FolderLock;
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.server.security.RandomPasswords;
 import io.steadytail.server.security.SecretFiles;
 import io.steadytail.server.security.Users;
 import java.io.IOException;
@@ -87,7 +88,7 @@ public final class UserCommand implements Subcommand {
               + " has two passwords already. Once no client uses the older, run this with --retire-old");
     }
     boolean draws = given == null || (match == Users.Match.CURRENT && !keeps);
-    String password = given == null || draws ? SecretFiles.newPassword() : given;
+    String password = given == null || draws ? RandomPasswords.draw() : given;
     users.put(name, rights, password);
     if (draws) {
       SecretFiles.update(passwordFile, password + "\n");
@@ -124,7 +125,7 @@ public final class UserCommand implements Subcommand {
       throws IOException {
     Users users = Files.exists(file) ? Users.read(file) : new Users();
     boolean chosen = Files.exists(passwordFile);
-    String password = chosen ? SecretFiles.readPassword(passwordFile) : SecretFiles.newPassword();
+    String password = chosen ? SecretFiles.readPassword(passwordFile) : RandomPasswords.draw();
     users.put(name, rights, password);
     if (!chosen) {
       SecretFiles.update(passwordFile, password + "\n");

@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * Decides whose password is hashed next, and whose is turned away, so that those who guess delay
  * only one another. Not thread-safe.
  *
- * <p>Names that no user has come last, and before them visitors who have hung up. The others go
- * first the fewer attempts their address has made, then the fewer it has made for their user, and
- * then the fewer all addresses have made for that user. Attempts count if they wait, or have proved
- * wrong since the queue was last empty.
+ * <p>Passwords that {@link PasswordHash#hintsAt seem right} come first. Names that no user has come
+ * last, and before them visitors who have hung up. The others go first the fewer attempts their
+ * address has made, then the fewer it has made for their user, and then the fewer all addresses
+ * have made for that user. Attempts count if they wait, or have proved wrong since the queue was
+ * last empty.
  */
 final class HashQueue<T> {
   static final int MAX_WAITING = 256;
@@ -60,9 +61,11 @@ final class HashQueue<T> {
   private static final class Place<T> {
     final T attempt;
     final Source source;
+    final boolean seemsRight;
     Visitor visitor;
 
-    Place(T attempt, Source source, Visitor visitor) {
+    Place(T attempt, Source source, Visitor visitor, boolean seemsRight) {
+      this.seemsRight = seemsRight;
       this.attempt = attempt;
       this.source = source;
       this.visitor = visitor;
@@ -71,9 +74,16 @@ final class HashQueue<T> {
 
   /** Whether a visitor has hung up may change at any time, so it is read once for each choice. */
   private record Rank(
-      int index, boolean isNobody, boolean hasHungUp, int ofAddress, int ofSource, int ofUser) {
+      int index,
+      boolean mayBeAGuess,
+      boolean isNobody,
+      boolean hasHungUp,
+      int ofAddress,
+      int ofSource,
+      int ofUser) {
     static final Comparator<Rank> BEST_FIRST =
-        comparing(Rank::isNobody)
+        comparing(Rank::mayBeAGuess)
+            .thenComparing(Rank::isNobody)
             .thenComparing(Rank::hasHungUp)
             .thenComparingInt(Rank::ofAddress)
             .thenComparingInt(Rank::ofSource)
@@ -85,8 +95,8 @@ final class HashQueue<T> {
   private Tally wrong = new Tally();
 
   /** Returns the attempt that has to give way, which may be this one, or null if all fit. */
-  @Nullable T add(T attempt, Source source, Visitor visitor) {
-    places.add(new Place<>(attempt, source, visitor));
+  @Nullable T add(T attempt, Source source, Visitor visitor, boolean seemsRight) {
+    places.add(new Place<>(attempt, source, visitor, seemsRight));
     return places.size() > MAX_WAITING ? removeFirstBy(Rank.BEST_FIRST.reversed()) : null;
   }
 
@@ -121,6 +131,7 @@ final class HashQueue<T> {
       ranks.add(
           new Rank(
               ranks.size(),
+              !place.seemsRight,
               place.source.user() == null,
               place.visitor.hasHungUp().getAsBoolean(),
               wrong.ofAddress(place.source) + waiting.ofAddress(place.source),

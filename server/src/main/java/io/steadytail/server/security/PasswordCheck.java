@@ -45,7 +45,7 @@ final class PasswordCheck implements Authenticator {
 
   private final @Nullable Rights anonymous;
   private final Executor hasher;
-  private final byte[] pepper = SecretFiles.newPassword().getBytes(UTF_8);
+  private final byte[] pepper = RandomPasswords.draw().getBytes(UTF_8);
   private final HashQueue<Attempt> queue = new HashQueue<>();
   private boolean hashing;
   private long warnedNanos = System.nanoTime() - WARNING_NANOS;
@@ -160,7 +160,10 @@ final class PasswordCheck implements Authenticator {
       attempts.pollFirstEntry();
     }
     unchecked.put(attempt, credentials);
-    Attempt loser = queue.add(attempt, attempt.source(), visitor);
+    boolean seemsRight =
+        users.passwordsOf(credentials.user()).stream()
+            .anyMatch(hash -> hash.hintsAt(credentials.password()));
+    Attempt loser = queue.add(attempt, attempt.source(), visitor, seemsRight);
     if (loser != null) {
       turnAway(loser);
     }

@@ -3,18 +3,29 @@ package io.steadytail.server.security;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Base64;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
-/** A salted, slow hash of a password, written as {@code pbkdf2-sha256:ROUNDS:SALT:HASH}. */
+/**
+ * A salted, slow hash of a password, written as {@code pbkdf2-sha256:ROUNDS:SALT:HASH}.
+ *
+ * <p>The salt of a {@link RandomPasswords random password} ends in a hint, which picks it out of
+ * any number of guesses at once. A chosen password must have none: a guesser could then try
+ * millions a second.
+ */
 record PasswordHash(int rounds, byte[] salt, byte[] hash) {
   private static final String SCHEME = "pbkdf2-sha256";
   private static final int ROUNDS = 600_000;
+  private static final int HINT_AT = 16 - RandomPasswords.DIGEST_BYTES;
 
   static PasswordHash of(String password) {
     byte[] salt = new byte[16];
     new SecureRandom().nextBytes(salt);
+    if (RandomPasswords.wasDrawn(password)) {
+      System.arraycopy(hint(salt, password), 0, salt, HINT_AT, RandomPasswords.DIGEST_BYTES);
+    }
     return new PasswordHash(ROUNDS, salt, derive(password, salt, ROUNDS));
   }
 
@@ -37,10 +48,20 @@ record PasswordHash(int rounds, byte[] salt, byte[] hash) {
     return MessageDigest.isEqual(derive(password, salt, rounds), hash);
   }
 
+  /** Quick, and no proof either way. */
+  boolean hintsAt(String password) {
+    return MessageDigest.isEqual(
+        hint(salt, password), Arrays.copyOfRange(salt, HINT_AT, salt.length));
+  }
+
   String encoded() {
     var base64 = Base64.getEncoder();
     return String.join(
         ":", SCHEME, "" + rounds, base64.encodeToString(salt), base64.encodeToString(hash));
+  }
+
+  private static byte[] hint(byte[] salt, String password) {
+    return RandomPasswords.digest(Arrays.copyOf(salt, HINT_AT), password);
   }
 
   private static byte[] derive(String password, byte[] salt, int rounds) {

@@ -170,27 +170,47 @@ class SecurityTest {
     "fd00::%x,  default,   false"
   })
   void aRightPasswordGoesAheadOfAFloodOfGuesses(String address, String name, boolean hangsUp) {
-    expectWelcomeAmidGuesses(address, name, hangsUp);
+    expectWelcomeAmidGuesses(MATCHER, address, name, hangsUp);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1", "fd00::%x"})
+  void aRandomPasswordGoesAheadOfGuessesThatLookJustLikeIt(String address) {
+    var drawn = new Credentials("matcher", RandomPasswords.draw());
+    expectWelcomeAmidGuesses(drawn, address, "matcher", false);
   }
 
   @Test
-  void aRightPasswordGoesAheadOfGuessesThatLookJustLikeIt() throws Exception {
-    KnownBug.expectFailure(
-        "the right password's verdict",
-        () -> expectWelcomeAmidGuesses("127.0.0.1", "matcher", false));
+  void onlyARandomPasswordsHashHasAHintAndAHintAdmitsNobody() {
+    String drawn = RandomPasswords.draw();
+    PasswordHash hash = PasswordHash.parse(PasswordHash.of(drawn).encoded());
+    assertThat(hash.hintsAt(drawn)).isTrue();
+    assertThat(hash.hintsAt(RandomPasswords.draw())).isFalse();
+    assertThat(new PasswordHash(1, hash.salt(), hash.hash()).matches(drawn)).isFalse();
+
+    String sha1OfAWord = "5baa61e4c9b93f3f0682250b6cf8331b7ee68fd8";
+    assertThat(PasswordHash.of(sha1OfAWord).hintsAt(sha1OfAWord)).isFalse();
   }
 
   @Test
-  void aRightPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses() throws Exception {
+  void aChosenPasswordGoesAheadOfGuessesThatLookJustLikeIt() throws Exception {
     KnownBug.expectFailure(
         "the right password's verdict",
-        () -> expectWelcomeAmidGuesses("fd00::%x", "matcher", false));
+        () -> expectWelcomeAmidGuesses(MATCHER, "127.0.0.1", "matcher", false));
   }
 
-  private static void expectWelcomeAmidGuesses(String address, String name, boolean hangsUp) {
+  @Test
+  void aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses() throws Exception {
+    KnownBug.expectFailure(
+        "the right password's verdict",
+        () -> expectWelcomeAmidGuesses(MATCHER, "fd00::%x", "matcher", false));
+  }
+
+  private static void expectWelcomeAmidGuesses(
+      Credentials right, String address, String name, boolean hangsUp) {
     var hashes = new ArrayDeque<Runnable>();
     var check =
-        new PasswordCheck(Users.only("matcher", List.of(MATCHER.password())), null, hashes::add);
+        new PasswordCheck(Users.only("matcher", List.of(right.password())), null, hashes::add);
     IntConsumer guess =
         i -> {
           var guesser = new Visitor(InetAddress.ofLiteral(address.formatted(i)), () -> hangsUp);
@@ -198,7 +218,7 @@ class SecurityTest {
         };
 
     IntStream.range(0, 300).forEach(guess);
-    var welcome = check.authenticate(MATCHER, HERE);
+    var welcome = check.authenticate(right, HERE);
     IntStream.range(300, 600).forEach(guess);
     hashes.remove().run();
 
