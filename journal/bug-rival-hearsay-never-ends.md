@@ -1,12 +1,15 @@
-# After all of a partition's disks and the map are lost, its holders can wait for each other for ever (open)
+# After all of a partition's disks and the map were lost, its holders waited for each other for ever
 
 **Found by** seed 9303943 of the simulator with `--membership`, which wipes more disks than the promises allow.
 
-**How it shows.** The partition serves nothing, and `status` says that its members wait for a newcomer that is running. No answer is wrong.
+**How it showed.** The partition served nothing, and `status` said that its members waited for a newcomer that was running. No answer was wrong.
 
-**Cause,** from the seed's last messages. Every holder has only hearsay for its placement, from maps that forked. The members and the newcomer each have epoch 3 with another leaver.
-So they refuse each other's answers (R11), and the members can't fence without the newcomer. Why neither side gives way to the present map has not been traced.
+**Cause.** Every holder had only hearsay for its placement, from maps that forked. The members and the newcomer each had epoch 3 with another leaver, so they refused each other's answers (R11).
+The real map had the same members at epoch 1. Holders follow only higher epochs, and the map rises above a fork only when a holder disputes it, which took a ratified tenure.
+That could not come either: the members found one after `accept-loss` only once every holder answers.
 
-**Fix.** None has been tried.
+**Fix.** Hearsay is enough to dispute a placement that has the holder's own members. The settlement changes no member, and any higher epoch of the same members is safe to follow.
 
-**Test.** `SeedsTest.holdersWithRivalHearsayComeToAgree`, expected to fail. It replays that seed, so a change of the draws can hide the bug without curing it.
+**Test.** `holdersWithRivalHearsayOfTheMapsMembersComeToAgree`, which scripts the state and replaces the test that replayed the seed. The break is in `sim/teeth/map.txt`.
+
+**Cost.** None known. Such a dispute aborts a move that the map has under way, as any other does.

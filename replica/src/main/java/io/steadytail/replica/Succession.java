@@ -131,17 +131,18 @@ record Succession(
 
   /**
    * Whether the map is wrong, and not this node behind. Of any two members of a later tenure, one
-   * would have said so.
+   * would have said so. Hearsay is enough if the members are the map's own: holders follow only
+   * higher epochs, so nothing else would bring those whom forks misled to one placement.
    */
   boolean mayDispute() {
     long heard =
         mapped.members().stream()
             .filter(node -> node == self || answers.containsKey(node) || isRemoved.test(node))
             .count();
-    return own.isRatified()
-        && !own.pledged()
+    return !own.pledged()
         && pledges() == 0
-        && (own.hasMembersOf(mapped) || (placement().members().contains(self) && heard >= 2));
+        && (own.hasMembersOf(mapped)
+            || (own.isRatified() && placement().members().contains(self) && heard >= 2));
   }
 
   private Placement placement() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.sim.cluster.Coverage;
 import io.steadytail.sim.run.SeedRun;
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,13 +62,6 @@ class SeedsTest {
   @Test
   void conditionalWritesKeepEveryPromiseWhileMembersChange() {
     assertThat(reachedBy(150, true, true)).contains("map: moves finished", "replica: rounds");
-  }
-
-  @Test
-  void holdersWithRivalHearsayComeToAgree() throws Exception {
-    SeedRun run = SeedRun.of(9_303_943, true, false, false);
-
-    KnownBug.expectFailure("WAITING_FOR_PEERS", () -> assertThat(run.failure()).isNull());
   }
 
   @Test

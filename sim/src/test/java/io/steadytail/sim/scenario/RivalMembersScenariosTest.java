@@ -79,6 +79,22 @@ class RivalMembersScenariosTest extends Scene {
   }
 
   @Scenario
+  void holdersWithRivalHearsayOfTheMapsMembersComeToAgree() {
+    wipeData(a, b, c);
+    Gate apart = stop(PeerMessage.class).across(x);
+    show(placement().copying(c.id(), x.id()).swapped(), a, b, c);
+    show(placement().copying(b.id(), x.id()).swapped(), x);
+    show(placement(), a, b, c, x);
+    apart.lift();
+    noLeader.lift();
+
+    acceptLoss(a, b, c);
+
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, put(KEY));
+  }
+
+  @Scenario
   void twoSetsWhoseMapsLackEachOtherSettleOnOneWhenTheyMeet() {
     wipeData(a, b, c);
     Gate apart = stop(PeerMessage.class).across(x, y, z);
