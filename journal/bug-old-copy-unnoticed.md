@@ -34,7 +34,7 @@ file made anew. One such node catches up by itself. Beside another lost disk it 
 
 Each has a test that is expected to fail.
 
-**Snapshots of a volume** keep times of creation. So does a restore into the existing folder of a backup [taken since the node last started](bug-rsync-restore-unnoticed.md), and some file systems have no such time. For these the arguments hold:
+**Snapshots of a volume** keep times of creation. So does a restore into the existing files of a backup [taken since the node last started](bug-rsync-restore-unnoticed.md), and some file systems have no such time. For these the arguments hold:
 `aSnapshotOfAVolumeBesideAWipedDisk` and `oldMembersIfNoMapShowsTheHandoverAndTheRollbackWasBySnapshot`.
 
 **`node remove` and `accept-loss` on one side of a split**, while the other serves, make two clusters (`aSideOfASplitThatRemovesTheOtherAndAcceptsTheLoss`). To that side, a split looks just like nodes that have burnt.

@@ -12,10 +12,20 @@
 
 **Cost.** Two syncs for each shard after a start.
 
+## Backups that leave `origin` as it is
+
+Two kinds still passed: one taken since the node last started, which has the same `origin`, and one taken under 0.2.0, which has none.
+
+**Fix.** A restore creates files now, and gives them their old times of change. A file that a node makes is never changed before it is created. So a folder is a copy if one of the store's files was created
+after the last change of any, and after `origin` (`RestoredFiles`). A folder that was moved, and has been used since, passes. The node empties `origin` before it opens the store, whose first write hides the sign.
+Without `origin`, this applies only to data formats from before 4, since otherwise an operator has deleted it to vouch for the copy.
+
+**Tests.** `RestoredFilesTest`. On real processes, both kinds beside a wiped disk now refuse all 200 reads, and the first heals by itself if the other disks are sound.
+
+**Cost.** Folders of 0.2.0 that are copied and then upgraded, with no run between, wait until the operator vouches for them, as `status` advises. So may a folder whose clock was set back just before its node stopped.
+
 ## Still open
 
-No cure was built for either.
-
-- A backup taken since the node last started has the same `origin`. Renewing it on a timer would only shorten that window, and tying it to the manifest needs both to change in one step.
-- A copy taken under 0.2.0 has no `origin`, just like the folder that is being upgraded. A file that was created after its last change would show a copy that kept its times,
-  but also a folder that was rightly moved. `aCopyOfAFolderFromAReleaseWithoutMarksIsOne` is expected to fail.
+- A backup from since the last start, if it is written wholly into the existing files, as by `rsync --inplace`, or if the files that changed come back with new times of change.
+  Only the time of last status change shows the first, and `chown -R` moves that too. `aBackupFromSinceTheLastStartThatIsWrittenIntoTheExistingFiles` is expected to fail.
+- A copy from 0.2.0 that did not keep its times of change. It looks like a folder whose node has just stopped.

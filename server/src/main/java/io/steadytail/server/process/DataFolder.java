@@ -82,6 +82,10 @@ final class DataFolder implements AutoCloseable {
       if (Origin.isCopy(shard)) {
         return Provenance.COPIED;
       }
+      if (RestoredFiles.areIn(shard)) {
+        keepVerdict(shard);
+        return Provenance.COPIED;
+      }
     }
     return shardFolders().stream().allMatch(shard -> Files.notExists(shard.resolve(Origin.FILE)))
         ? Provenance.VOUCHED_FOR
@@ -97,6 +101,15 @@ final class DataFolder implements AutoCloseable {
       for (int tries = 0; lock.isOpen() && !tryToMark(shard, tries == 0); tries++) {
         LockSupport.parkNanos(MARK_AGAIN_NANOS);
       }
+    }
+  }
+
+  /** The store's first write hides the signs, and a crash may follow before replicas have saved. */
+  private static void keepVerdict(Path shard) {
+    try {
+      Origin.markAsCopy(shard);
+    } catch (IOException cause) {
+      LOG.warn("Can't note that {} is a copy: {}", shard, cause.toString());
     }
   }
 

@@ -57,6 +57,12 @@ final class Origin {
     sync(folder);
   }
 
+  /** An empty file matches no time of creation, and takes no block of a full disk. It blocks. */
+  static void markAsCopy(Path folder) throws IOException {
+    sync(Files.write(folder.resolve(FILE), new byte[0]));
+    sync(folder);
+  }
+
   private static String creationOf(Path file) throws IOException {
     return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis() + "\n";
   }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,16 +73,6 @@ class OriginTest {
         .isNotEqualTo(Files.getLastModifiedTime(backup).to(TimeUnit.SECONDS));
     Files.write(origin, Files.readAllBytes(backup));
     assertThat(Origin.isCopy(folder)).isTrue();
-  }
-
-  @Test
-  void aCopyOfAFolderFromAReleaseWithoutMarksIsOne() throws Exception {
-    Path manifest = Files.writeString(dir.resolve("manifest"), "of 0.2.0");
-    Path copy = Files.createDirectory(dir.resolve("copy"));
-    Files.copy(manifest, copy.resolve("manifest"), COPY_ATTRIBUTES);
-    boolean noticed = Origin.isCopy(copy);
-
-    KnownBug.expectFailure("noticed", () -> assertThat(noticed).as("noticed").isTrue());
   }
 
   @Test
