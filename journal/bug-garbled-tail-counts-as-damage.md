@@ -1,38 +1,21 @@
-# A power cut that garbles the end of the log counts as damage (open)
+# A power cut that garbled the end of the log counted as damage
 
 **Found by** the simulator, which was then narrowed to avoid it.
 
-**How it shows.** A power cut garbles a whole block past the end of the log, or one sector of a write that is otherwise complete. Nothing acknowledged is hit, but the disk counts as damaged. On one node that costs a rebuild. On two of a partition's nodes at once, the partition waits for `accept-loss`. No answer is wrong, and no write is lost.
+**How it showed.** A power cut garbled a whole block past the end of the log, or one sector of a write that was otherwise complete. Nothing acknowledged was hit, but the disk counted as damaged. On two of a partition's nodes at once, the partition waited for `accept-loss`.
 
-**Cause.** An acknowledged last batch that rotted leaves the same bytes: see [torn-or-damaged.md](torn-or-damaged.md). So no change to recovery alone can be right.
+**Cause.** An acknowledged last batch that rotted left the same bytes: see [torn-or-damaged.md](torn-or-damaged.md). So no change to recovery alone could be right, as an independent tester (a model) agreed.
 
-**Cures that were weighed.** The last was built: see below.
+**Fix.** After a batch is synced, a commit mark in the segment's label block is written and synced, and only then is the batch acknowledged. What is bad before the mark is damage, and what is bad past it is not. The two are never in flight together, so a cut that garbles the mark leaves a clean end, which the older rule accepts. The mark also shows an acknowledged batch that the disk dropped, which used to pass for a torn one.
 
-| Cure | Why not |
+| Cheaper cure | Why not |
 |---|---|
 | Take it for a torn write, since catch-up covers one old disk | Two rotten tails would then lose an acknowledged write in silence |
-| A parity sector in each batch | It mends one sector, but not a garbled block, which is what a disk with 4 KiB sectors would leave |
-| A second sync, or a second block, for each commit | It works, but doubles the cost of every small commit, and changes the log's format |
+| The mark in the batch's own sync, or alongside the next batch | One cut can leave the mark new and the batch garbled, or garble both |
+| A parity block in each batch | It mends one block, but a cut can garble all that is in flight |
 
-**What was done.** The simulator has these faults again, after any write and without mending. `FileFaults` deals them to one node at a time, which must need no operator. `BeyondTheModel` deals them to all nodes at once, which must refuse rather than guess. The narrow fault stays too, and must cost nothing.
+**Tests.** `GarbledTailTest`, and `FormatTest` for older folders, which have no mark. `RandomFaultsTest` and the simulator garble unsynced sectors and up to a block after any write, without mending, on every node at once. That must cost nothing. The `tails` fault garbles a whole block on real processes.
 
-**Tests.** `GarbledTailTest`, expected to fail.
+**Cost.** Each commit takes a second 4 KiB write and a second sync, one after the other. So the disk's part of a write's latency doubles, and so do the log's operations while the disk keeps up. It takes no space. The mark is part of format 4.
 
-## The argument, checked
-
-An independent tester (a model) agreed that recovery alone can't cure it.
-
-## A commit mark, built and not kept
-
-After each batch was synced, the segment's stamp and the batch's end were written behind the label and synced, and only then was the batch acknowledged. Recovery called anything bad before the mark damage, and anything past it torn. With a garbled mark, or an older format, it used the present rule.
-
-It cured the bug. `GarbledTailTest` passed, a rotten last batch still counted as damage, and the simulator's seeds passed with unsynced sectors and a further block garbled on every node at once, unmended.
-
-But it doubles a commit's time, and so halves how slow a disk may be. Two fault scenarios then failed under all five of their seeds:
-
-| Scenario | Delay of each disk operation | Result |
-|---|---|---|
-| `aLoneRequestHasOneProposerHoweverSlowTheSyncs` | 40 ms | A lone conditional write ended `UNCERTAIN` |
-| `aRebuiltCopyIsCalledWholeOnlyOnceAPowerCutWouldLeaveItSo` | 20 to 30 ms, on one node | A wiped node still waited for that one after two minutes |
-
-Neither was traced further, and the cost on real disks was not measured. Writing the mark alongside the next batch would not be a cure, since one cut could garble both. What is left to try is to mend those two, or to write "unknown" into the mark while commits are slow, which keeps the bug on slow disks only.
+**What is left.** A garbled mark and a garbled end together are two faults, and count as damage. So does a garbled end that 0.2.0 left.

@@ -22,7 +22,7 @@ A wrong checksum used to be damage wherever it was. One garbled sector in the fr
 
 An acknowledged batch has written every one of its sectors, and has at least two (eight on a real disk). So a sound sector with an old stamp inside the would-be batch proves that it was never acknowledged, whatever happened to its neighbours. In the middle of the log the batch numbers prove the same. One case needs care: a bad start of a later segment may have been the *replacement* of a batch whose sync failed, and then the numbers run on although changes are lost.
 
-What stays damage is a last batch whose other sectors are all there, or a whole garbled block. An acknowledged batch that rotted looks exactly the same. Telling them apart takes a second sync before each acknowledgement, or two blocks for each commit. Either doubles the cost of a small commit, to spare an operator only when two nodes are hit at once.
+That left a last batch whose other sectors are all there, and a whole garbled block. An acknowledged batch that rotted looks exactly the same. [A commit mark](bug-garbled-tail-counts-as-damage.md) now tells them apart, and the rule above serves where there is none.
 
 ## What recovery does with damage
 
@@ -49,7 +49,7 @@ The same audit found five more places that destroyed on an assumption:
 
 ## The one rewrite
 
-A synced block is never rewritten, with one exception. After a failed sync and a restart, the page cache may return a batch that the disk never got, and a new sync succeeds without writing it. So recovery writes the last batch again with the same bytes, which no tear can harm.
+A synced block of batches is never rewritten, with one exception. After a failed sync and a restart, the page cache may return a batch that the disk never got, and a new sync succeeds without writing it. So recovery writes the last batch again with the same bytes, which no tear can harm.
 
 ## Do the tests notice?
 

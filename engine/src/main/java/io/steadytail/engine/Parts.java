@@ -66,7 +66,7 @@ final class Parts {
     memtable = new Memtable(index, catalog);
     space = new Space(device, settings, index.tally, memtable::stateBytes);
     supply = new SegmentSupply(device, catalog, segments, space);
-    log = new LogWriter(device, settings, supply, space, memtable::prefetch, onDurable);
+    log = new LogWriter(device, settings, catalog, supply, space, memtable::prefetch, onDurable);
     ahead = new WriteAhead(device, settings, segments, supply, space, log);
     reads = new ValueReads(device, segments, index, settings.sliceBytes(), onDamage);
     readAhead = new ReadAhead(device, segments, index, reads, settings.sliceBytes());

@@ -120,7 +120,8 @@ final class Recovery {
     unclaimed.values().forEach(found -> device.close(found.file));
     catalog.runs.forEach(run -> unclaimed.remove(run.name()));
     var loader = new RunLoader(device, parts.memtable, catalog.runs);
-    loader.run(() -> replayLog(loader.damagedFile()), failed);
+    int format = manifest == null ? Label.FORMAT : manifest.label().format();
+    loader.run(() -> replayLog(format, loader.damagedFile()), failed);
   }
 
   private void countLabel(Found found) {
@@ -152,15 +153,16 @@ final class Recovery {
     parts.segments.add(segment);
   }
 
-  private void replayLog(@Nullable String damagedRun) {
+  private void replayLog(int format, @Nullable String damagedRun) {
     noteDamage(damagedRun);
     parts.memtable.advanceTo(catalog.checkpoint.sequence());
     parts.runs.loaded();
-    var replay = new LogReplay(device, parts.segments, catalog.checkpoint, this::applyFromLog);
+    var replay =
+        new LogReplay(device, parts.segments, catalog.checkpoint, format, this::applyFromLog);
     replay.run(
         () -> {
           noteDamage(replay.damagedFile());
-          parts.log.resume(catalog, replay.nextBatch());
+          parts.log.resume(replay.nextBatch());
           parts.runs.replayed(replay.replayedBytes());
           parts.space.measure(this::recordOpening);
         });

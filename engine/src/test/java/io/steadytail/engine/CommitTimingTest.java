@@ -13,6 +13,9 @@ class CommitTimingTest {
   private static final long MILLI = 1_000_000;
   private static final long DISK_NANOS = 100_000;
 
+  /** A write and a sync for the batch, and again for its mark. */
+  private static final long COMMIT_NANOS = 4 * DISK_NANOS;
+
   private final StoreRig rig = new StoreRig(7);
 
   @BeforeEach
@@ -27,7 +30,7 @@ class CommitTimingTest {
     stream(1000);
     rig.world.runFor(Duration.ofMillis(10));
 
-    assertThat(nanosToCommit(() -> {})).isLessThan(3 * DISK_NANOS);
+    assertThat(nanosToCommit(() -> {})).isLessThan(COMMIT_NANOS + DISK_NANOS);
   }
 
   @Test
@@ -66,8 +69,8 @@ class CommitTimingTest {
     stream(1000);
     rig.sync();
 
-    assertThat(nanosToCommit(rig.store::hurry)).isLessThan(3 * DISK_NANOS);
-    assertThat(nanosToCommit(() -> {})).as("the next").isGreaterThan(3 * DISK_NANOS);
+    assertThat(nanosToCommit(rig.store::hurry)).isLessThan(COMMIT_NANOS + DISK_NANOS);
+    assertThat(nanosToCommit(() -> {})).as("the next").isGreaterThan(COMMIT_NANOS + DISK_NANOS);
   }
 
   @Test

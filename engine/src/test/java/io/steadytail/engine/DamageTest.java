@@ -131,7 +131,7 @@ class DamageTest {
       rig.put(0, "key" + i, value(i, 100 * i));
       rig.sync();
       rig.kill();
-      rig.disk.garbleAfterLogs();
+      rig.disk.garbleAfterLogs(1);
 
       assertThat(rig.open().store.integrity().hasLostKeys()).isFalse();
       assertThat(rig.store.size(0).values()).isEqualTo(i + 1);

@@ -3,6 +3,7 @@ package io.steadytail.engine;
 import static io.steadytail.engine.StoreRig.bytes;
 import static io.steadytail.engine.StoreRig.text;
 import static io.steadytail.engine.StoreRig.value;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +83,22 @@ class FormatTest {
     assertThat(KeyOrder.hash(bytes("rider:1")))
         .as("moves name keys by hash")
         .isEqualTo(8373650942914476953L);
+  }
+
+  /** Older formats wrote no commit mark, whose absence must not say that nothing was committed. */
+  @Test
+  void damageToTheLastWriteOfAnOlderFolderIsNoticed() throws IOException {
+    Map<String, byte[]> files = read(3);
+    files.forEach(
+        (name, file) -> {
+          int at = new String(file, ISO_8859_1).indexOf("state");
+          if (name.startsWith("log-") && at >= 0) {
+            file[at] ^= 1;
+          }
+        });
+    rig.disk.rollBack(new SimDisk.Snapshot(files));
+
+    assertThat(rig.open().store.integrity().hasLostKeys()).isTrue();
   }
 
   @Test

@@ -4,17 +4,15 @@ import static io.steadytail.engine.StoreRig.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.testkit.SimDisk;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * A power cut that garbles only what was never acknowledged should cost nothing. But an
- * acknowledged write that rotted would leave the same bytes, so the disk counts as damaged.
- */
+/** A power cut that garbles only what was never acknowledged costs nothing. Damage still shows. */
 class GarbledTailTest {
-  private static final String DAMAGED = "counts as damaged";
-
   private final StoreRig rig = new StoreRig(1).open();
 
   @BeforeEach
@@ -24,16 +22,16 @@ class GarbledTailTest {
   }
 
   @Test
-  void aGarbledBlockPastTheEndOfTheLog() throws Exception {
+  void aGarbledBlockPastTheEndOfTheLog() {
     rig.kill();
-    rig.disk.garbleWhereLogsWereWritten(8);
+    rig.disk.garbleAfterLogs(8);
 
-    expectOnlyAFalseAlarm();
+    expectNoLoss();
   }
 
   /** A write that is torn just where an earlier power cut garbled the file leaves the same. */
   @Test
-  void aGarbledSectorInAWriteThatWasCompleteButNotAcknowledged() throws Exception {
+  void aGarbledSectorInAWriteThatWasCompleteButNotAcknowledged() {
     rig.put(0, "in flight", StoreRig.value(1, 700));
     rig.await(
         () ->
@@ -43,12 +41,66 @@ class GarbledTailTest {
     rig.kill();
     rig.disk.garbleEndsOfLogs();
 
-    expectOnlyAFalseAlarm();
+    expectNoLoss();
   }
 
-  private void expectOnlyAFalseAlarm() throws Exception {
+  @Test
+  void aPowerCutAtAnyMomentOfACommit() {
+    for (int micros = 0; micros < 2000; micros += 10) {
+      String key = "key" + micros;
+      rig.rest(1);
+      rig.put(0, key, StoreRig.value(micros, 700));
+      rig.world.runFor(Duration.ofNanos(1000L * micros));
+      boolean acknowledged = rig.store.get(0, bytes(key)) != null;
+      rig.kill();
+      rig.disk.powerLoss();
+      rig.disk.garbleWhereLogsWereWritten(8);
+
+      expectNoLoss();
+      assertThat(!acknowledged || rig.read(0, key) != null).as(key).isTrue();
+    }
+  }
+
+  @Test
+  void anAcknowledgedWriteThatIsGarbledIsDamageWithOrWithoutItsMark() {
+    rig.put(0, "to its last sector", StoreRig.value(1, 700));
+    rig.sync();
+    rig.kill();
+    rig.disk.garbleEndsOfLogs();
+    SimDisk.Snapshot garbled = rig.disk.snapshot();
+    assertThat(rig.open().store.integrity().hasLostKeys()).isTrue();
+
+    rig.kill();
+    rig.disk.rollBack(garbled);
+    logs().forEach(log -> rig.disk.flipBit(log, 0));
+    assertThat(rig.open().store.integrity().hasLostKeys()).isTrue();
+  }
+
+  /** As after a disk has lied about a sync. */
+  @Test
+  void anAcknowledgedWriteThatIsMissingIsDamage() {
+    rig.rest(1);
+    Map<String, byte[]> before = rig.disk.snapshot().files();
+    rig.put(0, "lost", bytes("v"));
+    rig.sync();
+    rig.kill();
+    Map<String, byte[]> after = rig.disk.snapshot().files();
+    for (String log : logs().filter(before::containsKey).toList()) {
+      System.arraycopy(after.get(log), 0, before.get(log), 0, 512);
+      after.put(log, before.get(log));
+    }
+    rig.disk.rollBack(new SimDisk.Snapshot(after));
+
+    assertThat(rig.open().store.integrity().hasLostKeys()).isTrue();
+  }
+
+  private Stream<String> logs() {
+    return rig.disk.fileNames().stream()
+        .filter(name -> name.startsWith("log-") && rig.disk.size(name) > 0);
+  }
+
+  private void expectNoLoss() {
     assertThat(rig.open().read(0, "acknowledged")).isEqualTo(bytes("v"));
-    KnownBug.expectFailure(
-        DAMAGED, () -> assertThat(rig.store.integrity().hasLostKeys()).as(DAMAGED).isFalse());
+    assertThat(rig.store.integrity().hasLostKeys()).as("counts as damaged").isFalse();
   }
 }

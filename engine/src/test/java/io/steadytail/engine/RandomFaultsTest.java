@@ -127,9 +127,12 @@ class RandomFaultsTest {
       work.rig.kill();
       if (work.random.nextBoolean()) {
         work.rig.disk.powerLoss();
+        if (work.random.nextBoolean()) {
+          work.rig.disk.garbleWhereLogsWereWritten(work.random.nextInt(9));
+        }
       }
       if (work.random.nextInt(4) == 0) {
-        work.rig.disk.garbleAfterLogs();
+        work.rig.disk.garbleAfterLogs(1 + work.random.nextInt(8));
       }
       work.rig.beginOpening();
       work.rig.world.runFor(Duration.ofNanos(work.random.nextInt(15_000_000)));

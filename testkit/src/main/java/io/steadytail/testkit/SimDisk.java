@@ -103,25 +103,22 @@ public final class SimDisk {
     };
   }
 
-  /**
-   * Garbles the sector after the last write to each log file, as a power cut can. No data is hit.
-   */
-  public void garbleAfterLogs() {
-    logs().forEach(file -> file.garbleOnce(file.lastWriteEnd, random));
+  /** Garbles so many sectors after the last write to each log file. No data is hit. */
+  public void garbleAfterLogs(int sectors) {
+    logs().forEach(file -> file.garble(file.lastWriteEnd, sectors, random));
   }
 
   /**
-   * Garbles, for good, some sectors where each log file was last written to, whatever that write
-   * was. No acknowledged data is hit, but the store may be unable to tell.
+   * Call it right after a power cut. It also garbles some of what each log file had not synced. No
+   * acknowledged data is hit.
    */
-  public String garbleWhereLogsWereWritten(int sectors) {
-    logs().forEach(file -> file.garble(file.anyWriteEnd, sectors, random));
-    return "garbled " + sectors + " sectors after any write to the log files";
+  public void garbleWhereLogsWereWritten(int sectorsAfter) {
+    logs().forEach(file -> file.garbleUnsynced(sectorsAfter, random));
   }
 
   /** Garbles the last sector written to each log file, which may have been acknowledged. */
   public String garbleEndsOfLogs() {
-    logs().forEach(file -> file.garbleOnce(file.lastWriteEnd - SimFile.SECTOR_BYTES, random));
+    logs().forEach(file -> file.garble(file.lastWriteEnd - SimFile.SECTOR_BYTES, 1, random));
     return "garbled the ends of the log files";
   }
 

@@ -15,17 +15,12 @@ final class SimFile {
   private byte[] stored = new byte[0];
   private int seenBytes;
   private int storedBytes;
+  private BitSet lostInPowerCut = new BitSet();
   private boolean garbled;
-  private int garbledAt = -1;
-  private byte[] beforeGarbling = new byte[0];
+  private boolean labelGarbled;
 
-  /**
-   * Where the last write ended, or -1 unless it was whole, asked for a sync and changed something.
-   */
+  /** Where the last write past the label ended or was cut off, or -1 if there was none. */
   int lastWriteEnd = -1;
-
-  /** Where the last write ended or was cut off, or -1 if there was none. */
-  int anyWriteEnd = -1;
 
   int size() {
     return seenBytes;
@@ -58,11 +53,9 @@ final class SimFile {
       seen = Arrays.copyOf(seen, Math.max(end, seen.length * 3 / 2));
       stored = Arrays.copyOf(stored, seen.length);
     }
-    boolean same = from.mismatch(MemorySegment.ofArray(seen).asSlice(offset, from.byteSize())) < 0;
     MemorySegment.copy(from, 0, MemorySegment.ofArray(seen), offset, from.byteSize());
     seenBytes = Math.max(seenBytes, end);
-    anyWriteEnd = end;
-    lastWriteEnd = same ? -1 : end;
+    lastWriteEnd = offset == 0 ? lastWriteEnd : end;
     dirty.set((int) (offset / SECTOR_BYTES), Math.ceilDiv(end, SECTOR_BYTES));
   }
 
@@ -84,6 +77,7 @@ final class SimFile {
   }
 
   void losePower(RandomGenerator random) {
+    lostInPowerCut = unsynced();
     store(unsynced(), random.nextInt(5) / 4.0, random);
     if (seenBytes > storedBytes && random.nextBoolean()) {
       storedBytes = seenBytes; // The new length got there without the data.
@@ -97,35 +91,30 @@ final class SimFile {
     stored[(int) (bit / 8)] ^= (byte) (1 << (bit % 8));
   }
 
-  /** Once in a file's life, so that the sectors around it are sound. */
-  void garbleOnce(int offset, RandomGenerator random) {
-    if (!garbled && offset >= 0 && offset + SECTOR_BYTES <= seenBytes) {
-      garbled = true;
-      garbledAt = offset;
-      beforeGarbling = Arrays.copyOfRange(stored, offset, offset + SECTOR_BYTES);
-      garble(offset, 1, random);
+  /**
+   * Garbles some of what the last power cut found unsynced, and so many sectors after the last
+   * write. A label that is hit is the file's only harm, as if it were the only write in flight.
+   */
+  void garbleUnsynced(int sectorsAfter, RandomGenerator random) {
+    if (lostInPowerCut.get(0) && !garbled) {
+      garble(0, 1, random);
+      labelGarbled = true;
     }
+    lostInPowerCut.stream()
+        .filter(sector -> sector > 0 && random.nextBoolean())
+        .forEach(sector -> garble(sector * SECTOR_BYTES, 1, random));
+    lostInPowerCut.clear();
+    garble(lastWriteEnd, sectorsAfter, random);
   }
 
   /** As far as the file reaches. No later write mends it, unless it gets there. */
   void garble(int offset, int sectors, RandomGenerator random) {
-    if (offset >= 0 && offset < seenBytes) {
+    if (offset >= 0 && offset < seenBytes && !labelGarbled) {
+      garbled = true;
       byte[] noise = new byte[Math.min(sectors * SECTOR_BYTES, seenBytes - offset)];
       random.nextBytes(noise);
       System.arraycopy(noise, 0, seen, offset, noise.length);
       System.arraycopy(noise, 0, stored, offset, noise.length);
-    }
-  }
-
-  /**
-   * Undoes the garbling of a sector that a write is about to cover. If that write were torn just
-   * there, it would look like a whole one that was damaged, and garbling free space would hit data.
-   */
-  void beginWrite(long offset, long bytes) {
-    if (garbledAt >= offset && garbledAt < offset + bytes) {
-      System.arraycopy(beforeGarbling, 0, seen, garbledAt, SECTOR_BYTES);
-      System.arraycopy(beforeGarbling, 0, stored, garbledAt, SECTOR_BYTES);
-      garbledAt = -1;
     }
   }
 

@@ -33,7 +33,6 @@ final class SimMount implements Disk {
       long begun = disk.random.nextLong(sectors + 1) * SimFile.SECTOR_BYTES;
       if (begun > 0 && write.fits()) {
         write.file.write(write.offset, write.from.asSlice(0, begun));
-        write.file.lastWriteEnd = -1;
       }
     }
     writesInFlight.clear();
@@ -177,7 +176,6 @@ final class SimMount implements Disk {
         long offset, MemorySegment from, boolean sync, Work work, Completion<Boolean> done) {
       checkUse(offset, from);
       var write = new Write(file, offset, from);
-      file.beginWrite(offset, from.byteSize());
       writesInFlight.add(write);
       later(
           () -> {
@@ -189,7 +187,6 @@ final class SimMount implements Disk {
             boolean fails = disk.happens(disk.writeErrorRate);
             if (!fails || disk.random.nextBoolean()) {
               file.write(offset, from);
-              file.lastWriteEnd = sync ? file.lastWriteEnd : -1;
             }
             if (fails) {
               done.failed(new IOException("simulated write error"));

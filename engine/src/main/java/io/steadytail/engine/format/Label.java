@@ -25,13 +25,13 @@ public record Label(int format, UUID clusterId, long storeId, int fileId) {
   /** Each format since has only added to this one. */
   private static final int OLDEST_FORMAT = 1;
 
-  /** Segments and runs keep their label in a block of its own, which is written once. */
+  /** Segments and runs keep their label in a block of its own, shared only with the commit mark. */
   public static final int SECTORS = 8;
 
   /** The stamp of labels and manifests, which must be readable before anything is known. */
   public static final long STAMP = 0x6c69_6174_7964_7453L;
 
-  static final int BYTES = 32;
+  public static final int BYTES = 32;
 
   public Label forFile(int id) {
     return new Label(format, clusterId, storeId, id);
@@ -76,7 +76,7 @@ public record Label(int format, UUID clusterId, long storeId, int fileId) {
                     span.worst() == Sectors.Verdict.INTACT ? decode(span.view(0, BYTES)) : null));
   }
 
-  void encode(ByteBuffer out) {
+  public void encode(ByteBuffer out) {
     out.putInt(format);
     out.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
     out.putLong(storeId).putInt(fileId);

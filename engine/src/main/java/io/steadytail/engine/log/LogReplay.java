@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  * Replays the log from a checkpoint, and seals its segments where the replay ended.
  *
  * <p>Batches are numbered, so the next one shows whether a bad stretch held any. At the end of the
- * log only a sector that was never written can show it (R9). Every whole batch is replayed, also
- * behind damage (R11). Each is held back until the next is seen, because one whose write failed may
- * be followed by its replacement.
+ * log the {@link CommitMark} shows it, or else only a sector that was never written (R9). Every
+ * whole batch is replayed, also behind damage (R11). Each is held back until the next is seen,
+ * because one whose write failed may be followed by its replacement.
  */
 public final class LogReplay {
   private static final Pace PACE = Pace.atOnce(Work.FOREGROUND);
   private static final int PROBE_SECTORS = 256;
 
-  private record Held(Segment segment, int sector, Batch batch, Span span, boolean wasSealed) {
+  private record Held(Segment segment, int sector, Batch batch, Span span, boolean wasSynced) {
     int offset() {
       return sector * Sectors.PAYLOAD;
     }
@@ -40,6 +40,7 @@ public final class LogReplay {
   private final ArrayDeque<Segment> tail = new ArrayDeque<>();
   private final Device device;
   private final Checkpoint checkpoint;
+  private final boolean hasMarks;
   private final Predicate<Change> apply;
   private @Nullable Held held;
 
@@ -51,13 +52,19 @@ public final class LogReplay {
   private @Nullable String damagedFile;
 
   /**
+   * @param format of the manifest, and so of the segments that no opening has sealed
    * @param apply says whether the change made sense
    */
   public LogReplay(
-      Device device, Segments segments, Checkpoint checkpoint, Predicate<Change> apply) {
+      Device device,
+      Segments segments,
+      Checkpoint checkpoint,
+      int format,
+      Predicate<Change> apply) {
     this.device = device;
     this.checkpoint = checkpoint;
     this.apply = apply;
+    hasMarks = format >= CommitMark.FIRST_FORMAT;
     nextBatch = checkpoint.batch();
     segments.all().stream().filter(segments::isInTail).forEach(tail::add);
   }
@@ -78,8 +85,16 @@ public final class LogReplay {
     Segment segment = tail.poll();
     if (segment == null) {
       finish(done);
-      return;
+    } else if (segment.sealedAt != 0) {
+      read(segment, segment.sealedAt, done);
+    } else if (hasMarks && segment.file != null) {
+      CommitMark.read(segment, PACE, syncedEnd -> read(segment, syncedEnd, done));
+    } else {
+      read(segment, CommitMark.UNKNOWN, done);
     }
+  }
+
+  private void read(Segment segment, int syncedEnd, Runnable done) {
     int start = segment.number == checkpoint.segment() ? checkpoint.sector() : Label.SECTORS;
     int end = segment.sealedAt == 0 ? segment.sectors : segment.sealedAt;
     SectorFile file = segment.file;
@@ -95,13 +110,13 @@ public final class LogReplay {
         PACE,
         probe -> {
           if (probed == end - start || (segment.sealedAt == 0 && isUnused(probe, start))) {
-            parse(segment, probe, start, done);
+            parse(segment, probe, start, syncedEnd, done);
           } else {
             file.read(
                 start * Sectors.PAYLOAD,
                 (end - start) * Sectors.PAYLOAD,
                 PACE,
-                whole -> parse(segment, whole, start, done));
+                whole -> parse(segment, whole, start, syncedEnd, done));
           }
         });
   }
@@ -115,8 +130,7 @@ public final class LogReplay {
     return span.verdict(span.endSector() - 1) == Verdict.STALE;
   }
 
-  private void parse(Segment segment, Span span, int start, Runnable done) {
-    boolean wasSealed = segment.sealedAt != 0;
+  private void parse(Segment segment, Span span, int start, int syncedEnd, Runnable done) {
     int end = start;
     for (int sector = start; sector < span.endSector(); ) {
       Batch batch = header(segment, span, sector);
@@ -128,12 +142,14 @@ public final class LogReplay {
         markDamaged(segment); // A hole with a batch behind it was synced once.
       }
       if (span.worst(sector * Sectors.PAYLOAD, batch.length()) == Verdict.INTACT) {
-        accept(new Held(segment, sector, batch, span, wasSealed));
+        accept(new Held(segment, sector, batch, span, sector < syncedEnd));
         end = sector + batch.sectors();
       }
       sector += batch.sectors();
     }
-    if (end < span.endSector() && (wasSealed || !neverHeldBatch(segment, span, end))) {
+    if (syncedEnd == CommitMark.UNKNOWN
+        ? end < span.endSector() && !neverHeldBatch(segment, span, end)
+        : end < syncedEnd) {
       doubted = segment;
     }
     segment.suspect |= span.worst().compareTo(Verdict.STALE) > 0;
@@ -218,7 +234,7 @@ public final class LogReplay {
       markDamaged(doubted);
     }
     applyHeld();
-    if (held == null || held.wasSealed || held.sector % device.sectorsFor(1) != 0) {
+    if (held == null || held.wasSynced || held.sector % device.sectorsFor(1) != 0) {
       done.run();
     } else {
       rewrite(held, done);
@@ -226,8 +242,8 @@ public final class LogReplay {
   }
 
   /**
-   * The last batch may be in the page cache only. A sync is not enough: after a failed one, Linux
-   * calls those pages clean. Writing the same bytes again can't tear anything.
+   * A batch past the mark may be in the page cache only. A sync is not enough: after a failed one,
+   * Linux calls those pages clean. Writing the same bytes again can't tear anything.
    */
   private void rewrite(Held last, Runnable done) {
     Objects.requireNonNull(last.segment.file)

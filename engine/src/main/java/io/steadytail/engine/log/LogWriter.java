@@ -14,6 +14,7 @@ import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Objects;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit. One batch is in flight at a time, so changes become durable in order and only the
- * last batch can be torn. Each starts on a fresh block, so a synced block is never rewritten.
+ * last batch can be torn. Each starts on a fresh block, so a synced one is never rewritten, and is
+ * followed by a {@link CommitMark}.
  *
  * <p>After a failed write or sync, nothing more goes to that segment, and the batch is written
  * again from memory into the next (R9).
@@ -39,6 +41,7 @@ public final class LogWriter {
   private final ArrayDeque<Waiter> removalWaiters = new ArrayDeque<>();
   private final Device device;
   private final EngineSettings settings;
+  private final Catalog catalog;
   private final SegmentSupply supply;
   private final Space space;
   private final ObjIntConsumer<Iterator<Change>> prefetch;
@@ -76,6 +79,7 @@ public final class LogWriter {
   public LogWriter(
       Device device,
       EngineSettings settings,
+      Catalog catalog,
       SegmentSupply supply,
       Space space,
       ObjIntConsumer<Iterator<Change>> prefetch,
@@ -83,6 +87,7 @@ public final class LogWriter {
     this.prefetch = prefetch;
     this.device = device;
     this.settings = settings;
+    this.catalog = catalog;
     this.supply = supply;
     this.space = space;
     this.onDurable = onDurable;
@@ -91,7 +96,7 @@ public final class LogWriter {
   }
 
   /** Continues after a recovered log, in a segment that is yet to be listed. */
-  public void resume(Catalog catalog, long nextBatch) {
+  public void resume(long nextBatch) {
     segmentNumber = catalog.takeNumber();
     sector = Label.SECTORS;
     batchNumber = nextBatch;
@@ -273,15 +278,18 @@ public final class LogWriter {
     int sectors = Batch.sectorsFor(device, encoder.payload.length());
     encoder.setHeader(new Batch(segment.stamp, batchNumber, encoder.payload.length(), sectors));
     timing.commitStarted();
+    int end = sector + sectors;
+    Consumer<IOException> failed = _ -> abandon(segment);
+    Runnable mark =
+        () ->
+            CommitMark.write(
+                catalog.label(), segment, end, pace(), () -> committed(count, sectors), failed);
     Objects.requireNonNull(segment.file)
-        .write(
-            sector,
-            sector + sectors,
-            encoder.payload,
-            true,
-            Pace.atOnce(lastForeground > durable ? Work.FOREGROUND : backgroundWork),
-            () -> committed(count, sectors),
-            _ -> abandon(segment));
+        .write(sector, end, encoder.payload, true, pace(), mark, failed);
+  }
+
+  private Pace pace() {
+    return Pace.atOnce(lastForeground > durable ? Work.FOREGROUND : backgroundWork);
   }
 
   private void writeBlanks(Segment segment) {

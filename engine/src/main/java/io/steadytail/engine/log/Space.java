@@ -203,8 +203,9 @@ public final class Space {
     return sizeBytes < Math.max(Math.min(fitting, rampBytes / 4), largestWriteBytes);
   }
 
+  /** An empty store is stricter, since it has no load whose swings would have files remade. */
   public boolean isTooLarge(int sizeBytes) {
-    return sizeBytes > 4L * segmentBytes();
+    return sizeBytes > (live.entries() == 0 ? 2L : 4L) * segmentBytes();
   }
 
   private long maxBlankBytes() {

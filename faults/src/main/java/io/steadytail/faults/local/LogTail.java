@@ -20,7 +20,7 @@ record LogTail(Path file, long lastBatch, int offset) {
   private static final int PAYLOAD_BYTES = 500;
   private static final int FIRST_SECTOR = 8;
 
-  /** Garbles the sector after the end of each shard's log, and returns how many there were. */
+  /** Garbles the 4 KiB block after the end of each shard's log, and returns how many there were. */
   static int garbleAll(Path folder, RandomGenerator random) throws IOException {
     List<Path> segments;
     try (Stream<Path> all = Files.walk(folder)) {
@@ -33,7 +33,7 @@ record LogTail(Path file, long lastBatch, int offset) {
     int garbled = 0;
     for (LogTail tail : newest.values()) {
       if (tail.lastBatch >= 0 && tail.offset < Files.size(tail.file)) {
-        byte[] noise = new byte[SECTOR_BYTES];
+        byte[] noise = new byte[8 * SECTOR_BYTES];
         random.nextBytes(noise);
         try (var open = FileChannel.open(tail.file, WRITE)) {
           open.write(ByteBuffer.wrap(noise), tail.offset);

@@ -18,21 +18,9 @@ final class BeyondTheModel {
   static void include(Chaos chaos) {
     BeyondTheModel faults = new BeyondTheModel(chaos);
     chaos.includeBlow(faults::damageKeys);
-    chaos.offer(faults::garbleInBlackOut);
     // Late in the storm, so that there have been purges.
     chaos.after(
         chaos.dice.millis(1000, 2000), () -> chaos.cluster.members().forEach(faults::damageKeys));
-  }
-
-  /** It hits no acknowledged data, but it may look as if it had. */
-  private void garbleInBlackOut() {
-    int sectors = chaos.dice.oneIn(2) ? 1 : 8;
-    chaos.note("power cut that garbles what every node was writing", sectors + " sectors");
-    for (SimNode node : chaos.cluster.members()) {
-      node.cutPower();
-      node.disks().getLast().garbleWhereLogsWereWritten(sectors);
-      chaos.undoLater(node::start);
-    }
   }
 
   private void damageKeys(SimNode node) {

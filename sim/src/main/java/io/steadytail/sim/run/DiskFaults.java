@@ -113,12 +113,13 @@ final class DiskFaults {
     }
   }
 
-  /** No data is hit, so nothing may be lost and nobody may wait for an operator. */
+  /** No acknowledged data is hit, so nothing may be lost and nobody may wait for an operator. */
   private void garbleInBlackOut() {
-    chaos.note("power cut that garbles every log's next sector", "");
+    int sectors = dice.pick(List.of(0, 1, 8));
+    chaos.note("power cut that garbles what every node was writing", sectors + " sectors more");
     for (SimNode node : chaos.cluster.members()) {
       node.cutPower();
-      node.disks().forEach(SimDisk::garbleAfterLogs);
+      node.disks().forEach(disk -> disk.garbleWhereLogsWereWritten(sectors));
       chaos.undoLater(node::start);
     }
   }

@@ -4,7 +4,7 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
 import java.util.List;
 
-/** Lost and garbled files on one node at a time, within the {@link LossBudget}. */
+/** Lost files on one node at a time, within the {@link LossBudget}. */
 final class FileFaults {
   private final Chaos chaos;
   private final Dice dice;
@@ -20,7 +20,6 @@ final class FileFaults {
     FileFaults faults = new FileFaults(chaos, losses);
     chaos.offerBlow(faults::loseLogs);
     chaos.offerBlow(faults::deleteUnderRunningNode);
-    chaos.offerBlow(faults::garbleInPowerCut);
     chaos.repeat(300, losses::askStatus);
   }
 
@@ -50,16 +49,6 @@ final class FileFaults {
       List<String> lost = someFiles(disk);
       chaos.note("files deleted under a running node", node + " " + lost);
       lost.forEach(disk::remove);
-    }
-  }
-
-  private void garbleInPowerCut(SimNode node) {
-    if (losses.tryLose(node)) {
-      losses.setMayHideDamage(true);
-      node.cutPower();
-      String harm = node.disks().getLast().garbleWhereLogsWereWritten(dice.oneIn(2) ? 1 : 8);
-      chaos.note("power cut that garbles what was being written", node + ": " + harm);
-      chaos.undoLater(node::start);
     }
   }
 

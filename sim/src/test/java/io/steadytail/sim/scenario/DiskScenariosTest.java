@@ -89,7 +89,7 @@ class DiskScenariosTest extends Scene {
     String value = put(KEY);
     pass(20);
     cluster.members().forEach(SimNode::cutPower);
-    cluster.members().forEach(node -> dataOf(node).garbleAfterLogs());
+    cluster.members().forEach(node -> dataOf(node).garbleAfterLogs(8));
     cluster.members().forEach(SimNode::start);
 
     assertEveryPairReads(KEY, value);
