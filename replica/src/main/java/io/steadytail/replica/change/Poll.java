@@ -35,6 +35,7 @@ final class Poll {
   private final Waits waits;
   private final long startNanos;
   private long patienceNanos;
+  private long firstVoteNanos = Long.MAX_VALUE;
   private int firstVotes;
   private long highestBid;
   private Loop.@Nullable Timer timer;
@@ -75,8 +76,12 @@ final class Poll {
     own.serve(step, answer -> loop.execute(() -> hear(self, mine, answer)));
   }
 
+  /**
+   * Whether some replica is much later than another. While even its own vote is out, the disks are
+   * slow, and a second proposer would only void this one's work.
+   */
   boolean hasMetSilence() {
-    return sends > 1;
+    return sends > 1 && !votes.isEmpty() && loop.nowNanos() - startNanos > 2 * firstVoteNanos;
   }
 
   /** The highest ballot number that a refusal has named, or zero. */
@@ -102,6 +107,7 @@ final class Poll {
         trouble();
       }
       votes.put(node, vote);
+      firstVoteNanos = Math.min(firstVoteNanos, loop.nowNanos() - startNanos);
     } else {
       refusals += send == sends ? 1 : 0;
       if (answer instanceof Body.Outbid outbid) {

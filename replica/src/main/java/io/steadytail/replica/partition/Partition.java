@@ -369,8 +369,10 @@ public final class Partition {
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */
   public void call(int node, Body body, Consumer<@Nullable Exchange> done) {
     long retryNanos = shard.settings().retryInterval().toNanos();
-    long timeoutNanos =
-        body instanceof Body.Hello ? retryNanos : RETRIES_A_PACED_CALL_LASTS * retryNanos;
+    // A peer saves a new reservation before it answers. Were that given up, the next try would
+    // bring it a higher one to save, and so on for ever.
+    boolean prompt = body instanceof Body.Hello && state.reserved <= state.fence.term();
+    long timeoutNanos = prompt ? retryNanos : RETRIES_A_PACED_CALL_LASTS * retryNanos;
     whenSaved(
         () -> {
           Peer peer = closed ? null : peer(node);
