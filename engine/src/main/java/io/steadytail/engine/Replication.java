@@ -78,14 +78,6 @@ public final class Replication {
   }
 
   /**
-   * A sum over the keys and versions that {@link Store#get} shows, tombstones included. Stores that
-   * hold the same have the same, and an empty partition has zero. It is cheap to ask for.
-   */
-  public long fingerprint(int partition) {
-    return index.fingerprint(partition);
-  }
-
-  /**
    * Says that all values of these partitions will soon be read in the background, after those that
    * were named last. Small ones may then be read ahead, and kept on the heap until two more calls
    * have come, or one with no partitions.

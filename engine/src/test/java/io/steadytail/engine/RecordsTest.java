@@ -19,7 +19,6 @@ class RecordsTest {
   void aRecordShowsOnlyInItsHiddenPartition() {
     rig.put(LAST, "k", bytes("item"));
     rig.sync();
-    long fingerprint = rig.store.replication().fingerprint(LAST);
     rig.put(HIDDEN, "k", bytes("record"));
     rig.put(HIDDEN, "alone", bytes("record"));
     rig.sync();
@@ -29,7 +28,6 @@ class RecordsTest {
     assertThat(rig.read(HIDDEN, "k")).isEqualTo(bytes("record"));
     assertThat(keys(LAST)).containsExactly("k");
     assertThat(keys(HIDDEN)).containsExactly("k", "alone");
-    assertThat(rig.store.replication().fingerprint(LAST)).isEqualTo(fingerprint);
     assertThat(rig.store.stats().values()).isEqualTo(1);
     var offered = new ArrayList<Integer>();
     rig.store.refillCache((partition, _) -> offered.add(partition), () -> {});

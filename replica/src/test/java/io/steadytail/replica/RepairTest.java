@@ -1,13 +1,19 @@
 package io.steadytail.replica;
 
 import static io.steadytail.replica.Rig.item;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.engine.KeyOrder;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -32,18 +38,31 @@ class RepairTest {
     assertThat(listings).isBetween(1, withNoneSkipped / 3);
   }
 
+  /** No sum of hashes can tell these copies apart. */
   @Test
-  void writesThatReachedEveryReplicaAreNotListed() {
-    rig.world.runFor(Duration.ofSeconds(1));
-    for (int i = 0; i < 500; i++) {
-      for (Rig.Host host : List.of(rig.a, rig.b, rig.c)) {
-        host.write(item("key" + i, 1, "v"), 0);
-      }
-    }
-    rig.idle();
+  void keysThatWereCraftedToCollideHideNoMissedWrite() {
+    Item one = craftedItem(1);
+    Item other = craftedItem(2);
+    assertThat(KeyOrder.hash(one.key())).isEqualTo(KeyOrder.hash(other.key()));
+    Rig single = new Rig();
+    single.idle();
+    var apart = new AtomicBoolean(true);
+    single.network.addFilter(
+        (from, to, message, release) ->
+            !(apart.get()
+                && message instanceof Exchange call
+                && call.body() instanceof Body.ListChanges));
+    single.world.runFor(Duration.ofMillis(10));
+    single.a.write(one);
+    single.b.write(one);
+    single.c.write(other);
 
-    // Listing every change would name each key twice.
-    assertThat(rig.c.status().counters().get(Event.REPAIR_KEYS_LISTED)).isLessThan(50);
+    apart.set(false);
+    single.world.runFor(Duration.ofSeconds(5));
+
+    for (Rig.Host host : List.of(single.a, single.b, single.c)) {
+      assertThat(host.store.size(0).values()).as(host.name).isEqualTo(2);
+    }
   }
 
   @Test
@@ -57,5 +76,16 @@ class RepairTest {
 
       assertThat(rig.c.value("key" + i)).isEqualTo("v");
     }
+  }
+
+  /** The key's first half cancels komihash's state, so the second is multiplied by zero. */
+  private static Item craftedItem(long ignored) {
+    long first = 0x243F6A8885A308D3L;
+    long fifth = 0x452821E638D01377L;
+    long low = BigInteger.valueOf(first).multiply(BigInteger.valueOf(fifth)).longValue();
+    long state = low ^ (fifth + Math.unsignedMultiplyHigh(first, fifth));
+    byte[] key =
+        ByteBuffer.allocate(16).order(LITTLE_ENDIAN).putLong(state).putLong(ignored).array();
+    return new Item(key, new Version(1, 7, 0), Item.NEVER, new byte[1]);
   }
 }

@@ -1,6 +1,5 @@
 package io.steadytail.engine.index;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
@@ -234,12 +233,6 @@ public final class Entries {
 
   int keyBytes(int ref) {
     return shelves.shapeOf(ref) >>> SHAPE_BITS;
-  }
-
-  /** The same on every store that holds this version of the key. */
-  long fingerprint(int ref, long keyHash) {
-    return Hashing.komihash5_0()
-        .hashLongLongLongToLong(keyHash + step(ref), counter(ref), longAt(ref, WRITER));
   }
 
   int offset(int ref) {

@@ -133,7 +133,7 @@ public final class Index {
       replacedSequence = entries.sequence(ref);
       cacheRef = entries.cacheRef(ref);
       missed = entries.wasMissed(ref);
-      count(-1, in, ref, hash);
+      count(-1, in, ref);
       if (entries.shelves.shapeOf(ref) != shape) {
         int old = ref;
         ref = entries.add(shape, entry.key());
@@ -143,7 +143,7 @@ public final class Index {
     }
     entries.write(ref, entry, missed);
     entries.setCacheRef(ref, cached.replace(cacheRef, value, caching));
-    count(1, in, ref, hash);
+    count(1, in, ref);
     if (entry.valueBytes() < 0) {
       in.highestTombstoneCounter = Math.max(in.highestTombstoneCounter, entry.version().counter());
     }
@@ -158,7 +158,7 @@ public final class Index {
     if (in == null || ref == NONE || entries.sequence(ref) > sequence) {
       return;
     }
-    count(-1, in, ref, hash);
+    count(-1, in, ref);
     removeAtCursor(in, ref);
     in.order.sweepSome();
     if (in.tally.entries() == 0) {
@@ -276,11 +276,6 @@ public final class Index {
     return in == null ? 0 : in.damagedValues;
   }
 
-  public long fingerprint(int partition) {
-    PartitionIndex in = at(partition);
-    return in == null ? 0 : in.fingerprint;
-  }
-
   /**
    * Whether a new key must be refused. Copies may go a quarter further than clients, since the same
    * keys take more room on one replica than on another. A replica that could not take them would
@@ -324,7 +319,7 @@ public final class Index {
     return heldBytes() + cached.heldBytes() < before;
   }
 
-  private void count(int sign, PartitionIndex in, int ref, long hash) {
+  private void count(int sign, PartitionIndex in, int ref) {
     int keyBytes = entries.keyBytes(ref);
     int valueBytes = entries.valueBytes(ref);
     in.tally.count(sign, keyBytes, valueBytes);
@@ -333,7 +328,6 @@ public final class Index {
       hidden.count(sign, keyBytes, valueBytes);
     }
     in.damagedValues += entries.isDamaged(ref) ? sign : 0;
-    in.fingerprint += sign * entries.fingerprint(ref, hash);
     countUsage(sign, ref);
   }
 

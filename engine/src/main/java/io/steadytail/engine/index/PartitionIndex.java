@@ -19,7 +19,6 @@ final class PartitionIndex {
   final SequenceOrder order;
   long lastSequence;
   long highestTombstoneCounter;
-  long fingerprint;
   int damagedValues;
 
   /** Once it is dropped, no entry is left below this tag. */

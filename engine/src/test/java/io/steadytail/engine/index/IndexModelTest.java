@@ -131,7 +131,6 @@ class IndexModelTest {
             .filter(entry -> entry.partition() == partition)
             .sorted(Comparator.comparingLong(Indexed::sequence))
             .toList();
-    var afresh = new Index(EngineSettings.tiny(), (_, _, _) -> {});
     for (Indexed entry : all) {
       int ref = index.find(partition, entry.key());
       assertThat(index.entries.location(ref)).isEqualTo(entry.location());
@@ -140,10 +139,7 @@ class IndexModelTest {
       if (cached != null) {
         assertThat(cached).isEqualTo(valueOf(entry));
       }
-      afresh.put(entry, KeyOrder.hash(entry.key()), null, Caching.NONE);
     }
-    assertThat(index.fingerprint(partition)).isEqualTo(afresh.fingerprint(partition));
-    assertThat(index.fingerprint(partition) == 0).isEqualTo(all.isEmpty());
     assertThat(index.scan(partition, 0, Integer.MAX_VALUE).entries()).hasSameSizeAs(all);
     expect(all, entry -> entry.sequence() > point, each -> index.walk(partition, point, each));
     expect(

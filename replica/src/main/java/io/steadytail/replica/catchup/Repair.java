@@ -14,7 +14,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a whole replica up to date, by comparing it with each peer every few seconds. */
+/**
+ * Keeps a whole replica up to date, by pulling from each peer every few seconds. It always lists: a
+ * sum of hashes would be cheaper to compare, but writers can choose keys that fool it.
+ */
 public final class Repair {
   private static final int ROUNDS_BETWEEN_SAVES = 4;
   private static final int MOST_ROUNDS_SKIPPED = 15;
@@ -96,10 +99,6 @@ public final class Repair {
           }
           pullFrom(sources.subList(1, sources.size()), mine, release);
         };
-    new Comparison(partition, source, wanted, () -> list(source, wanted, done), done).start();
-  }
-
-  private void list(int source, BooleanSupplier wanted, Consumer<@Nullable Standing> done) {
     Pull pull = new Pull(partition, source, Work.REPAIR, null, false, wanted, done);
     if (rescanning) {
       pull.rescan();

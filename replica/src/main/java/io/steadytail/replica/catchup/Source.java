@@ -145,9 +145,6 @@ public final class Source {
 
   private Body.Answer changes(Copy copy, Body.ListChanges list, int limit) {
     Partition replica = copy.replica();
-    if (list.purpose() == Body.Purpose.COMPARE && replica != null) {
-      return new Body.Summary(store.replication().head(), replica.fingerprint());
-    }
     long after = store.replication().hasReached(list.after()) ? list.after().sequence() : 0;
     Replication.Changes changes = store.replication().changesAfter(copy.id(), after, limit);
     if (replica == null) {

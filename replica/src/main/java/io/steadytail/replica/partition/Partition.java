@@ -5,7 +5,6 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
-import io.steadytail.engine.Replication;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
@@ -177,12 +176,6 @@ public final class Partition {
 
   public int place() {
     return place;
-  }
-
-  /** A sum over the items and the records. Copies that hold the same have the same. */
-  public long fingerprint() {
-    Replication replication = shard.store().replication();
-    return replication.fingerprint(id) + 3 * replication.fingerprint(records.id);
   }
 
   /** Whether it has something to purge, or a floor to settle (C9). */

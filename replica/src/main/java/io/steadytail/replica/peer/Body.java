@@ -27,9 +27,7 @@ public sealed interface Body {
   enum Purpose {
     FETCH,
     /** It can't vote until it knows. */
-    VOTE,
-    /** It expects to lack nothing, so it is answered with a {@link Summary}. */
-    COMPARE
+    VOTE
   }
 
   /** The sender's fingerprint of the partition, at the head of its history. */

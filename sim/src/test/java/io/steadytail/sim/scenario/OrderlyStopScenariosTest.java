@@ -44,7 +44,7 @@ class OrderlyStopScenariosTest extends Scene {
   @Scenario
   void aSealDoesNotWaitBehindRoutineRepair() {
     stop(Gate.body(Body.ListChanges.class)).to(c).awaitCatch();
-    stop(Gate.exchange(call -> call.body() instanceof Body.Summary)).awaitCatch();
+    stop(Gate.exchange(call -> call.body() instanceof Body.Listing)).awaitCatch();
     long startNanos = cluster.world().nowNanos();
     stopInOrder(c);
 
