@@ -1,5 +1,7 @@
 # Routine repair without listing
 
+This was taken out again, since [crafted keys could fool it](bug-crafted-keys-fool-repair.md).
+
 ## The problem
 
 Every 3 s each replica asked both peers what had changed. So every write was listed six times: encoded, decoded and looked up. One run at 500,000 ops/s listed 12.2 million keys to fetch 205,

@@ -73,7 +73,6 @@ class PeerCodecFuzzTest {
                 new Body.News(),
                 new Body.Noted(),
                 new Body.ListChanges(new Position(5, 6), Work.REPAIR, Body.Purpose.VOTE),
-                new Body.Summary(new Position(5, 6), 7),
                 new Body.Fetch(List.of(key, key), Work.FOREGROUND),
                 new Body.ListVersions(List.of(key, key)),
                 new Body.Versions(List.of(new Entry(key, version, 9, 2))),

@@ -30,9 +30,6 @@ public sealed interface Body {
     VOTE
   }
 
-  /** The sender's fingerprint of the partition, at the head of its history. */
-  record Summary(Position head, long fingerprint) implements Answer {}
-
   /** Asks for the current items of some keys, or only for those that the receiver has cached. */
   record Fetch(List<byte[]> keys, Work work, boolean cachedOnly) implements Body {
     public static final int MAX_KEYS = 128;

@@ -38,7 +38,6 @@ public final class PeerCodec implements Codec {
   private static final int ITEMS = 7;
   private static final int LIST_VERSIONS = 8;
   private static final int VERSIONS = 9;
-  private static final int SUMMARY = 20;
 
   @Override
   public boolean encodes(Message message) {
@@ -188,10 +187,6 @@ public final class PeerCodec implements Codec {
           Wire.writeList(out.writeByte(LIST_VERSIONS), list.keys(), Wire::writeKey);
       case Body.Versions versions ->
           Wire.writeList(out.writeByte(VERSIONS), versions.entries(), PeerCodec::writeEntry);
-      case Body.Summary summary -> {
-        PeerFields.writePosition(out.writeByte(SUMMARY), summary.head());
-        out.writeLong(summary.fingerprint());
-      }
       case Body.Listing listing -> {
         Wire.writeList(out.writeByte(LISTING), listing.entries(), PeerCodec::writeEntry);
         Wire.writeList(out, listing.records(), PeerCodec::writeEntry);
@@ -221,7 +216,6 @@ public final class PeerCodec implements Codec {
           new Body.Fetch(Wire.readList(in, Wire::readKey), readWork(in), in.readBoolean());
       case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(in, Wire::readKey));
       case VERSIONS -> new Body.Versions(Wire.readList(in, PeerCodec::readEntry));
-      case SUMMARY -> new Body.Summary(PeerFields.readPosition(in), in.readLong());
       case LISTING ->
           new Body.Listing(
               Wire.readList(in, PeerCodec::readEntry),
