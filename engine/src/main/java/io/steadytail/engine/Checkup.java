@@ -49,6 +49,9 @@ final class Checkup {
 
   private Trouble troubleNow() {
     if (stalledTicks >= LASTING_TICKS) {
+      if (hasRead && parts.supply.isJammed()) {
+        return Trouble.DISK_JAMMED;
+      }
       return parts.device.counters.diskErrors > errorsBeforeStall
           ? Trouble.DISK_FAILING
           : Trouble.DISK_HUNG;

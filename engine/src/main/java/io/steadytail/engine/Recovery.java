@@ -225,15 +225,17 @@ final class Recovery {
           "{} data files belong to a store whose manifest is lost. They are left unused.",
           unlisted - unclaimed.size());
     }
+    var leftovers = new ArrayList<String>();
     unclaimed.forEach(
         (name, found) -> {
           // Without a journal, a rename that was cut off can leave one file under two names.
           if (found.label != null && sharedLabels.contains(found.label)) {
             device.delete(name);
           } else {
-            parts.supply.release(name);
+            leftovers.add(name);
           }
         });
+    parts.supply.inherit(leftovers);
     done.run();
   }
 }

@@ -7,6 +7,8 @@ public enum Trouble {
   DISK_FAILING,
   /** Writes, syncs or reads don't end. */
   DISK_HUNG,
+  /** The disk is so full that the log has no file to go on in. */
+  DISK_JAMMED,
   /** Values are refused. Reads, deletes and states go on. */
   DISK_FULL,
   /** New keys are refused. */
@@ -18,6 +20,7 @@ public enum Trouble {
       case NONE -> "store is well";
       case DISK_FAILING -> "disk returns errors";
       case DISK_HUNG -> "disk doesn't answer";
+      case DISK_JAMMED -> "disk is too full even for deletes";
       case DISK_FULL -> "disk is full";
       case INDEX_FULL -> "index is full";
     };
@@ -25,6 +28,6 @@ public enum Trouble {
 
   /** Whether nothing can be counted on to become durable, not even a state. */
   public boolean stopsLog() {
-    return this == DISK_FAILING || this == DISK_HUNG;
+    return this == DISK_FAILING || this == DISK_HUNG || this == DISK_JAMMED;
   }
 }

@@ -107,6 +107,17 @@ class EmptyingTest {
     awaitRoomForValues();
   }
 
+  /** As another shard does when it makes its own reserve. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 1000})
+  void aDiskThatFillsJustAsTheStoreOpens(int valueBytes) {
+    store(1, 20_000, _ -> valueBytes);
+    rig.kill();
+    rig.open();
+    fillDisk(true);
+    deleteMost();
+  }
+
   /** Each delete then takes more room than it frees, and there is none for an image. */
   @Test
   void tinyValuesOnADiskThatWasFullBeforeItHadAReserve() throws Exception {

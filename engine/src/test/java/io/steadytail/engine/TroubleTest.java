@@ -61,6 +61,21 @@ class TroubleTest {
   }
 
   @Test
+  void aLogThatHasNoRoomForAFileDoesNotBlameTheDisk() {
+    rig.settings = EngineSettings.defaults(0, 1 << 20);
+    rig.kill();
+    rig.disk.wipe();
+    rig.open();
+    rig.disk.capacity(rig.disk.usedBytes());
+    rig.rest(6);
+    assertThat(rig.store.trouble()).isEqualTo(Trouble.DISK_JAMMED);
+
+    rig.disk.heal();
+    rig.rest(8);
+    assertThat(rig.store.trouble()).isEqualTo(Trouble.NONE);
+  }
+
+  @Test
   void aStoreThatCommitsAtEveryOtherTickIsWellAgainToo() {
     rig.disk.hang(true);
     rig.rest(8);

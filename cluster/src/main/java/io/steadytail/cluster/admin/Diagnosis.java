@@ -171,7 +171,7 @@ final class Diagnosis {
     String cure =
         switch (census.sickness(sick)) {
           case INDEX_FULL -> "restart %s with a larger `index`";
-          case DISK_FULL -> "give %s more space, and it rejoins by itself";
+          case DISK_FULL, DISK_JAMMED -> "give %s more space, and it rejoins by itself";
           default -> "mend the disk of %s, and it rejoins by itself";
         };
     // With others in trouble too, its copies may be needed, and the cause is likely a shared one.

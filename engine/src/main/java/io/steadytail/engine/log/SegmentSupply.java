@@ -9,6 +9,7 @@ import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.BlankFiles.Blank;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -36,6 +37,7 @@ public final class SegmentSupply {
   private static final int SHORT_TICKS = 2;
 
   private final ArrayDeque<Segment> spares = new ArrayDeque<>();
+  private final ArrayDeque<String> leftovers = new ArrayDeque<>();
   private final Device device;
   private final Catalog catalog;
   private final Segments segments;
@@ -190,6 +192,35 @@ public final class SegmentSupply {
     }
   }
 
+  /**
+   * Takes over the unlisted files that an opening found. They were the reserve, and another shard
+   * or program could take their space if they were deleted and made anew.
+   */
+  public void inherit(List<String> names) {
+    leftovers.addAll(names);
+    adoptLeftovers();
+  }
+
+  /** One at a time while there is room, since the first writes after a start need the disk. */
+  private void adoptLeftovers() {
+    if (space.isNearlyFull() || blanks.areTooFew()) {
+      while (leftovers.size() > 1 && space.isNearlyFull()) {
+        blanks.adopt(leftovers.remove(), space.minSegmentBytes(), this::replenish);
+      }
+      if (!leftovers.isEmpty()) {
+        blanks.adopt(leftovers.remove(), space.minSegmentBytes(), this::afterLeftover);
+      }
+    } else {
+      leftovers.forEach(device::delete);
+      leftovers.clear();
+    }
+  }
+
+  private void afterLeftover() {
+    adoptLeftovers();
+    replenish();
+  }
+
   /** A set of the caller's own. */
   public Set<String> blankNames() {
     return blanks.names();
@@ -210,6 +241,13 @@ public final class SegmentSupply {
   /** Whether the log has no file to go on in. The rest of its present one is kept for states. */
   public boolean isSpent() {
     return space.isFull() && spares.size() + sparesComing == 0;
+  }
+
+  /** Whether the log waits for a file, and there is no room to make one. */
+  public boolean isJammed() {
+    return hotWaiter != null
+        && sparesComing == 0
+        && !space.hasRoomFor(Math.max(hotNeedBytes, space.leastBytes()));
   }
 
   public void tick() {
@@ -261,7 +299,7 @@ public final class SegmentSupply {
     boolean lacksSpare = spares.size() + sparesComing < wanted;
     int minBytes = lacksSpare ? hotNeedBytes : 0;
     if (space.hasRoomFor(Math.max(minBytes, space.leastBytes()))
-        && (lacksSpare || blanks.areTooFew())) {
+        && (lacksSpare || (leftovers.isEmpty() && blanks.areTooFew()))) {
       blanks.make(minBytes, this::replenish);
     }
   }
