@@ -60,6 +60,16 @@ final class Healer {
         .toList();
   }
 
+  /** Some of the keys whose values no member could read at the last try. */
+  List<byte[]> unreadableKeys() {
+    return patients.entrySet().stream()
+        .filter(each -> isDamaged(each.getKey()))
+        .flatMap(each -> Stream.ofNullable(each.getValue().obstacle))
+        .flatMap(obstacle -> obstacle.unreadable().stream())
+        .limit(Healing.MOST_KEYS_NAMED)
+        .toList();
+  }
+
   private void heal(Replica replica, Patient patient, Runnable release) {
     new Healing(
             replica,

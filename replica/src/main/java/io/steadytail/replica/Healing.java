@@ -30,8 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class Healing {
   private static final int FETCH_BYTES = 64 << 10;
 
-  /** Why some value can't be healed, although every peer has answered. */
-  record Obstacle(Stage stage, List<Integer> nodes) {
+  static final int MOST_KEYS_NAMED = 100;
+
+  /**
+   * Why some value can't be healed, although every peer has answered.
+   *
+   * @param unreadable the first keys that no member can read, which an operator must settle
+   */
+  record Obstacle(Stage stage, List<Integer> nodes, List<byte[]> unreadable) {
     /** Whether it says more than catch-up does. */
     boolean outranks(Replica replica) {
       return stage == Stage.WAITING_FOR_OPERATOR
@@ -48,6 +54,7 @@ final class Healing {
   /** Where the store keeps those that it is at: the partition, and then its hidden one. */
   private int place;
 
+  private final List<byte[]> unreadable = new ArrayList<>();
   private boolean outOfRoom;
   private @Nullable Obstacle obstacle;
 
@@ -210,29 +217,45 @@ final class Healing {
 
   /** Decides about the values that nobody has sent. */
   private void judge(Batch batch) {
-    List<Entry> lost =
-        batch.left.stream()
-            .filter(entry -> isCurrent(entry) && store.integrity().isValueLost(place, entry.key()))
-            .toList();
-    if (lost.isEmpty() || !batch.allAnswered) {
+    List<Entry> left = batch.left.stream().filter(this::isCurrent).toList();
+    if (left.isEmpty() || !batch.allAnswered) {
       batch.done.run();
-      return;
-    }
-    if (batch.unsure.isEmpty() && batch.lostDisks.isEmpty()) {
-      forget(lost);
     } else if (batch.unsure.isEmpty()) {
-      // A peer with a lost disk can't catch up without the value, and the value can't be given up
-      // until that peer has. Those two may have acknowledged it, so only an operator can end that.
-      batch.lostDisks.add(shard.self());
-      obstacle = new Obstacle(Stage.WAITING_FOR_OPERATOR, List.copyOf(batch.lostDisks));
+      giveUp(
+          left.stream().filter(entry -> store.integrity().isValueLost(place, entry.key())).toList(),
+          batch.lostDisks);
+      batch.done.run();
     } else if (batch.asked > 1) {
       // An answer doesn't say which of the keys it is unsure of.
-      healSingly(lost, batch.done);
-      return;
-    } else if (obstacle == null) {
-      obstacle = new Obstacle(Stage.MENDING_DAMAGE, List.copyOf(batch.unsure));
+      healSingly(left, batch.done);
+    } else {
+      noteUnreadable(left.getFirst(), batch.unsure);
+      batch.done.run();
     }
-    batch.done.run();
+  }
+
+  /** Takes the values that are gone from this disk, and that no peer has. */
+  private void giveUp(List<Entry> lost, SortedSet<Integer> lostDisks) {
+    if (lost.isEmpty()) {
+      return;
+    }
+    if (lostDisks.isEmpty()) {
+      forget(lost);
+    } else {
+      // A peer with a lost disk can't catch up without the value, and the value can't be given up
+      // until that peer has. Those two may have acknowledged it, so only an operator can end that.
+      lostDisks.add(shard.self());
+      obstacle = new Obstacle(Stage.WAITING_FOR_OPERATOR, List.copyOf(lostDisks), List.of());
+    }
+  }
+
+  private void noteUnreadable(Entry entry, SortedSet<Integer> unsure) {
+    if (!isAtRecords() && unreadable.size() < MOST_KEYS_NAMED) {
+      unreadable.add(entry.key());
+    }
+    if (obstacle == null || obstacle.stage() == Stage.MENDING_DAMAGE) {
+      obstacle = new Obstacle(Stage.MENDING_DAMAGE, List.copyOf(unsure), List.copyOf(unreadable));
+    }
   }
 
   private void healSingly(List<Entry> damaged, Runnable then) {

@@ -205,6 +205,11 @@ public final class Shard implements ShardReplicas, Receiver {
     }
   }
 
+  /** Some of the keys that no member can read. Each stays so until it is written or deleted. */
+  public List<byte[]> unreadableKeys() {
+    return healer.unreadableKeys();
+  }
+
   public List<HotKeys.HotKey> hotKeys() {
     return desk.hotKeys();
   }

@@ -31,6 +31,7 @@ final class StatusText {
     lines.addAll(table(status));
     status.nodes().stream().flatMap(StatusText::shedding).forEach(lines::add);
     hottestKey(status).ifPresent(lines::add);
+    lines.addAll(unreadableKeys(status));
     return lines.stream().map(StatusText::plain).collect(Collectors.joining("\n"));
   }
 
@@ -119,6 +120,15 @@ final class StatusText {
                         figure(node, "hotKeys").path(0).path("key").asString(),
                         Math.round(100 * hottestShare(node)),
                         node.name()));
+  }
+
+  private static List<String> unreadableKeys(ClusterStatus status) {
+    return status.nodes().stream()
+        .flatMap(node -> figure(node, "unreadableKeys").valueStream())
+        .map(key -> "No node can read: \"%s\"".formatted(key.asString()))
+        .distinct()
+        .limit(PROBLEMS_SHOWN)
+        .toList();
   }
 
   private static double hottestShare(NodeStatus node) {

@@ -323,7 +323,7 @@ final class Diagnosis {
       remedy = "they run, so check the network between them and " + node.name();
     } else if (first.stage() == Stage.MENDING_DAMAGE && !names.isEmpty()) {
       remedy =
-          "some can't be read on %s either: mend a disk, or write or delete the keys whose reads fail"
+          "some can't be read on %s either: mend a disk, or write or delete the keys that `status` names"
               .formatted(names);
     }
     for (int peer : first.nodes()) {

@@ -23,7 +23,8 @@ public record Figures(
     Map<Event, Long> replica,
     List<EngineStats> engine,
     SchedulerStats scheduler,
-    List<Hot> hotKeys) {
+    List<Hot> hotKeys,
+    List<String> unreadableKeys) {
   private static final int HOT_KEYS_SHOWN = 5;
 
   /**
@@ -53,6 +54,10 @@ public record Figures(
             .map(hot -> new Hot(printable(hot.key()), hot.share()))
             .sorted(Comparator.comparingDouble(hot -> -hot.share()))
             .limit(HOT_KEYS_SHOWN)
+            .toList(),
+        report.shards().stream()
+            .flatMap(shard -> shard.unreadableKeys().stream())
+            .map(Figures::printable)
             .toList());
   }
 

@@ -143,7 +143,10 @@ public final class Node {
                     status ->
                         answer.accept(
                             new NodeReport.Shard(
-                                status, open.store().stats(), open.replicas().hotKeys()))),
+                                status,
+                                open.store().stats(),
+                                open.replicas().hotKeys(),
+                                open.replicas().unreadableKeys()))),
         all ->
             done.accept(
                 new NodeReport(id, settings.name(), map, scheduler.stats(), all, isWarming())));

@@ -24,5 +24,6 @@ public record NodeReport(
     boolean warming) {
 
   /** One shard's replicas and store. */
-  public record Shard(ShardStatus status, EngineStats engine, List<HotKey> hotKeys) {}
+  public record Shard(
+      ShardStatus status, EngineStats engine, List<HotKey> hotKeys, List<byte[]> unreadableKeys) {}
 }

@@ -240,7 +240,7 @@ class ObserverTest {
         NAME,
         map,
         scheduler.stats(),
-        List.of(new NodeReport.Shard(status, empty, List.of())),
+        List.of(new NodeReport.Shard(status, empty, List.of(), List.of())),
         warming);
   }
 

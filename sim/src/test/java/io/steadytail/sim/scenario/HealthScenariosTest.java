@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A node counts as whole only if it can read every value, from the files that its next start will
@@ -128,6 +129,32 @@ class HealthScenariosTest extends Scene {
     putMany(EARLY, EARLY_KEYS, 20);
     putMany("late", EARLY_KEYS, 20);
     awaitTrueHealth(a);
+  }
+
+  @Scenario
+  void keysThatNoNodeCanReadAreNamedAndDeletingJustThoseIsEnough() {
+    putEarlyValues();
+    cluster.members().forEach(SimNode::crash);
+    cluster.members().forEach(this::restartWithoutEarlyValues);
+    await(a::hasStarted);
+    awaitStatus(now -> !unreadableKeys(now).isEmpty());
+    pass(3000);
+
+    List<String> named = unreadableKeys(status());
+    for (String key : named) {
+      assertRefused(tryRead(a, b, key));
+      delete(key);
+    }
+    awaitTrueHealth(a);
+    assertThat(unreadableKeys(status())).isEmpty();
+  }
+
+  private static List<String> unreadableKeys(ClusterStatus status) {
+    return status.nodes().stream()
+        .flatMap(node -> Stream.ofNullable(node.figures().get("unreadableKeys")))
+        .flatMap(keys -> keys.valueStream().map(key -> key.asString()))
+        .distinct()
+        .toList();
   }
 
   @Scenario
