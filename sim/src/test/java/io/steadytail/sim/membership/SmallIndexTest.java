@@ -33,6 +33,23 @@ class SmallIndexTest {
     assertIsBlamedAndThenCured();
   }
 
+  /** R12: as with a dead node, either of the other two can restart, and they go on alone. */
+  @Test
+  void itIsNoWorseThanADeadNode() {
+    restartWithIndex(16 << 10);
+    centre.awaitHealthy();
+    new Traffic(centre, 100);
+    centre.runFor(15);
+
+    for (Machine other : centre.allBut(small)) {
+      other.kill();
+      other.start();
+      centre.runFor(15);
+      new Traffic(centre, 2);
+    }
+    assertIsBlamedAndThenCured();
+  }
+
   /** An open bug: the other two admit keys by their own budgets alone. */
   @Test
   void keysAreAdmittedThatTheThirdCopyHasNoRoomFor() throws Exception {

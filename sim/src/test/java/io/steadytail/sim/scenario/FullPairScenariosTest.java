@@ -2,9 +2,12 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 
 /** With a node down, tombstones fill the index in less time than two whole eras take. */
@@ -59,5 +62,22 @@ class FullPairScenariosTest extends Scene {
 
     assertEveryPairReads(KEY, null);
     assertEveryPairReads("kept", kept);
+  }
+
+  /** An open bug: no proof is instant, and tombstones keep their room until it ends. */
+  @Scenario
+  void aBurstOfDeletesLeavesAPairRoomForNewKeys() throws Exception {
+    c.crash();
+    awaitSeal(a, b);
+    for (int key = 0; a.storeOf(0).indexShare() < 1; key++) {
+      assertThat(key).as("deletes that found room").isLessThan(5000);
+      delete("burst" + key);
+    }
+    Operation write = finish(client.put(KEY, 20, Expiry.NEVER, Duration.ofMillis(100), NOTHING));
+
+    KnownBug.expectFailure("no memory for more keys", () -> saved(write));
+    await(() -> a.storeOf(0).indexShare() < 1 && b.storeOf(0).indexShare() < 1);
+    put(KEY);
+    c.start();
   }
 }
