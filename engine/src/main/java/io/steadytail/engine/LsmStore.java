@@ -130,7 +130,7 @@ public final class LsmStore implements Store, AutoCloseable {
 
   @Override
   public boolean writeAhead(List<Item> items, Work work, Runnable task) {
-    return parts.ahead.write(items, work, task);
+    return writes.writeAhead(items, work, task);
   }
 
   @Override

@@ -57,7 +57,8 @@ public interface Store {
 
   /**
    * Makes puts that a read or a delete may wait for, such as a write-back. A full disk takes these
-   * for as long as it has room that deletes and cleaning don't need.
+   * for as long as it has room that deletes and cleaning don't need. A large value must be written
+   * ahead in the same way first.
    */
   <T> T drawingOnReserve(Supplier<T> puts);
 

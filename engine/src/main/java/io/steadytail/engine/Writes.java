@@ -11,6 +11,7 @@ import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -68,7 +69,9 @@ final class Writes {
     }
     boolean newKey = earlier == null && ref == Index.NONE;
     boolean passesFullDisk =
-        value == null ? !newKey || takesNewTombstone() : drawsOnReserve && canSpare(valueBytes);
+        value == null
+            ? !newKey || takesNewTombstone()
+            : drawsOnReserve && (parts.ahead.holds(item) || canSpare(valueBytes));
     Put room = room(newKey, passesFullDisk, work);
     if (room == Put.BUSY && work == Work.FOREGROUND && !parts.log.isOverrun()) {
       room = Put.ACCEPTED;
@@ -86,6 +89,10 @@ final class Writes {
       parts.device.counters.ingestedBytes += key.length + valueBytes;
     }
     return room;
+  }
+
+  boolean writeAhead(List<Item> items, Work work, Runnable task) {
+    return parts.ahead.write(items, work, drawsOnReserve, task);
   }
 
   /** See {@link Store#drawingOnReserve}. */

@@ -82,12 +82,16 @@ public final class SegmentSupply {
    * @param noRoom runs where the request would have to wait for space
    */
   void takeCold(int minBytes, boolean cleaning, Consumer<Segment> done, Runnable noRoom) {
-    Blank blank =
-        cleaning && space.isNearlyFull() ? takeForCleaning(minBytes) : blanks.takeSurplus(minBytes);
+    Blank blank;
+    if (!space.isNearlyFull()) {
+      blank = blanks.takeSurplus(minBytes);
+    } else {
+      blank = cleaning ? takeForCleaning(minBytes) : blanks.take(minBytes, KEPT_FROM_CLEANING + 1);
+    }
     if (blank != null) {
       list(blank, false, done);
       replenish();
-    } else if (space.isNearlyFull()) {
+    } else if (space.isNearlyFull() && (cleaning || !hasRoomToMake(minBytes))) {
       // Only a file that has its space already is sure to take what cleaning moves.
       if (cleaning && hasRoomToMake(minBytes)) {
         blanks.make(minBytes, this::replenish);
@@ -140,6 +144,11 @@ public final class SegmentSupply {
   /** Whether a tight disk can take this much more, and still clean. */
   public boolean canSpare(long bytes) {
     return blanks.reserve(bytes).spareFiles() > KEPT_FROM_CLEANING;
+  }
+
+  /** Whether a tight disk can take a cold file of this size, and still clean. */
+  boolean canSpareFile(int minBytes) {
+    return hasRoomToMake(minBytes) || blanks.has(minBytes, KEPT_FROM_CLEANING + 1);
   }
 
   /** Whether an image would fit. */

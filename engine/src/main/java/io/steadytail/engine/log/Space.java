@@ -243,7 +243,7 @@ public final class Space {
             _ -> finish.run()));
   }
 
-  private boolean isTooFullToLog(int valueBytes) {
+  boolean isTooFullToLog(long valueBytes) {
     return valueBytes > leastBytes() / 2 && freeBytes < 2 * reserveBytes() + 4L * valueBytes;
   }
 

@@ -38,6 +38,7 @@ public final class WriteAhead {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private final Device device;
   private final EngineSettings settings;
+  private final SegmentSupply supply;
   private final Space space;
   private final LogWriter log;
   private final ColdWriter cold;
@@ -53,19 +54,21 @@ public final class WriteAhead {
       LogWriter log) {
     this.device = device;
     this.settings = settings;
+    this.supply = supply;
     this.space = space;
     this.log = log;
     cold = new ColdWriter(device, segments, supply, space, 4 * settings.sliceBytes());
   }
 
   /** See {@link io.steadytail.engine.Store#writeAhead}. */
-  public boolean write(List<Item> items, Work work, Runnable task) {
+  public boolean write(List<Item> items, Work work, boolean drawsOnReserve, Runnable task) {
     long bytes = 0;
     for (Item item : items) {
       bytes += item.value() == null ? 0 : item.value().length;
     }
     // Less is not worth a sync of its own, and a full disk is for the puts to report.
-    if (bytes < settings.sliceBytes() / 8 || space.isNearlyFull()) {
+    if (!(drawsOnReserve && fitsOnlyAhead(bytes))
+        && (bytes < settings.sliceBytes() / 8 || space.isNearlyFull())) {
       task.run();
       return true;
     }
@@ -83,8 +86,18 @@ public final class WriteAhead {
     return true;
   }
 
+  /** The log refuses a value that it might have to wait for room for. Here nothing else waits. */
+  private boolean fitsOnlyAhead(long bytes) {
+    return space.isTooFullToLog(bytes)
+        && supply.canSpareFile(Math.toIntExact(bytes + cold.waitingBytes()));
+  }
+
   public boolean isBackedUp(Work work) {
     return cold.waitingBytes() >= settings.maxPendingBytes() * (work == Work.FOREGROUND ? 2L : 1L);
+  }
+
+  public boolean holds(Item item) {
+    return running != null && running.locations.containsKey(item);
   }
 
   /** Where this item's value lies, or {@link Location#NONE}. Each place is given out once. */

@@ -61,7 +61,9 @@ final class Acceptor {
   private void writeAhead(@Nullable Item item, Runnable step, Consumer<Body.Answer> answer) {
     if (item == null || !Partition.isWorthWritingAhead(item)) {
       partition.whenSaved(step);
-    } else if (!store.writeAhead(List.of(item), Work.FOREGROUND, () -> partition.whenSaved(step))) {
+    } else if (!records.closing(
+        item.key(),
+        () -> store.writeAhead(List.of(item), Work.FOREGROUND, () -> partition.whenSaved(step)))) {
       answer.accept(ABSTAINS);
     }
   }

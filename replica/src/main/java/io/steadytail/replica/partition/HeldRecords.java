@@ -100,7 +100,7 @@ public final class HeldRecords {
   }
 
   /** An open record may keep its key from being read, so a full disk must let its round end. */
-  private Store.Put closing(byte[] key, Supplier<Store.Put> put) {
+  public <T> T closing(byte[] key, Supplier<T> put) {
     return isOpen(get(key)) ? store.drawingOnReserve(put) : put.get();
   }
 

@@ -12,6 +12,7 @@ import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Standing;
 import java.util.List;
 
 /** Gets a version that a reader saw elsewhere, from the peer that has it, and then votes (R3). */
@@ -48,12 +49,24 @@ final class WriteBacks {
         new Body.Fetch(List.of(settle.key()), Work.FOREGROUND),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Items fetched) {
-            for (Item item : fetched.items()) {
-              store.drawingOnReserve(
-                  () -> partition.take(item, answer.standing(), Work.FOREGROUND));
-            }
+            store(partition, fetched.items(), answer.standing(), then);
+          } else {
+            holdups.commitAndThen(then);
+          }
+        });
+  }
+
+  private void store(Partition partition, List<Item> items, Standing from, Runnable then) {
+    Runnable put =
+        () -> {
+          for (Item item : items) {
+            store.drawingOnReserve(() -> partition.take(item, from, Work.FOREGROUND));
           }
           holdups.commitAndThen(then);
-        });
+        };
+    if (items.stream().noneMatch(Partition::isWorthWritingAhead)
+        || !store.drawingOnReserve(() -> store.writeAhead(items, Work.FOREGROUND, put))) {
+      put.run();
+    }
   }
 }

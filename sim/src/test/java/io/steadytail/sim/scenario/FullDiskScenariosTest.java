@@ -37,17 +37,35 @@ class FullDiskScenariosTest extends RoundScene {
     delete(KEY);
   }
 
+  /** So are disks that the store itself has filled. */
+  @Scenario
+  void aReadWritesBackALargeValueToDisksThatAreTooFullToLogIt() {
+    putLargeOnlyOnA();
+    for (SimNode node : List.of(b, c)) {
+      dataOf(node).capacity(dataOf(node).usedBytes() + 600_000);
+    }
+    pass(2000);
+
+    saved(tryRead(a, b, KEY));
+    assertThat(entryOn(b, KEY).version()).isEqualTo(entryOn(a, KEY).version());
+  }
+
+  /** An open bug: with the third out of reach, only a second copy makes either answer safe. */
   @Scenario
   void aReadOfALargeValueThatOneFullDiskAloneHoldsIsAnswered() throws Exception {
+    putLargeOnlyOnA();
+    fillEveryDisk();
+
+    KnownBug.expectFailure("the deadline passed", () -> saved(tryRead(a, b, KEY)));
+  }
+
+  private void putLargeOnlyOnA() {
     put(KEY);
     stopRepair();
     Gate lost = stop(Request.Write.class).to(b, c);
     finish(client.put(KEY, 200_000, Expiry.NEVER, Duration.ofMillis(300), NOTHING));
     lost.lift();
     assertThat(entryOn(a, KEY).valueBytes()).isGreaterThanOrEqualTo(200_000);
-    fillEveryDisk();
-
-    KnownBug.expectFailure("the deadline passed", () -> saved(tryRead(a, b, KEY)));
   }
 
   private void fillEveryDisk() {
