@@ -12,6 +12,15 @@ An independent tester (a model) of [the reserve](bug-full-disk-stops-deletes.md)
 
 A delete of an absent key is refused, and not answered without a tombstone, since it must outrank any failed write.
 
+## A log that stalled from the start
+
+On real processes with three shards, one node's log stalled after an upgrade, and `status` said that its disk returned errors. A developer (a model) found a cause in the engine's rig, which needs no upgrade.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A store that opened with room deleted its blank files, and then made new ones. If another shard or program took the room in between, it had no reserve, or no file at all | It keeps the files, and writes them out again in place | `aDiskThatFillsJustAsTheStoreOpens` |
+| Any error during a stall made it "returns errors", and "no space" is an error | A log that waits for a file, with no room to make one, is "too full even for deletes" | `TroubleTest` |
+
 ## Attempts that failed
 
 - Admitting such deletes while four files were spare. That number swings between one and four even on an idle disk, so small stores refused them all.
@@ -24,5 +33,5 @@ On a full disk, deletes of absent keys are refused past the allowance until tomb
 ## What is left
 
 - A disk that 0.2.0 filled may still need some free space if its values are under about 150 bytes: each delete takes more room than it frees, and no image fits. `tinyValuesOnADiskThatWasFullBeforeItHadAReserve` is expected to fail, and passes with 100 bytes for each key. Rewriting the runs one at a time would help only where there is no large first run, and was not built.
-- With several shards, 0.2.0 left room for one shard's reserve only, and after the upgrade the first shards to open take it. Of two runs on real processes with three shards and 200-byte values, one was emptied with a node left full. In the other a node's log stalled from the start, and deletes stopped at a key that only it and one other held. That stall is not traced. A shard that gets nothing is in the state of the test above.
+- With several shards, 0.2.0 left room for one shard's reserve only, and after the upgrade the first shards to open take it. A shard that gets nothing is in the state of the test above.
 - From reading: a pin that reached one replica only before the other two filled stays there, and that replica abstains once the key is due. And the drop of a partition is logged without asking for room, so it could still meet an image as a purge did.

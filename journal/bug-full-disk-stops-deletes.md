@@ -40,7 +40,7 @@ It counts as full two segments sooner. Speed was not measured. Runs may now shar
 
 ## What is left
 
-- A write-back or a round's end is still refused if its value is over 128 KiB, or once such writes have used up their share. The read then waits for room.
+- A write-back or a round's end can [still be refused](bug-large-write-back-refused.md) for lack of room.
 - File systems that always copy on write take no write when full.
 
 [More cases](bug-full-disk-jams-again.md) were found in this fix.

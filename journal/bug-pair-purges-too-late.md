@@ -31,6 +31,6 @@ Each partition with tombstones then saves its state up to ten times as often. No
 
 ## What is left
 
-No purge is instant, so deletes that fill the last fifth of the index before it ends still get new keys refused for a while. [The docs](../docs/operations.md#a-full-index) now say so.
+No purge is instant, so deletes that fill the last fifth of the index before it ends still get new keys refused for a while. [The docs](../docs/operations.md#a-full-index) say so, and `aBurstOfDeletesLeavesAPairRoomForNewKeys` is expected to fail. Refusing deletes instead would only move the outage, and a purge without proof would bring keys back.
 
 From reading: `full_pair` waits for the index to reach 90%. On a machine so slow that the pair purges between 80% and 90%, it would wait in vain, and fail.
