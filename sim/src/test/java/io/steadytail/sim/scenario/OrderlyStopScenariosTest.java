@@ -44,7 +44,9 @@ class OrderlyStopScenariosTest extends Scene {
   @Scenario
   void aSealDoesNotWaitBehindRoutineRepair() {
     stop(Gate.body(Body.ListChanges.class)).to(c).awaitCatch();
-    stop(Gate.exchange(call -> call.body() instanceof Body.Listing)).awaitCatch();
+    stop(Gate.exchange(
+            call -> call.body() instanceof Body.ListChanges && !call.standing().isSealing()))
+        .awaitCatch();
     long startNanos = cluster.world().nowNanos();
     stopInOrder(c);
 
