@@ -186,7 +186,9 @@ final class Recovery {
     if (damagedFile == null) {
       catalog.save(this::finish);
     } else {
-      parts.runs.startOver(this::finish);
+      // On a full disk, only the files that were the reserve have room for the image.
+      List<String> reserve = parts.space.isNearlyFull() ? takeLeftovers() : List.of();
+      parts.supply.adoptAll(reserve, () -> parts.runs.startOver(this::finish));
     }
   }
 
@@ -217,6 +219,12 @@ final class Recovery {
 
   private void finish() {
     device.insistOnReads(null);
+    parts.supply.start(takeLeftovers());
+    done.run();
+  }
+
+  /** The files that the manifest doesn't list, and that may be used again. */
+  private List<String> takeLeftovers() {
     // Without its manifest, nothing says that another store's file is not needed (R11).
     int unlisted = unclaimed.size();
     unclaimed.values().removeIf(this::isAnotherStores);
@@ -235,7 +243,7 @@ final class Recovery {
             leftovers.add(name);
           }
         });
-    parts.supply.inherit(leftovers);
-    done.run();
+    unclaimed.clear();
+    return leftovers;
   }
 }

@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -116,6 +117,38 @@ class EmptyingTest {
     rig.open();
     fillDisk(true);
     deleteMost();
+  }
+
+  /** Opening must then write an image, for which only the reserve has room. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aDamagedRunOnAFullDiskStillOpensWithAllThatIsIntact(int seed) {
+    store(seed, 20_000, _ -> 100);
+    fillDisk(true);
+    rig.put(0, name(0), null);
+    rig.sync();
+    rig.kill();
+    String run =
+        rig.disk.fileNames().stream()
+            .filter(name -> name.startsWith("run-"))
+            .max(Comparator.comparingLong(rig.disk::size))
+            .orElseThrow();
+    rig.disk.flipBit(run, 8 * 4200);
+    rig.disk.failWrites(0.02);
+    for (int cuts = 1; cuts < seed * seed; cuts++) {
+      rig.beginOpening();
+      rig.world.runFor(Duration.ofMillis(random.nextInt(150)));
+      rig.kill();
+      rig.disk.powerLoss();
+    }
+    rig.open();
+
+    assertThat(rig.store.integrity().hasLostKeys()).isTrue();
+    assertThat(rig.store.stats().values()).as("all but one block").isGreaterThan(15_000);
+    assertThat(rig.store.stats().tombstones()).as("from the end of the log").isOne();
+    rig.await(() -> rig.store.room(false, true) == Put.ACCEPTED);
+    rig.put(1, name(1), null);
+    rig.sync();
   }
 
   /** Each delete then takes more room than it frees, and there is none for an image. */

@@ -43,6 +43,7 @@ public final class SegmentSupply {
   private final Segments segments;
   private final Space space;
   private final BlankFiles blanks;
+  private boolean started;
   private int sparesComing;
   private int hotNeedBytes;
   private int runsUnderWay;
@@ -205,9 +206,20 @@ public final class SegmentSupply {
    * Takes over the unlisted files that an opening found. They were the reserve, and another shard
    * or program could take their space if they were deleted and made anew.
    */
-  public void inherit(List<String> names) {
+  public void start(List<String> names) {
+    started = true;
     leftovers.addAll(names);
     adoptLeftovers();
+  }
+
+  /** Makes blank ones of such files before the start, for an image that an opening must write. */
+  public void adoptAll(List<String> names, Runnable done) {
+    if (names.isEmpty()) {
+      done.run();
+    } else {
+      List<String> rest = List.copyOf(names.subList(1, names.size()));
+      blanks.adopt(names.getFirst(), space.minSegmentBytes(), () -> adoptAll(rest, done));
+    }
   }
 
   /** One at a time while there is room, since the first writes after a start need the disk. */
@@ -301,6 +313,9 @@ public final class SegmentSupply {
   }
 
   private void replenish() {
+    if (!started) {
+      return; // Listing a segment saves the manifest, which an opening may have half rewritten.
+    }
     int wanted = space.isFull() ? 1 : SPARES;
     while (spares.size() + sparesComing < wanted && blanks.has(hotNeedBytes, 0)) {
       addSpare(blanks.take(hotNeedBytes, 0));
