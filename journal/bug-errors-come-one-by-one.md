@@ -11,4 +11,7 @@ would start writes with no time to finish, and make them uncertain.
 
 **Test.** `HotKeyPipelineTest.commandsThatWaitedLongForOneThatFailsAreRefusedUntried`.
 
+**Commands on all keys** had the same fault, since `FLUSHDB`, `KEYS` and `DBSIZE` have no slot. One that has waited 0.4 s when the replicas fail another on its loop is now refused too
+(`KeyspaceTest.walksThatWaitedLongForOneThatFailsAreRefusedUntried`). With two nodes dead, 20 pipelined `FLUSHDB`s have their errors after 9 s, which the first takes for its three attempts.
+
 **Cost.** Those commands are refused even if the quorum has just returned.

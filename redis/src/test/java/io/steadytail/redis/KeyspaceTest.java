@@ -1,5 +1,6 @@
 package io.steadytail.redis;
 
+import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
@@ -62,6 +63,25 @@ class KeyspaceTest {
     server.store.failures.put("k7", Failure.REFUSED);
     assertThat(client.call("FLUSHALL")).startsWith("-UNCERTAIN only some keys");
     assertThat(server.store.values).containsKey("k7");
+  }
+
+  @Test
+  void walksThatWaitedLongForOneThatFailsAreRefusedUntried() throws Exception {
+    server.store.values.put("slow", new byte[1]);
+    server.onLoop(() -> server.store.hold(true));
+    client.send("FLUSHDB\r\n".repeat(20));
+    eventually(() -> assertThat(server.store.started).hasValue(9));
+    Thread.sleep(500);
+    server.store.failures.put("slow", Failure.UNCERTAIN);
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.reply()).startsWith("-UNCERTAIN");
+    for (int i = 1; i < 20; i++) {
+      assertThat(client.reply()).startsWith("-REFUSED not applied");
+    }
+    assertThat(server.store.started).hasValue(9);
+    server.store.failures.clear();
+    assertThat(client.call("FLUSHDB")).isEqualTo("+OK");
   }
 
   private void fill(int keys) {

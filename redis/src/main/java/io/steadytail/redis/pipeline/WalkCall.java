@@ -8,6 +8,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public final class WalkCall extends Call {
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final int LISTED_KEY_BYTES = 32;
 
+  /** One that has waited so long when another fails is refused, or each would add its timeouts. */
+  private static final long WAITING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private final Purpose purpose;
   private final Predicate<byte[]> wanted;
   private final WalkPace pace;
@@ -33,6 +37,7 @@ public final class WalkCall extends Call {
   private long count;
   private int stretches;
   private boolean mayHaveDeleted;
+  private boolean unserved;
   private @Nullable Resp error;
   private String lastReason = "";
 
@@ -70,6 +75,11 @@ public final class WalkCall extends Call {
 
   @Override
   void start(Pipeline pipeline) {
+    if (pace.hasFailedAfter(arrivedNanos + WAITING_NANOS)) {
+      pipeline.finish(
+          this, Failures.of(Failure.REFUSED, "it waited while a command on all keys failed"));
+      return;
+    }
     int partitions = map.placements().size();
     int all = Math.min(WalkPace.STEPS_AT_ONCE, partitions);
     stretches = all;
@@ -92,6 +102,9 @@ public final class WalkCall extends Call {
   }
 
   private void conclude(Pipeline pipeline) {
+    if (unserved && clientWaits.getAsBoolean()) {
+      pace.onFailure();
+    }
     if (error != null) {
       pipeline.settle(this, -listedBytes);
       listed.clear();
@@ -164,6 +177,7 @@ public final class WalkCall extends Call {
     private void giveUp(Failure failure, String reason) {
       error = Failures.of(failure, reason);
       lastReason = reason;
+      unserved |= failure != Failure.FORBIDDEN;
     }
 
     private void turn(ScanPage page) {

@@ -14,9 +14,21 @@ public final class WalkPace {
   private final Loop loop;
   private final ArrayDeque<Consumer<Runnable>> waiting = new ArrayDeque<>();
   private int running;
+  private long failedNanos;
 
   public WalkPace(Loop loop) {
     this.loop = loop;
+    failedNanos = loop.nowNanos();
+  }
+
+  /** The replicas have failed a walk. */
+  void onFailure() {
+    failedNanos = loop.nowNanos();
+  }
+
+  /** Every walk needs every partition, so one's failure speaks for all that have been waiting. */
+  boolean hasFailedAfter(long nanos) {
+    return failedNanos - nanos > 0;
   }
 
   /** Runs a step in its turn. The step is handed what to call once it has ended. */
