@@ -139,8 +139,24 @@ public final class AdminClient {
             now ->
                 loss(now, names)
                     .thenCompose(loss -> inquiry.ask(now.map.present(), loss.order(), Report.class))
+                    .thenAccept(heard -> requireAllHeard(now, heard.keySet()))
                     .thenCompose(_ -> inquiry.after(POLL)))
         .thenCompose(_ -> status());
+  }
+
+  /** A node that was down already is no failure: partitions that need it are in the cost. */
+  private static void requireAllHeard(Census now, Set<Endpoint> heard) {
+    List<Integer> missed =
+        now.map.present().stream()
+            .filter(node -> now.isServing(node.id()) && !heard.contains(node.control()))
+            .map(Member::id)
+            .toList();
+    if (!missed.isEmpty()) {
+      throw new IllegalStateException(
+          now.names(missed, ", ")
+              + " may not have heard, though other nodes may have gone ahead:"
+              + " repeat the command if status still shows partitions that wait");
+    }
   }
 
   /** The copies that a node keeps unused, since a loss was accepted without them. */

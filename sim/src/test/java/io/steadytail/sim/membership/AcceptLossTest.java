@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cluster.admin.LossCost;
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.testkit.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,23 @@ class AcceptLossTest {
     assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(List.of("node-1", "node-2"))))
         .hasMessageContaining("steadytail node remove node-2");
     assertThat(centre.map().present()).hasSize(3);
+  }
+
+  @Test
+  void aNodeThatMissesTheOrderIsNamed() {
+    empty(1, 2);
+    List<String> lost = List.of("node-1", "node-2");
+    SimNetwork.Filter deaf =
+        (_, to, message, _) ->
+            !(message instanceof Control.AcceptLoss && to.host().equals("node-2"));
+    centre.network.addFilter(deaf);
+    assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(lost)))
+        .hasMessageContaining("node-2 may not have heard");
+
+    centre.network.removeFilter(deaf);
+    centre.runFor(10);
+    assertThat(centre.status().unavailablePartitions()).isZero();
+    centre.command(admin -> admin.acceptLoss(lost));
   }
 
   @Test
