@@ -16,3 +16,15 @@
 **Cost.** If most nodes really are dead, new cluster clients are sent to them, even for the few keys that a larger cluster's survivors could serve.
 A client that was already running gets `REFUSED` for that node's share of the keys until it reloads the topology.
 That part is open, and `aClientThatIsAlreadyOnACutOffNodeIsServedOrSentElsewhere` is expected to fail.
+
+**Why it stays open.** The node can't serve the keys, so the client has to move. This was worked out on paper, from [what each client does](bug-clients-resend-out-of-order.md).
+Whatever makes a stock client reload its topology also makes it send a command again:
+
+| Signal | What else it does |
+|---|---|
+| `MOVED` or `CLUSTERDOWN`, for reads only | The read runs again after later writes of its key, and returns their value. Plain clients, whose connections look the same, get an error that they don't know |
+| The same, and every later command of the connection refused | Once the client has reloaded, its new commands take another connection, and overtake those whose redirect is still on its way |
+| A close in place of a reply | redis-py repeats its whole batch, and Lettuce dials the same node again. A plain client no longer learns that its write was not applied |
+| A close between commands | The server can't know that none is on its way, so at best it is the case above |
+
+Periodic refreshing in the client ends the outage, and [the manual](../docs/commands.md) gives the settings.
