@@ -1,26 +1,27 @@
-# A flood takes a node past its stated memory
+# A flood took a node past its stated memory
 
-**Open.** No cure has been released.
+**Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allowed it 900 MiB and its index.
+In release 0.2.0, 150 pipelines of `GET`s of 4 MB took such a node's heap to 766 MiB, and the process to 955.
 
-**Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allows it 900 MiB and its index.
+**Cause.** The stated heap was only ZGC's *soft* limit, and the launcher's hard one was 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall.
+The manual also left out what the JVM needs beside its heap, about 120 MiB.
 
-**Cause.** The stated heap is only ZGC's *soft* limit, and the launcher's hard one is 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall.
-`FloodTest` sets a hard limit of its own, so it shows only that the *live* data fits. The manual also leaves out what the JVM needs beside its heap, about 120 MiB at rest.
+**Fix.** The launcher sets the hard limit from the number of shards (`Shards.heapLimitMib`). A node ends when it is out of memory, so the limit was chosen with a margin over one that floods survive.
 
-These are of one node of three, in release 0.2.0, on four busy cores. Each flood lasted about 20 s, and ran once.
+Each row is one run on one node of three, which shared three cores with the load. It had six floods of about 6 s in turn: 150 to 180 pipelines of `GET`s, unread `GET`s, `SET`s and `SET NX GET`s of 2 to 4 MiB,
+and 3,000 of small `SET`s. Forty Java clients wrote and read 2 MiB values meanwhile. Values just over 2 MiB are the worst, since ZGC gives each 4 MiB. No process ended.
 
-| Load | Heap, MiB | Resident, MiB |
-|---|---|---|
-| None | 480 | 600 |
-| Twelve Java clients with 4,000 puts of 1 KB each | 480 | 667 |
-| 300 pipelines of `SET`s of 1 KB | 480 | 743 |
-| 180 pipelines of `SET`s of 1 MB | 574 | 802 |
-| 150 pipelines of `GET`s of 4 MB | 766 | **955** at the peak |
-| The same with `-Xmx580m` | 480 | 657 at the peak, and no process ended |
+| Shards | Hard limit, MiB | Peak resident, MiB | The manual's allowance, without the JVM's own share |
+|---|---|---|---|
+| 1 | 418, to test the margin | 648 | |
+| 1 | **580** | 826 | 924 |
+| 2 | 680, to test the margin | 874 | |
+| 2 | **836** | 1,164 | 1,180 |
 
-The last run had no flood before it, so its cache and code were colder. The tester's 1.1 GiB was not reached.
+The run at 580 did not reach its limit. The other three did, and had allocation stalls.
 
-**The cure to try.** Have the launcher set the hard limit from the soft one and the allowance, and state the JVM's own share. But a node ends when it is out of memory, so every queue must first be known to fit,
-for every number of shards. Until then `STEADYTAIL_JAVA_OPTS=-Xmx...` sets a limit.
+**Test.** `HeapLimitIT` checks the limit that a node's JVM is given, since the growth itself depends on timing. `FloodTest` shows that the live data fits.
 
-**Test,** expected to fail: `HeapLimitIT.aNodesHeapCannotGrowPastItsAllowance`. It checks the limit that a node's JVM is given, since the growth itself depends on timing.
+**Cost.** At the limit, a loop that allocates waits for the collector. With over ten shards the limit is above the old 4 GiB, which such a node's full queues might not have fitted.
+
+**Not covered.** More than two shards were not flooded. Buffers off the heap are bounded by the loops' budgets, not by the JVM. A gateway's hard limit is still 4 GiB, and so is that of a node whose operator sets the size alone.
