@@ -17,7 +17,7 @@
 
 **A regression, found by another tester.** At first these reservations waited in the line for memory, and 24 of them filled it. So 200 clients that repeated `GETEX` on tiny values
 held up any read of over 64 keys, and with no quorum the last heard its error after 7.5 s. They now have their own line, and 20 of the 24 MiB. One who waits there is refused
-once none has been served for 0.4 s. `LimitsTest.writesThatReturnValuesAndFindNoQuorumHoldUpNeitherReadsNorTheirOwnErrors` shows both.
+once none has been served for 0.4 s [and those ahead fail](bug-refused-though-there-was-time.md). `LimitsTest.writesThatReturnValuesAndFindNoQuorumHoldUpNeitherReadsNorTheirOwnErrors` shows both.
 Reading the size first was dropped on paper, since the value may grow in between. A full cure needs the proposer to skip a command whose value is larger than the room kept for it.
 
 **Cost.** Conditional writes that return a value run 8 at a time on a connection, where 32 did, and 20 at a time on a loop, where 128 did. More of them wait in line.

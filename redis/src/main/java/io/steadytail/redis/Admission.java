@@ -48,7 +48,7 @@ final class Admission {
    */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** How often a wait to set memory aside is extended, while those ahead are being served. */
+  /** How often a wait to set memory aside is extended, unless those ahead only fail. */
   private static final int MAX_EXTENSIONS = 15;
 
   private static final long QUIET_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -68,6 +68,9 @@ final class Admission {
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
   private long asideServed;
+
+  /** Whether the last command to give back what it had set aside was refused or uncertain. */
+  private boolean asideFailed;
 
   /** What a connection does when it is told to. Each may be called from another's turn. */
   interface Holder {
@@ -122,6 +125,9 @@ final class Admission {
     private boolean stoppedThisTurn;
     private boolean overdue;
 
+    /** What {@code asideServed} was when its patience last ran out with none served, or -1. */
+    private long stalledAt = -1;
+
     private Ticket(Holder holder) {
       this.holder = holder;
       buffered = buffers.open(() -> holder.evict("buffers are full, and it has stalled longest"));
@@ -137,6 +143,10 @@ final class Admission {
 
     /** Whether a command may set memory aside, or else waits in line. It asks this first. */
     boolean maySetAside() {
+      if (line == aside && waitedForFailures()) {
+        overdue = true;
+        return await(aside, 0);
+      }
       boolean hadTurn = line != null && line != aside;
       return (aside.freeBytes() > 0 && (hadTurn || aside.isNext(this))) || await(aside, 0);
     }
@@ -149,6 +159,7 @@ final class Admission {
     @Override
     public void endAside(int bytes, boolean served) {
       asideServed += served ? 1 : 0;
+      asideFailed = !served;
       holdAside(-bytes);
     }
 
@@ -250,7 +261,8 @@ final class Admission {
       long servedBefore = asideServed;
       Runnable expire =
           () -> {
-            if (extensions > 0 && asideServed > servedBefore) {
+            stalledAt = asideServed == servedBefore ? asideServed : -1;
+            if (extensions > 0 && !waitedForFailures()) {
               bePatient(nanos, extensions - 1);
             } else {
               overdue = true;
@@ -258,6 +270,11 @@ final class Admission {
             }
           };
       patience = loop.schedule(nanos, expire);
+    }
+
+    /** Until one fails, those ahead may only be stalled, and then all are served a little late. */
+    private boolean waitedForFailures() {
+      return asideFailed && stalledAt == asideServed;
     }
 
     private void served(long bytes) {
@@ -291,6 +308,7 @@ final class Admission {
       leaveLine();
       servedBytes = 0;
       overdue = false;
+      stalledAt = -1;
       if (patience != null) {
         patience.cancel();
         patience = null;

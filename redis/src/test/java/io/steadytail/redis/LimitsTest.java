@@ -4,6 +4,7 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.core.Limits;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
@@ -229,6 +230,37 @@ class LimitsTest {
 
   @Test
   void writesThatReturnValuesAndFindNoQuorumHoldUpNeitherReadsNorTheirOwnErrors() throws Exception {
+    List<TestServer.Client> sessions = stalledWritesThatReturnValues();
+    assertThat(client.call(("MGET" + " k".repeat(100)).split(" ")))
+        .isEqualTo(Collections.nCopies(100, "$-1").toString());
+
+    for (int i = 0; i < 60; i++) {
+      server.store.failures.put("slow" + i, Failure.REFUSED);
+    }
+    server.loop.execute(() -> server.loop.schedule(900_000_000, () -> server.store.hold(false)));
+    for (TestServer.Client session : sessions) {
+      assertThat(session.reply()).startsWith("-REFUSED");
+    }
+    assertThat(sessions.size() + 100).as("some untried").isGreaterThan(server.store.started.get());
+
+    for (int i = 0; i < 60; i++) {
+      assertThat(client.call("GETEX", "k", "EX", "100")).isEqualTo("$-1");
+    }
+  }
+
+  @Test
+  void writesThatReturnValuesOutlastAStall() throws Exception {
+    List<TestServer.Client> sessions = stalledWritesThatReturnValues();
+    Thread.sleep(900);
+    server.onLoop(() -> server.store.hold(false));
+
+    for (TestServer.Client session : sessions) {
+      assertThat(session.reply()).isEqualTo("$-1");
+    }
+  }
+
+  /** Twenty have room and are held up, and forty wait in line. */
+  private List<TestServer.Client> stalledWritesThatReturnValues() throws Exception {
     server.onLoop(() -> server.store.hold(true));
     List<TestServer.Client> sessions = new ArrayList<>();
     for (int i = 0; i < 60; i++) {
@@ -236,14 +268,7 @@ class LimitsTest {
       sessions.getLast().send("GETEX slow" + i + " EX 100\r\n");
     }
     eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(20));
-    assertThat(client.call(("MGET" + " k".repeat(100)).split(" ")))
-        .isEqualTo(Collections.nCopies(100, "$-1").toString());
-    assertThat(sessions.getLast().reply()).startsWith("-REFUSED");
-
-    server.onLoop(() -> server.store.hold(false));
-    for (int i = 0; i < 60; i++) {
-      assertThat(client.call("GETEX", "k", "EX", "100")).isEqualTo("$-1");
-    }
+    return sessions;
   }
 
   @Test
