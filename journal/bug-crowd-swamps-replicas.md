@@ -56,7 +56,7 @@ The tester's flood, on a busy machine, saved 21,530 writes and left 1,255 uncert
 
 **Cost.** Nodes that are slow for lack of CPU now get reads and puts refused too, as in [a starved join](bug-moves-starve-conditional-writes.md).
 A stall of two replicas at once can now end in refusals where writes were served late: 400 ms at half load refuses 110 to 160 of 750 writes from 1 or 12 clients, and most of them from 256.
-So can a link to all replicas that suddenly grows by 150 ms, for about a second. A new client needs a few round trips to reach a high rate of writes, so `OverloadTest`'s stall now comes after a second of load.
+So can a link to all replicas that suddenly grows by 150 ms, for about a second. A new client needs a few round trips to reach a high rate of writes, so behind a stall of 200 ms its slowest write takes 377 ms, where a busy client's takes under 250.
 Two disks that suddenly take over about 200 ms a sync are taken for a queue, and get as few as 8 writes at a time from each client.
 
 **Tests.** `CrowdTest`, and in `StarvationTest` `aCrowdsWritesAreSavedOrRefused`, `aCrowdsConditionalWritesAreAppliedOrRefused` and `tooManyConditionalWritesAreRefusedAndReadsGoOn`.
@@ -64,3 +64,7 @@ Two disks that suddenly take over about 200 ms a sync are taken for a queue, and
 **Still open.** A client learns of a queue only from replies, so what a sudden fivefold spike sends before then times out: for a second with 12 clients, and for four with 256.
 `CrowdTest.aSuddenFivefoldSpikeTimesNothingOut` is expected to fail. A write whose value has been sent when two replicas stall still ends uncertain.
 No window follows the log's queue for conditional writes or values of 64 KiB and more. Uncertain conditional writes with a full index, or just after an upgrade, were not tried, nor was a starved client with a hot key.
+
+**The uncertain writes, traced.** In the tester's flood, a sample of 60 had sent their values with 250 to 680 ms left, when the last stores predicted 70 to 520. They came in a few bursts, each a stall of two nodes that shared a core.
+Eleven runs left from 10 to 1,215, with the machine's other load. No margin can rule that out: a stall can begin after the value has left, and the caller must be answered by its deadline.
+Taking the value back needs an answer from the same stalled nodes.

@@ -26,3 +26,7 @@ On real processes, on a busy machine, one run each: 6,203 requests succeeded bef
 
 **Not shown.** Large puts that timed out in growth, and a node that did not serve a minute after a restart, were not tried. Nor were the six sets of fault tests run again with few cores.
 Starting JVMs may well fail requests by themselves, as [any overload](bug-crowd-swamps-replicas.md) does.
+
+**Traced** on real processes. The joining JVMs cut the core's rate from about 1,100 requests a second to 160, so the 144 that are open take about 0.9 s each. Most refusals are of writes that have waited 0.5 s in a client's line,
+or that come while that line is as long. The 15 uncertain increments had been confirmed with 420 to 910 ms left, when reads took under 150 ms. Their proposers then took longer than that.
+In the simulator the join now fails no read or put, but refuses 11 increments and leaves 4 uncertain. See also [the attempts that failed](bug-refused-though-there-was-time.md).

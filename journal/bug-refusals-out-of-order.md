@@ -13,7 +13,10 @@
 | A replica's waiting requests | `Votes.readInTurn` counts a background read in `Holdups` while the scheduler holds it back. At 32,768, writes are declined too | A write is declined as busy | They are counted apart, and report no full queue |
 | The same | From 512, the shard reports a full queue. That holds background work at its floor, so the queue drains slowly. A read stays in it past its deadline | 600 reads whose callers left 2 s ago make a write report a full queue | The same |
 | A client's operations in progress | `Context.enter` counts background and other calls alike | Background reads fill the limit, and a read is refused | Background calls are admitted only up to half of it |
-| A disk short of reads | Floors keep a quarter of the room that the model finds, and never fall to nothing | At 95% of 3,000 reads a second, none is refused. With a peer to serve, 644 are in 20 s, while 4,016 values are copied. At 90% it is 97, and at 80% none | None yet. To try: suspend repair's reads while clients' are refused. That delays a third copy, so it needs a bound in time |
+| A disk short of reads | Floors keep a quarter of the room that the model finds, and never fall to nothing | At 95% of 3,000 reads a second, none is refused. With a peer to serve, 644 are in 20 s, while 4,016 values are copied. At 90% it is 97, and at 80% none | None yet: see below |
+
+**Failed attempt.** Repair and moves got no reads for the first five seconds of a shortage. Over three seeds that ended the refusals at 90%, but left 124 to 649 at 95%. Holding them back for two seconds more left 164 to 230.
+Probably the queue that repair has built by then drains too slowly on the 5% that clients leave. It also stops a backup's reads, so it was undone.
 
 **Cost.** A client can have half as many background calls in progress.
 

@@ -52,6 +52,14 @@ final class Crowd {
         });
   }
 
+  /** Pauses two replicas for so long. */
+  void stall(int millis) {
+    for (SimLoop loop : List.of(rig.loop(1), rig.loop(2))) {
+      loop.pause();
+      rig.world.schedule(millis * Rig.MILLI, loop::resume);
+    }
+  }
+
   /** Starts calls at a steady rate, whatever becomes of them. The counts start again with it. */
   void offer(int perSecond, int seconds, Runnable call) {
     served = 0;

@@ -116,14 +116,62 @@ class CrowdTest {
   }
 
   @Test
-  void norIsOneThatAWriteOnlyJustCrossesInTime() throws Exception {
+  void norIsOneThatAWriteOnlyJustCrossesInTime() {
     Crowd crowd = new Crowd(1);
     crowd.moveAway(280);
     crowd.offer(200, 3, () -> crowd.put(_ -> {}));
     crowd.offer(200, 3, () -> crowd.put(_ -> {}));
 
-    KnownBug.expectFailure(
-        "writes saved", () -> assertThat(crowd.served).as("writes saved").isGreaterThan(300));
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+    assertThat(crowd.served).isGreaterThan(590);
+  }
+
+  @Test
+  void norIsOneThatGrowsThatLong() {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    crowd.moveAway(280);
+    crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+    crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
+  void aWriteThatCannotCrossALinkInTimeIsRefusedAndNotLeftUncertain() {
+    Crowd crowd = new Crowd(1);
+    crowd.moveAway(400);
+    crowd.offer(50, 5, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused).isPositive();
+    assertThat(crowd.uncertain).isZero();
+  }
+
+  /** As pipelines do, they send a write when one has ended. So the line never grows. */
+  @Test
+  void callersWhoseLineIsShortEnoughForTheirTimeAreAllServed() {
+    Crowd crowd = new Crowd(1);
+    for (int i = 0; i < WRITES_A_SECOND * 2 / 5; i++) {
+      keepPutting(crowd);
+    }
+    crowd.rig.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+    assertThat(crowd.served).isGreaterThan(2 * WRITES_A_SECOND);
+  }
+
+  @Test
+  void aNewClientsBurstOutlastsAStallOfTwoReplicas() {
+    Crowd crowd = new Crowd(1);
+    crowd.rig.voters().forEach(node -> node.nanosPerRequest = 0);
+    crowd.offer(100, 1, () -> crowd.put(_ -> {}));
+    crowd.stall(600);
+    for (int i = 0; i < 500; i++) {
+      crowd.put(_ -> {});
+    }
+    crowd.rig.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
   @Test
@@ -183,6 +231,10 @@ class CrowdTest {
             crowd.rig.world.schedule(100 * MILLI, () -> putUntilSaved(crowd));
           }
         });
+  }
+
+  private static void keepPutting(Crowd crowd) {
+    crowd.put(_ -> crowd.rig.world.schedule(MILLI, () -> keepPutting(crowd)));
   }
 
   private static Crowd floodedWithReads(int clients) {

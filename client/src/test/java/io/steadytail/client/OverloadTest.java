@@ -87,6 +87,24 @@ class OverloadTest {
       rig.coordinator.put(nextKey(), new byte[1], Expiry.NEVER, rig.deadline(), rig.new Heard<>());
       rig.world.runFor(Duration.ofSeconds(1).dividedBy(40_000));
     }
+    var puts = putsThroughAStall();
+
+    assertThat(puts.stream().filter(put -> put.failure != null).count()).isZero();
+    assertThat(puts.stream().mapToLong(put -> put.tookNanos).max().orElseThrow())
+        .isLessThan(250 * MILLI);
+  }
+
+  /** Its window needs seven syncs to grow once the stall is over. */
+  @Test
+  void norAreANewClients() {
+    var puts = putsThroughAStall();
+
+    assertThat(puts.stream().filter(put -> put.failure != null).count()).isZero();
+    assertThat(puts.stream().mapToLong(put -> put.tookNanos).max().orElseThrow())
+        .isLessThan(400 * MILLI);
+  }
+
+  private List<Rig.Heard<Boolean>> putsThroughAStall() {
     long stallEnds = rig.world.nowNanos() + 200 * MILLI;
     for (ScriptedReplica node : rig.voters()) {
       node.syncNanos = () -> Math.max(0, stallEnds - rig.world.nowNanos()) + 22 * MILLI;
@@ -98,10 +116,7 @@ class OverloadTest {
       rig.world.runFor(Duration.ofSeconds(1).dividedBy(40_000));
     }
     puts.forEach(put -> rig.world.await(() -> put.ended));
-
-    assertThat(puts.stream().filter(put -> put.failure != null).count()).isZero();
-    assertThat(puts.stream().mapToLong(put -> put.tookNanos).max().orElseThrow())
-        .isLessThan(250 * MILLI);
+    return puts;
   }
 
   private List<Rig.Heard<Found>> read(int perSecond, int seconds) {

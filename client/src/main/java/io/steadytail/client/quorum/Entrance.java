@@ -46,6 +46,9 @@ final class Entrance {
     if (isNew
         ? wouldWaitTooLong(operation, windows, now)
         : hasWaitedTooLong(operation, windows, now)) {
+      if (!isNew) {
+        windows.noteOverrun();
+      }
       operation.fail(Failure.REFUSED, OVERLOADED);
       return false;
     }
@@ -79,10 +82,13 @@ final class Entrance {
 
   /** Where lines last, one that began late would only be refused later, after costing the nodes. */
   private static boolean hasWaitedTooLong(Operation<?> operation, Windows windows, long now) {
-    return operation.isHalfwayToDeadline(now)
-        || windows.explain(operation.leftNanos(now), now)
-        || (operation.weight() > 1
-            && windows.waitNanos(now) > 0
-            && 2 * operation.elapsedNanos(now) > operation.leftNanos(now));
+    long waitedNanos = operation.elapsedNanos(now);
+    long leftNanos = operation.leftNanos(now);
+    if (!windows.areLimited(now)) {
+      return waitedNanos > 3 * leftNanos; // It waits for a stall to end, and will then be quick.
+    }
+    return waitedNanos > leftNanos
+        || windows.explain(leftNanos, now)
+        || (operation.weight() > 1 && windows.waitNanos(now) > 0 && 2 * waitedNanos > leftNanos);
   }
 }

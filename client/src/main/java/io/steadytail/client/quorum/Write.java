@@ -255,12 +255,17 @@ public final class Write extends Operation<Boolean> {
   private boolean mayGoOn(long now) {
     if (!isAwaited()) {
       fail(Failure.REFUSED, Outcome.GONE);
-    } else if (!sent && leftNanos(now) < marginNanos) {
+    } else if (!sent && leftNanos(now) < Math.max(marginNanos, quickerStepNanos(now))) {
       fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline");
     } else if (!sent && !(hasTimeInQueue(nanosToSave(now), now) && hasTimeToStore(now))) {
       fail(Failure.REFUSED, Entrance.OVERLOADED);
     }
     return !isDone();
+  }
+
+  /** A pause slows one step. What slowed both, such as a long link, will slow the store too. */
+  private long quickerStepNanos(long now) {
+    return Math.min(learningNanos, atWorkNanos(now) - learningNanos);
   }
 
   /** What the rest may take. A queue that grew from one step to the next may grow as much again. */

@@ -25,7 +25,9 @@ final class Window {
 
   private static final long LEAST_QUEUE_NANOS = 8 * MILLI;
   private static final long SHORT_LINK_NANOS = 10 * MILLI;
-  private static final long LONGEST_BASE_NANOS = 200 * MILLI;
+
+  /** A longer delay counts as a queue until it has proved steady. */
+  private static final long FIRST_BASE_NANOS = 200 * MILLI;
 
   /** By then the nodes have heard of these waits, and have shed all else. */
   private static final long REFUSES_AFTER_NANOS = 400 * MILLI;
@@ -39,6 +41,7 @@ final class Window {
    * @param firstLimit the least that it allows while no queue stands. Prompt replies raise that
    * @param targetNanos the queue that is left standing, so that the shard never runs out of work
    * @param wholeTargetNanos the most for all the steps of one operation
+   * @param longestBaseNanos the longest delay that its own replies can show to be no queue
    * @param heedsSlowest whether a round's slowest reply counts too, once a queue stands. A node
    *     that is short of CPU answers in bursts
    */
@@ -47,13 +50,15 @@ final class Window {
       double leastLimit,
       long targetNanos,
       long wholeTargetNanos,
+      long longestBaseNanos,
       boolean heedsSlowest) {
     /** What waits here can still be refused, so a burst may be tried. */
     static final Tuning REQUESTS =
-        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, false);
+        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, NONE, false);
 
     /** A value that is late leaves its write uncertain, so this one starts small: at 64 writes. */
-    static final Tuning STORES = new Tuning(192, 24, 150 * MILLI, 450 * MILLI, true);
+    static final Tuning STORES =
+        new Tuning(192, 24, 150 * MILLI, 450 * MILLI, FIRST_BASE_NANOS, true);
   }
 
   private final Tuning tuning;
@@ -64,22 +69,26 @@ final class Window {
 
   private double limit;
   private boolean limited;
+  private boolean overrun;
   private long limitedNanos;
   private long pressedNanos;
   private long changedNanos;
   private boolean wasFull;
 
   /** What a reply takes with no queue. */
-  private long baseNanos = LONGEST_BASE_NANOS;
+  private long baseNanos = FIRST_BASE_NANOS;
 
+  private long leastNanos = NONE;
   private long latestNanos;
   private long heardNanos;
   private long roundStartNanos;
   private long quickestNanos = NONE;
   private long slowestNanos;
 
-  /** The delay that showed a queue, until the next round has shown what the cut did to it. */
-  private long firstDelayNanos = NONE;
+  private long lastRoundNanos = NONE;
+
+  /** Whether the last round was the one that showed a queue. */
+  private boolean firstCut;
 
   Window(Tuning tuning) {
     this.tuning = tuning;
@@ -123,9 +132,17 @@ final class Window {
     return now - heardNanos < latestNanos ? dueNanos(now) : 0;
   }
 
-  /** How long a new operation would wait for room, or zero while it is too early to refuse one. */
+  /** An operation has waited in line until it had too little time left. */
+  void noteOverrun() {
+    overrun = limited;
+  }
+
+  /**
+   * How long a new operation would wait for room. That is a guess, which is far too high while the
+   * nodes get over a slow spell. So it is zero until the line has really been too long.
+   */
   long waitNanos(long now) {
-    if (!isLimited(now) || now - limitedNanos < REFUSES_AFTER_NANOS) {
+    if (!isLimited(now) || !overrun || now - limitedNanos < REFUSES_AFTER_NANOS) {
       return 0;
     }
     double room = room(now);
@@ -173,6 +190,7 @@ final class Window {
     latestNanos = delayNanos;
     heardNanos = now;
     baseNanos = Math.min(baseNanos, delayNanos);
+    leastNanos = Math.min(leastNanos, delayNanos);
     if (!isLimited(now)) {
       boolean prompt = Math.max(delayNanos, slowestNanos) - baseNanos < tuning.targetNanos() / 2;
       limit += prompt && 2 * open > limit ? usualWeight : 0;
@@ -197,14 +215,16 @@ final class Window {
   }
 
   private void endRound(long delayNanos, long now) {
-    if (limited && Math.abs(delayNanos - firstDelayNanos) < delayNanos / 16) {
-      // Sending less changed nothing, so the network or the disk has become slower.
-      baseNanos = Math.min(LONGEST_BASE_NANOS, delayNanos);
+    boolean neverQuicker = delayNanos > FIRST_BASE_NANOS && isAbout(delayNanos, leastNanos);
+    if (limited && isAbout(delayNanos, lastRoundNanos) && (firstCut || neverQuicker)) {
+      // Sending less changed nothing, so it is the network or the disk that is slow.
+      baseNanos = Math.min(tuning.longestBaseNanos(), delayNanos);
       if (baseNanos == delayNanos) {
         release();
       }
     }
-    firstDelayNanos = NONE;
+    lastRoundNanos = delayNanos;
+    firstCut = false;
 
     double used = Math.max(tuning.leastLimit(), Math.min(limit, open));
     long judgedNanos =
@@ -217,17 +237,19 @@ final class Window {
       limit = Math.max(tuning.leastLimit(), used * Math.max(DEEPEST_CUT, ratio));
       pressedNanos = now;
       changedNanos = now;
-      if (!limited) {
-        limited = true;
-        limitedNanos = now;
-        firstDelayNanos = delayNanos;
-      }
+      firstCut = !limited;
+      limitedNanos = limited ? limitedNanos : now;
+      limited = true;
     } else if (wasFull) {
       // A write's later steps add to the queue only rounds later, so growth is damped.
       limit *= Math.min(MOST_GROWTH, Math.sqrt(ratio));
       changedNanos = now;
     }
     wasFull = false;
+  }
+
+  private static boolean isAbout(long nanos, long otherNanos) {
+    return Math.abs(nanos - otherNanos) < nanos / 16;
   }
 
   private double targetNanos(double used) {
@@ -237,6 +259,7 @@ final class Window {
 
   private void release() {
     limited = false;
+    overrun = false;
     limit = Math.max(limit, tuning.firstLimit());
   }
 }

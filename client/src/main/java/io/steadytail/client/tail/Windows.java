@@ -43,6 +43,13 @@ public final class Windows {
     return ofQuorum(Window::waitNanos, now);
   }
 
+  /** See {@link Window#noteOverrun}. */
+  public void noteOverrun() {
+    for (Window window : windows) {
+      window.noteOverrun();
+    }
+  }
+
   /** See {@link Window#dueNanos}. */
   public long dueNanos(long now) {
     return ofQuorum(Window::dueNanos, now);

@@ -1,0 +1,24 @@
+# Requests were refused although there was time to serve them
+
+**Fixed** for stalls, and for callers whose line fits their time. **Open** for nodes so short of CPU that it does not.
+
+**Found by** developers and independent testers (models), after [the fix for overload](bug-crowd-swamps-replicas.md) and [that for memory](bug-prompt-clients-closed.md), which caused it.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Pipelined `SET`s were refused on nodes that had just started, and 380 after a stall of 0.45 s | A client refused on a guess at the wait in its line, made from the slow spell's times. Each refusal let the pipeline send another | It guesses only once an operation has really waited too long | `CrowdTest.callersWhoseLineIsShortEnoughForTheirTimeAreAllServed` |
+| A burst beyond a new client's 64 writes was refused in a stall of 0.6 s | They gave up halfway to their deadline | With no queue they wait for three quarters of their time | `CrowdTest.aNewClientsBurstOutlastsAStallOfTwoReplicas` |
+| `GETSET`s were refused on cold nodes, and in a stall of 0.5 s | Their line gave up after 0.4 s with none served | It does so only once those ahead fail | `LimitsTest.writesThatReturnValuesOutlastAStall` |
+
+**Cost.** In the first four seconds of twice the load, scripted replicas save a fifth fewer writes, since the first refusals come later. When the quorum is first lost, a write that returns a value
+can hear its error after 1.5 s and not 0.4, or after up to 1.9 s if it had only just begun to wait.
+
+**Still open.** Three cold nodes that shared a core with a busy process were sent 6,000 `SET`s on two connections. 0.2.0 saved about 4,100, and this about 2,100. Most of the rest were refused.
+The port starts 512 commands a connection, each with 1.5 s, where the nodes save 350 a second. Left to try: narrow a connection's window while its commands are slow, so that the others wait unstarted.
+A stall of two replicas for 400 ms at half load still refuses 136 writes from 12 clients, and 723 from 256. A pause and a kill of one node once got 5,000 `SET`s refused, which four runs did not repeat.
+
+**Failed attempts.** Each was undone.
+
+- Waiting for three quarters of the time in a standing queue too. Writes began too late, and were refused after two steps or ended uncertain.
+- No refusal at once while fewer than 64 or 512 wait. With 256 clients, 64 nearly halved the writes saved.
+- Judging the log's window by only what stores wait beyond reads. A starved join refused 146 `SET`s and not 638, but left 45 increments uncertain and not 19.
