@@ -68,3 +68,6 @@ No window follows the log's queue for conditional writes or values of 64 KiB and
 **The uncertain writes, traced.** In the tester's flood, a sample of 60 had sent their values with 250 to 680 ms left, when the last stores predicted 70 to 520. They came in a few bursts, each a stall of two nodes that shared a core.
 Eleven runs left from 10 to 1,215, with the machine's other load. No margin can rule that out: a stall can begin after the value has left, and the caller must be answered by its deadline.
 Taking the value back needs an answer from the same stalled nodes.
+
+**The fault set `siege` no longer makes nodes refuse,** so it judges no span of their shedding. With 256 clients in place of 8, whose first windows would hold the whole flood, connecting outlasted the siege on four busy cores.
+Left to try: a flood over bare links, which have no window.
