@@ -1,4 +1,4 @@
-# Two removed nodes that start again serve old values (narrowed, and open)
+# Two removed nodes that start again serve old values (open if no member reaches them)
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -6,13 +6,26 @@
 Clients of their ports read old values, and every write that they acknowledged was lost. It lasted until C was back.
 
 **Cause.** A sealed pair needs no third to restart. A and B could hear of their removal only from nodes that they knew. D and E knew them, but never called.
+All three members of a partition, given up together, could do the same without a seal.
 
-**Narrowed.** Once a map has two removed nodes, each node that holds a seat calls one of them every second, in turn, and shows its map's position. A removed node then fetches the map, and closes its replicas.
-In one run of the tester's case on real processes they were told before they served. It is a race, and the window grows with the number of nodes that were ever removed.
+**Fix, if the network works.** Once a map has two removed nodes, each node that holds a seat calls up to eight of them every second, in turn, and shows its map's position. A removed node then fetches the map, and closes its replicas.
+Calls alone left a race. So a replica now takes no fence in the first 3 s of its process, if no peer of it is whole and some node of its map has not answered it (`Coverage.mayHaveBeenGivenUp`).
+A whole peer has waited already, or caught up from one that had. Founders don't wait.
 
-**Why no design closes it.** Until a call arrives, A and B see just what they would see if C were still down and nobody had been removed. They hold every write then, and are promised to serve.
-Holding every start for a call would only move the window, since a call can be late. So wipe or disable a node that you give up.
+**Tests.** `RemovedPairTest`, in which the first calls are lost, and a break in `sim/teeth/map.txt`. `aSealedPairThatNoMemberReaches` is expected to fail.
 
-**Tests.** `RemovedPairTest`. `theyServeNothingBeforeTheyAreTold` is expected to fail.
+**Cost.** After a restart of all of a partition's running members, it serves up to 3 s later, unless they are the whole cluster. A death in those seconds [leaves the others waiting](bug-outages-with-two-good-nodes.md).
+Each seat keeps dialling removed nodes' addresses, for good. A link names its node, so another node at such an address is not affected.
 
-**Cost.** Up to five attempts a second to reach removed nodes' addresses, and the links' own retries, for good. A link names its node, so another node at such an address is not affected.
+## Still open
+
+They serve if no call gets through in those 3 s: across a split, while every seat is down, or perhaps once dozens of nodes have been removed. So wipe or disable a node that you give up.
+
+No design closes that and keeps the promise that a sealed pair serves after both restart. In one history A and B seal, lose power and start, and C is still down. They hold every write, and must serve.
+In the other they were given up meanwhile, and the calls are late. Their disks, clocks and messages are the same in both, for as long as the calls are late.
+
+| What the pair could demand instead | Verdict |
+|---|---|
+| A partner that has run throughout, or else the third's word | Tried: it is one line, and the cut-off pair then serves nothing. But `aSealedPairServesAfterBothLosePower` fails, and the fault test `away` demands the same. Three removed members still serve, as would a pair that was only frozen |
+| A seal that lapses after some time, which `accept-loss` waits out | Not built. It rests on wall clocks across a reboot, and breaks the same promise after any longer power cut |
+| The word of most of the nodes | Of three, the pair is most |

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Participant {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final long LEAD_NANOS = SECONDS.toNanos(5);
+  private static final int REMOVED_NODES_CALLED_PER_TICK = 8;
 
   private final Site site;
   private final SeatHolder seats;
@@ -234,21 +235,23 @@ final class Participant {
       }
     }
     if (seats.seat() != null) {
-      callARemovedNode();
+      callRemovedNodes();
     }
     site.loop().schedule(TICK_NANOS, this::tick);
   }
 
   /**
    * Two removed nodes that had sealed can serve by themselves, and all whom they know to ask may be
-   * down. One that sees a newer position fetches the map, and ends.
+   * down. One that sees a newer position fetches the map, and ends. Their replicas wait only a few
+   * seconds for that.
    */
-  private void callARemovedNode() {
+  private void callRemovedNodes() {
     List<Member> removed =
         maps.current().members().values().stream()
             .filter(member -> member.status() == Member.Status.REMOVED && !member.isStandIn())
             .toList();
-    if (removed.size() >= 2) {
+    int calls = removed.size() < 2 ? 0 : Math.min(removed.size(), REMOVED_NODES_CALLED_PER_TICK);
+    for (int i = 0; i < calls; i++) {
       Member next = removed.get((int) ((self.id() + callsToRemoved++) % removed.size()));
       site.links().send(next.control(), maps.position());
     }

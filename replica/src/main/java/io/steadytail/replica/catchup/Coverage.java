@@ -61,6 +61,17 @@ final class Coverage {
     return lost;
   }
 
+  /**
+   * Whether the cluster may have given up on all these nodes while they were down, and has not had
+   * time to call and say so. A whole peer has had that time, and a founder was never down.
+   */
+  boolean mayHaveBeenGivenUp(Map<Integer, Standing> answered) {
+    boolean isFounder = partition.state.caughtUpRank == 0 && !partition.state.bad;
+    return !isFounder
+        && answered.values().stream().noneMatch(Standing::whole)
+        && partition.shard.peers().mayYetHearFromOthersThan(answered.keySet());
+  }
+
   /** Whether two of these peers have good disks, and so hold every acknowledged write. */
   boolean isComplete(Map<Integer, Standing> answered) {
     return answered.values().stream().filter(partition::isGood).count() >= 2;

@@ -67,6 +67,10 @@ final class Fencing {
       stayAside();
       return;
     }
+    if (coverage.mayHaveBeenGivenUp(answered)) {
+      done.accept(new Waiting(Stage.WAITING_FOR_PEERS, silent));
+      return;
+    }
     Doubt doubt = partition.state.doubt;
     List<Integer> lost = coverage.lostDisks(answered);
     boolean needsOperator = lost.size() >= 2 && !lost.stream().allMatch(coverage::isAccepted);

@@ -7,6 +7,7 @@ import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.peer.PeerMessage.Pong;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ public final class Peers {
   private final Network network;
   private final long pingNanos;
   private final long sealAfterNanos;
+  private final long startedNanos;
   private final Long2ObjectHashMap<Peer> byShard = new Long2ObjectHashMap<>(8, 0.5f, false);
   private final WatchedClock ownClock = new WatchedClock(Long.MAX_VALUE);
   private final Witness witness;
@@ -54,7 +56,8 @@ public final class Peers {
     this.pingNanos = pingNanos;
     this.sealAfterNanos = sealAfterNanos;
     this.witness = new Witness(loop.random().nextLong());
-    this.storedNanos = loop.nowNanos();
+    this.startedNanos = loop.nowNanos();
+    this.storedNanos = startedNanos;
     readOwnClock(loop.nowNanos());
   }
 
@@ -128,6 +131,13 @@ public final class Peers {
   public boolean isRemoved(int node) {
     Member member = byId.get(node);
     return member != null && member.status() == Member.Status.REMOVED;
+  }
+
+  /** Whether this process is too new to take the silence of all but these nodes for absence. */
+  public boolean mayYetHearFromOthersThan(Set<Integer> heard) {
+    return loop.nowNanos() - startedNanos < sealAfterNanos
+        && members.keySet().stream()
+            .anyMatch(node -> node != self && !heard.contains(node) && !isRemoved(node));
   }
 
   /** False unless a node is removed, or at the last tick stepped aside or had long been silent. */

@@ -6,61 +6,108 @@ import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Two nodes seal, die and are removed. They start again while the only other that they know is
- * down.
- */
+/** Nodes that could serve a partition by themselves die, are given up, and start again together. */
 class RemovedPairTest {
-  private final Datacentre centre =
-      Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(8));
-  private final List<Machine> pair = List.of(centre.node(0), centre.node(1));
-  private final List<Endpoint> firstSeeds = centre.seeds();
-  private List<Machine> successors;
+  private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
 
-  @BeforeEach
-  void replaceThePair() {
-    Machine third = centre.node(2);
-    third.kill();
-    centre.runFor(10);
-    pair.forEach(Machine::kill);
-    third.start();
-    centre.runFor(10);
-    centre.remove(pair.get(0), pair.get(1));
-    successors = centre.build(2);
-    successors.forEach(Machine::start);
-    centre.runFor(20);
-    centre.command(admin -> admin.acceptLoss(List.of("node-0", "node-1")));
-    centre.awaitBalanced();
-    third.kill();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSealedPairIsToldBeforeItServesThoughAllThatItKnowsAreDown(int seed) {
+    Datacentre centre = Datacentre.of(seed, 3, SMALL);
+    List<Endpoint> firstSeeds = centre.seeds();
+    List<Machine> pair = replaceASealedPair(centre);
+
+    assertEndWithoutVoting(centre, pair, firstSeeds);
   }
 
   @Test
-  void nodesThatTheyNeverKnewTellThemOfTheirRemoval() {
-    pair.forEach(machine -> machine.start(firstSeeds, List.of()));
-    centre.runFor(10);
+  void soIsOneAmongManyRemovedNodes() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    centre.grow(6);
+    centre.remove(centre.machines.subList(3, 9).toArray(Machine[]::new));
+    centre.await(status -> status.balanced() && centre.running().size() == 3);
+    List<Endpoint> firstSeeds = centre.seeds();
+    List<Machine> pair = replaceASealedPair(centre);
 
-    assertThat(pair)
-        .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
+    assertEndWithoutVoting(centre, pair, firstSeeds);
   }
 
-  /** An open bug: until then they can't tell this from a restart while the third is still down. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void soAreAllThreeMembersOfAPartition(int seed) {
+    Datacentre centre = Datacentre.of(seed, 7, SMALL);
+    List<Machine> three =
+        centre.map().placements().getFirst().members().stream()
+            .map(id -> centre.named(centre.map().member(id).name()))
+            .toList();
+    three.forEach(Machine::kill);
+    giveUp(centre, three);
+
+    assertEndWithoutVoting(centre, three, three.stream().map(Machine::control).toList());
+  }
+
+  /** An open bug: cut off, they can't tell this from a restart while the third is still down. */
   @Test
-  void theyServeNothingBeforeTheyAreTold() throws Exception {
-    centre.split(pair, successors);
+  void aSealedPairThatNoMemberReaches() throws Exception {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    List<Endpoint> firstSeeds = centre.seeds();
+    List<Machine> pair = replaceASealedPair(centre);
+    centre.split(pair, centre.running());
+
     pair.forEach(machine -> machine.start(firstSeeds, List.of()));
     centre.runFor(10);
 
     String reason = "removed nodes that vote";
     KnownBug.expectFailure(
-        reason,
-        () ->
-            assertThat(pair)
-                .as(reason)
-                .noneMatch(
-                    machine -> machine.started && machine.node.replicas(0).status().whole() > 0));
+        reason, () -> assertThat(pair).as(reason).noneMatch(RemovedPairTest::isWholeOnAny));
+  }
+
+  /** Leaves running only nodes that the pair never knew. */
+  private static List<Machine> replaceASealedPair(Datacentre centre) {
+    List<Machine> pair = List.of(centre.node(0), centre.node(1));
+    Machine third = centre.node(2);
+    third.kill();
+    centre.runFor(10);
+    pair.forEach(Machine::kill);
+    third.start();
+    giveUp(centre, pair);
+    third.kill();
+    return pair;
+  }
+
+  private static void giveUp(Datacentre centre, List<Machine> dead) {
+    centre.runFor(10);
+    centre.remove(dead.toArray(Machine[]::new));
+    centre.build(2).forEach(Machine::start);
+    centre.runFor(20);
+    centre.command(admin -> admin.acceptLoss(dead.stream().map(node -> node.name).toList()));
+    centre.awaitBalanced();
+  }
+
+  /** They start, and the members' first calls are lost. */
+  private static void assertEndWithoutVoting(
+      Datacentre centre, List<Machine> removed, List<Endpoint> seeds) {
+    BooleanSupplier anyIsWhole = () -> removed.stream().anyMatch(RemovedPairTest::isWholeOnAny);
+    centre.split(removed, centre.running());
+    removed.forEach(machine -> machine.start(seeds, List.of()));
+    centre.world.runUntil(anyIsWhole, Duration.ofMillis(1500));
+    centre.network.heal();
+    centre.world.runUntil(anyIsWhole, Duration.ofSeconds(15));
+
+    assertThat(removed)
+        .noneMatch(RemovedPairTest::isWholeOnAny)
+        .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
+  }
+
+  /** The digest covers only the replicas that are open and whole. */
+  private static boolean isWholeOnAny(Machine machine) {
+    return machine.started && machine.node.replicas(0).status().membersDigest() != 0;
   }
 }
