@@ -8,4 +8,15 @@
 | A node whose `index` is much smaller than its peers' never becomes whole | `keysAreAdmittedThatTheThirdCopyHasNoRoomFor`, expected to fail | It has no memory for the keys, and `status` says so. To refuse them on its account would make a full node worse for the cluster than a dead one. `itIsNoWorseThanADeadNode` restarts each of the others beside it |
 | Old control folders splice the map's log, and an exception in MicroRaft stops a node | Not shown | `SplicedLogsTest` rolls three seats back about 100 times a seed. Nothing was thrown in 800 seeds, nor in 2,200 with membership changes. With one of the existing guards taken out, 1 of 20 seeds fails, so it does reach such logs. It does not run the leader's planning |
 
-MicroRaft would only log an exception in `MapDelta.applyTo`. By reading, that leaves the map as it was, on every seat alike, and `advances` has already turned away a partition that the map lacks.
+## Spliced logs, checked against MicroRaft's source
+
+A second developer (a model) read the source that followed release 0.8, and checked against the 0.9 jar which tasks catch exceptions. No way to stop a node was found, so there is no test to expect to fail.
+
+| Where an exception could come from | What happens |
+|---|---|
+| Any message's handler, any timer, a proposal, a change of seats, or the start | MicroRaft catches and logs it. The seat may then be out of step, which ends in its retirement or a rebuild of the map |
+| Handing over the leadership, the one task that catches nothing | It needs the successor's state, which exists while no change of seats is pending, and the entry that the successor last acknowledged. `MapLog.isStuckOn` turns away an acknowledgement past the log, and `TrueMajority` one from another term. Its retry times out before it sends anything |
+| `MapDelta.applyTo` | It throws only for a partition that the map lacks, which `advances` has turned away. MicroRaft would log that, and leave the map as it was, on every seat alike |
+| The leader's planning | It sees only maps that a leader made and checked, since a change applies only to the map with its digest. It stops leading if a seat's node is not in the map |
+
+`SplicedLogsTest` used to propose only changes of the map, and so never reached the second row. It now also adds and removes seats, and hands over. Nothing was thrown in 400 seeds.

@@ -48,3 +48,20 @@ Each has a test that is expected to fail.
 
 A removal alone never lets a minority of a partition's members serve: that takes `accept-loss`, with an operator's false word. One thing did improve. When the sides meet, members that give way to an accepted loss
 now [set their copies aside](bug-former-member-erases-last-copy.md), where they erased them.
+
+## A further check
+
+Another developer (a model), who wrote none of these arguments, tried to break each. They hold, except for restores that make new files, which are [now noticed](bug-rsync-restore-unnoticed.md).
+In each row the nodes named first have the same disks, clocks and messages in both histories, so they act alike.
+
+| Who can't tell | Where they must serve | Where that is wrong | What refusing would give up |
+|---|---|---|---|
+| A, B and C | A is cut off. B loses power at time t. C is wiped, and B starts | A is cut off. B's volume is snapshotted at t, and B and C take writes. C is wiped, and B starts from the snapshot | That one lost disk heals by itself, whenever another member has restarted |
+| Former members, and a client | [History 1](rival-members.md#no-design-cures-the-rest), with one wiped disk | History 2, with a handover that no disk in reach remembers | The same |
+| A and B | C is dead | C is cut off, and its operator has removed them and accepted the loss | That two of three nodes serve |
+| C | A and B have burnt, and its operator says so | They are cut off, and its operator says the same | Any way on after two nodes are lost |
+
+The last two rows are one split, so one of its sides would have to give up its row. A lease from most of the cluster would stop a small side of a large cluster, but then requests would wait for the map's quorum, and three nodes would gain nothing.
+
+A wrong map's word for a removal was followed through `Fencing`, `Seal` and `Succession`. A node that believes it still needs the other member for every fence, and that fence shuts out the removed node's votes.
+It only does without that node's disk, as if it were lost. So a write is lost only if a second disk is, and two such removals wait for an operator.

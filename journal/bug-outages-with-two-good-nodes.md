@@ -23,3 +23,14 @@ that is kept outside the volume, in memory that a reboot clears, would tell that
 - **A position outside the volume** proves only that B's disk is whole. B has still forgotten its reservations, which is safe only because a start takes a new fence, and a fence needs the third member or a seal.
   So it also needs a fence that two members can take unsealed, and a proof that two such pairs exclude each other. The position would have to be stored before each acknowledgement, and a machine that is restored with its memory would bring it back too.
 - **Counting a refused connection as silence** leaves a window of up to 1.5 s, since seals are spread out to protect reads. It does nothing after a power cut, and makes every quick restart of a crashed process cost a seal.
+
+## What must remain, and what need not
+
+A further developer (a model) went through these, and built nothing.
+
+| Wait | Verdict |
+|---|---|
+| A reboot before the seal, or of a survivor and the witness | It must remain, by the histories above. Only its length can change, and an earlier seal brings the next row to every quick restart |
+| A death just as the third returns | It must remain if the dead one has not heard of the return, since it may be alive and still believe in its seal |
+| A founder that dies during `init` | It need not. A founder's first process has no earlier life to fence. But the first fence also announces the process (R10), and without that a founder that was frozen could vote beside its successor |
+| [One of a pair that purged is lost as the third returns](bug-leads-in-repair-and-the-map.md) | It need not. Until the third votes, the survivor holds every write. The third's running process knows that it has not, and the survivor would have seen another's fence. That is a new kind of seal, and has not been modelled |

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Old copies of the seats' files splice the map's log. That may fork it, but stops no node. */
 class SplicedLogsTest {
   private final List<Member> members =
-      IntStream.rangeClosed(1, 3)
+      IntStream.rangeClosed(1, 5)
           .mapToObj(id -> new Member(id, "n" + id, "z", "h", id, 1, Member.Status.ACTIVE))
           .toList();
   private final ClusterMap first = FirstMap.of(new UUID(1, 2), members, 4);
@@ -44,7 +44,8 @@ class SplicedLogsTest {
     world = new SimWorld(seed);
     members.forEach(member -> nodes.add(new Node(member.id())));
     nodes.forEach(Node::start);
-    List<Seat> seats = nodes.stream().map(node -> new Seat(node.id, node.seat.token())).toList();
+    List<Seat> seats =
+        nodes.stream().limit(3).map(node -> new Seat(node.id, node.seat.token())).toList();
     var tokens = new TreeSet<>(nodes.stream().map(node -> node.seat.token()).toList());
     nodes.forEach(node -> node.seat.onCharter(new Control.Charter(first, tokens, seats)));
     world.runFor(Duration.ofSeconds(3));
@@ -93,10 +94,33 @@ class SplicedLogsTest {
     }
 
     void propose() {
-      if (led != null && led.isLeading() && led.isIdle()) {
+      if (led == null || !led.isLeading() || !led.isIdle()) {
+        return;
+      }
+      if (world.random().nextInt(4) == 0) {
+        changeSeats();
+      } else {
         String zone = "z" + world.random().nextInt();
         var moved = new Member(id, "n" + id, zone, "h", id, 1, Member.Status.ACTIVE);
         led.propose(MapDelta.next(led.map(), List.of(moved), new TreeMap<>()));
+      }
+    }
+
+    /** To remove its own seat, a leader hands over: the one task that MicroRaft doesn't guard. */
+    void changeSeats() {
+      List<Seat> seats = led.seats();
+      Node other = nodes.get(world.random().nextInt(nodes.size()));
+      Seat listed = seats.stream().filter(each -> each.node() == other.id).findAny().orElse(null);
+      if (listed == null) {
+        MapLog log = led;
+        Seat offered = new Seat(other.id, other.seat.token());
+        log.shareImage(
+            image -> {
+              other.seat.onInvite(new Control.Invite(offered, image));
+              log.addSeat(offered);
+            });
+      } else if (other == this || seats.size() > 3 || !listed.equals(other.seat.seat())) {
+        led.removeSeat(listed, seats.get(world.random().nextInt(seats.size())));
       }
     }
 
