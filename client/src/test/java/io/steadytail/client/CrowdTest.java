@@ -147,6 +147,19 @@ class CrowdTest {
     assertThat(crowd.uncertain).isZero();
   }
 
+  @Test
+  void writesThatWaitForLostReplicasDoNotBlameOverload() {
+    Rig rig = new Rig(CoordinatorSettings.defaults());
+    rig.put("v").success();
+    rig.kill(1);
+    rig.kill(2);
+    for (int i = 0; i < 200; i++) {
+      rig.coordinator.delete(Rig.bytes("key" + i), rig.deadline(), rig.new Heard<>());
+    }
+
+    assertThat(rig.put("w").reason).contains("node-1").doesNotContain("overloaded");
+  }
+
   /** As pipelines do, they send a write when one has ended. So the line never grows. */
   @Test
   void callersWhoseLineIsShortEnoughForTheirTimeAreAllServed() {

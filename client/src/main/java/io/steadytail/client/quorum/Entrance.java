@@ -49,7 +49,8 @@ final class Entrance {
       if (!isNew) {
         windows.noteOverrun();
       }
-      operation.fail(Failure.REFUSED, OVERLOADED);
+      boolean connected = Integer.bitCount(seats.where(seat -> seat.peer.isUp())) >= 2;
+      operation.fail(Failure.REFUSED, connected ? OVERLOADED : Diagnosis.of(seats, now));
       return false;
     }
     if (!lines.holds(seats, windows.areFull(now))) {
