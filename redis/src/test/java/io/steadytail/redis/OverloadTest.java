@@ -85,7 +85,8 @@ class OverloadTest {
                 increment.formatted("a"), increment.formatted("b"), increment.formatted("text")))
         .satisfiesExactly(
             refused -> assertThat(refused).startsWith("-LOADING REFUSED"),
-            uncertain -> assertThat(uncertain).startsWith("-LOADING UNCERTAIN"),
+            // With no type, or redis-py would send it again.
+            uncertain -> assertThat(uncertain).startsWith("UNCERTAIN"),
             text -> assertThat(text).startsWith("-ERR value is not an integer"));
 
     flood(20, "GET slow\r\n".repeat(500));

@@ -97,10 +97,7 @@ public abstract sealed class Call
     return this;
   }
 
-  /**
-   * Puts {@code LOADING} before a refusal or an uncertain outcome. redis-py raises that as a broken
-   * connection, and not as the command's answer.
-   */
+  /** Its failures are worded as in {@link Failures#forDjango}. */
   public final Call failingAsOutage() {
     failsAsOutage = true;
     return this;
@@ -108,11 +105,7 @@ public abstract sealed class Call
 
   /** What its client is sent for a reply. */
   public final Resp worded(Resp answer) {
-    return failsAsOutage
-            && answer instanceof Resp.Problem(String message)
-            && Failures.isRefusedOrUncertain(answer)
-        ? Resp.error("LOADING " + message)
-        : answer;
+    return failsAsOutage ? Failures.forDjango(answer) : answer;
   }
 
   public final byte @Nullable [] firstKey() {

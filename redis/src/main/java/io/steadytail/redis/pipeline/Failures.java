@@ -1,5 +1,7 @@
 package io.steadytail.redis.pipeline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.redis.resp.Resp;
 
@@ -32,6 +34,20 @@ public final class Failures {
       case UNCERTAIN -> uncertain("the write may or may not take effect", reason);
       case FORBIDDEN -> Resp.error("NOPERM " + reason);
     };
+  }
+
+  /**
+   * django-redis answers an ordinary error by reading and writing, so a failure must not be one.
+   * redis-py takes {@code LOADING} for a broken connection, and may send the command again. That
+   * suits only a refusal. The one failure that both pass on is a reply of no known type.
+   */
+  static Resp forDjango(Resp reply) {
+    if (!(reply instanceof Resp.Problem(String message))) {
+      return reply;
+    } else if (message.startsWith(UNCERTAIN)) {
+      return new Resp.Encoded((message + "\r\n").getBytes(UTF_8));
+    }
+    return message.startsWith(REFUSED) ? Resp.error("LOADING " + message) : reply;
   }
 
   static boolean isRefusedOrUncertain(Resp reply) {
