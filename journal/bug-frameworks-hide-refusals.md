@@ -16,6 +16,9 @@
 - To wait longer. It only moves the limit, and clients with a timeout of 2 s would no longer hear why they failed.
 - To close the connection, so that Lettuce sends the command again. That would repeat uncertain increments, and Django hides a broken connection too.
 
+A second reader (a model) checked this in the bytecode of Spring Data Redis 4.2.0 and the source of Django 3.2. `put`, `evict` and `clear` attach only a handler for success to their future, and drop it. `doUnlock` is one `DEL`.
+`load` catches `Exception`, so even [a reply of no known type](bug-django-incr-counts-twice.md) would be hidden.
+
 **What was done.** The manual names a setting for each. The two for Spring are tested.
 
 **Tests.** `FrameworksInAnOutageTest`, whose three checks of the defaults are expected to fail.

@@ -10,6 +10,9 @@ so the two commands travel on different connections. Redis would answer `MOVED`,
 **Why it is open.** The server sees two unrelated connections. The only replies that make ioredis reload also make it [send the command again](bug-clients-resend-out-of-order.md), and on a node's own port
 a foreign key is just what a plain client sends. Advertising one node for all slots would keep the order, but would end the spreading of clients, and their failover.
 
+A second reader (a model) checked this in the source of 6.1.0. A connection's `end` removes its node, and the `-node` handler reloads nothing. `tryConnection` falls back on `getSampleInstance` for each command, and never on the slot's replicas.
+Emptying the pool would force a reload, but the server can't close connections that the client has yet to open, and order is lost before that anyway.
+
 **Ways round it.** `clusterNodeRetryStrategy` keeps the node in the pool: 0 of 900 keys were left. Plain mode, a gateway, `pipeline()` and awaiting each write are not affected.
 
 **Test.** `StockClientsTest.ioredisKeepsTheOrderOfAKeysCommandsAfterARestart`, which is expected to fail. The test of pipelines under a pause has ioredis reload first.

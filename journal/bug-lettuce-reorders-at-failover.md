@@ -10,6 +10,9 @@ Only then does it close the old connection, and send what that held (`closeStale
 **Why it is open.** The server can't know the order in which the application sent them. Were a dead node to keep its slots, the order would hold, but its keys would be out of reach until it returned.
 Listing it with no slots would leave its buffer waiting, to be overtaken by everything.
 
+A second reader (a model) checked this in the bytecode of 7.9.0. `reconfigurePartitions` makes those calls in that order, after `setPartitions` has released its lock, so nothing keeps a writer out between them.
+`isStale` asks only whether the node is still listed. So no reply or topology both moves the slots and sends the buffer first.
+
 **Ways round it.** Await a key's write before sending the next, or use plain mode, which has one connection.
 
 **Test.** `LettuceFailoverTest`, which is expected to fail.
