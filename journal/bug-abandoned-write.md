@@ -35,5 +35,5 @@ A client that closes directly after its last byte looks like a half-close until 
 
 ## Cost
 
-One system call for each Redis write, and one for each flush of a pipeline. A timer wakes each Redis loop 40 times a second. A client that half-closes is refused if the node is late: by 75 ms, or by the 10 ms or so after which its FIN is sent again (open: `soIsOneWhoseServerIsOnlyALittleLate`).
+One system call for each Redis write, and one for each flush of a pipeline. A timer wakes each Redis loop 40 times a second. A client that half-closes is refused if the node is late by 75 ms, and [in some other cases](bug-half-closed-client-refused.md).
 It is also refused if it half-closes some time after its last command and that has yet to start.

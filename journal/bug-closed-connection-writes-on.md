@@ -1,37 +1,54 @@
-# A closed connection's writes started long after the close (open after a cut)
+# A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)
 
-**Found by** independent testers (models) of the core and of the Redis clients, in [an earlier fix](bug-abandoned-write.md).
+**Found by** independent testers (models) of the core and of the Redis clients, in [an earlier fix](bug-abandoned-write.md). The last row was found by a developer (a model).
 
 | How it showed | Cause |
 |---|---|
 | A client sent an `MSET` of 40,000 keys and closed. Keys that were deleted 0.4 s later came back. So did those of `SET`s that waited behind other commands | A close right behind a command is trusted for 200 ms, as a half-close. Each key's operation began those anew |
-| redis-py timed out in a network cut and closed. The key was deleted, and came back when the cut ended | The client's kernel sent the command and the close again together, which passed for a half-close |
+| redis-py timed out in a network cut and closed. The key was deleted, and came back when the cut ended, in 130 of 140 tries | Linux sends the command again alone, and the close only once that is acknowledged, which our kernel delayed by 40 ms. A close that did come with it passed for a half-close |
+| A client on Python's asyncio timed out under TLS 1.3 and closed, in a cut or a pause. 10 of 10 deleted keys came back | It sends `close_notify`, and no FIN until that is answered. Only a FIN counted |
 
 ## Fix
 
-The 200 ms count from the close. That alone would cut short a half-closed client's long command, so `HalfClose` tests the client: it holds writes back until some bytes of a reply are acknowledged, or draw a reset.
-If no reply is ready it sends the first byte of the next, which is known for plain writes. It tests after 50 ms, or at once if the client was not known to be open in the 200 ms before the close arrived.
+**The 200 ms count from the close,** and only if the client was known to be open in the 200 ms before it. That alone would cut short a half-closed client's long command, so `WriteHold` tests the client:
+it holds writes back until some bytes of a reply are acknowledged, or draw a reset. If no reply is ready it sends the first byte of the next, where that is known.
+
+**A write that follows 150 ms of silence waits for a close** (`Silence`), as does a connection's first. A lost segment is not sent again any sooner. The server acknowledges at once (`TCP_QUICKACK`),
+and waits 1.5 times the least round trip and 2 ms. If any segment came meanwhile it does so again, for at most 10 rounds or 200 ms.
+
+**`close_notify` is a close,** unless it comes at once on a connection that has just been answered.
+
+On real processes, the tester's case then revived 0 of 36 keys, and the TLS case 0 of 100.
+
+## Attempts that failed
+
+- Testing only a close that was read with its command cured the second row for large values alone.
+- Counting bytes between rounds missed a FIN that came out of order, ahead of a pipeline's later segments. It showed only on a link of 20 ms.
+- A reply that the server's kernel sent again, and TLS 1.2's answer to `close_notify`, both passed for signs that the client had just been open.
 
 ## Dropped on paper
 
 - TCP's urgent byte would test any client without touching the stream. But some firewalls put it into the stream, and a proxy acknowledges it without passing it on.
+- Sending the first byte of every reply early would be exact. But no byte begins both a success and an error, so every refusal would cost an ordinary client its connection.
 - Testing after a late close as well would serve more half-closed clients. But a proxy acknowledges for a client that has gone, so writes that are now refused would start.
 
-## What can't be cured
+## What stays open
 
-If the close arrives after the write has started, even by a moment, the server knew no more than it does of a client that waits.
+**A close that is still lost or late when the wait ends.** The server then knows just what it knows of a client that waits. That happens if the cut returns or heals one way only, or if the link is much slower than at its best.
+It also happens if the close lies behind more than the rounds bring: on a link of 20 ms that they crowded, pipelines of 200 KB and more had writes come back, and once so did a small one beside them. Without those, none did.
 
-An independent tester (a model) of this fix showed that this is the usual case after a cut: 130 of 140 small values came back. Linux sends the command again alone, and the close only once that is acknowledged,
-up to 40 ms later. So the fix cures the first row above, and the second only for larger values. What is left to try is to acknowledge at once after a silence, and hold the write for a round trip.
-The same tester saw 4 of 10 writes go on whose close came within 0.05 ms, since they had begun before it was reported. `norIsOneWhoseCloseWaitsForThat` is expected to fail.
-
-Behind a TCP relay, the same tester's long `MSET` ran on after its client had closed, in 7 of 8 rounds. The relay passes the close on as a half-close and acknowledges replies, exactly as a client that still reads would.
+**A proxy.** Behind a TCP relay, a closed client's long `MSET` ran on in 7 of 8 rounds. The relay passes a close and a half-close on as the same FIN, and its own kernel acknowledges the reply.
+The client's reset stops at the relay. So the server gets the same packets in both cases, and to stop this write it would have to refuse every half-closed client. A proxy also takes the acknowledgement that would draw a close out of a cut.
 
 ## Tests
 
-In `GoneClientTest`: `aLongCommandGoesNoFurtherOnceItsClientHasClosed` and the four after it, and `soIsOneWhoseOnlyCommandTakesLong`.
+In `GoneClientTest`: `aLongCommandGoesNoFurtherOnceItsClientHasClosed` and those after it. `norIsOneWhoseCloseWaitsForThat` loses real packets. `PresenceTest` has the TLS cases.
+`norIsOneWhoseCloseIsStillLost` and `norIsOneWhoseClientHasClosedBehindAProxy` are expected to fail.
 
 ## Cost
 
-Only to clients that end their output. Their writes may wait once for an acknowledgement, some 40 ms. If a write fails after its first byte has gone ahead, the reply is left unfinished and the connection closes.
-A conditional write that arrives with the close after 200 ms of silence is refused, unless a reply is due before its own.
+A write that follows a silence takes longer. The median of a lone `SET` went from 4.6 to 7.8 ms on loopback, and from 27 to 61 ms on a link of 20 ms, on a busy machine.
+If the client goes on sending, the wait can reach 22 ms on a local network. Later writes of a busy connection cost nothing more, nor do reads unless they are behind such a write.
+
+The writes of a client that ends its output may wait once for an acknowledgement, some 40 ms. If a write fails after its first byte has gone ahead, the reply is left unfinished and the connection closes.
+`SET NX`, `GETSET` and the like are refused if they arrive with the close after 200 ms of silence, unless a reply is due before their own. A client that closes without reading loses every write but its first.

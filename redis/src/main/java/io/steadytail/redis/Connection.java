@@ -14,6 +14,7 @@ import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.Presence;
 import io.steadytail.transport.Pulse;
+import io.steadytail.transport.Silence;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final Linger linger;
   private final Presence presence;
   private final Pipeline pipeline;
+  private final WriteHold hold;
   private final Intake intake;
   private final Runnable turn = this::turn;
 
@@ -62,6 +64,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private long reads;
   private boolean turnDue;
   private boolean leaving;
+  private boolean inputEnded;
   private boolean closed;
 
   /** It has stopped reading, perhaps until it has sent more. A slow reader is held back instead. */
@@ -69,9 +72,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private Loop.@Nullable Timer stuck;
   private Loop.@Nullable Timer batchEnd;
-
-  /** Null until the input has ended. */
-  private @Nullable HalfClose halfClose;
 
   /** The error that its input gets for now. */
   private @Nullable String refusal;
@@ -100,6 +100,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             presence::awaits,
             this::wake,
             slow -> session.logSlow(slow, client));
+    this.hold = new WriteHold(loop, presence, new Silence(channel), pipeline, this::wake);
     this.intake = new Intake(session, pipeline, ticket);
   }
 
@@ -176,7 +177,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       stalls.moved(bytes.readableBytes());
       intake.add(bytes);
       pipeline.onInput();
-      presence.onInput();
+      hold.onInput();
       reads++;
       if (refusal != null) {
         refuseInput(refusal);
@@ -193,9 +194,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      if (halfClose == null) {
-        halfClose = new HalfClose(loop, presence, pipeline, this::wake);
-      }
+      inputEnded = true;
+      presence.look();
       if (closed) {
         channel.close();
       }
@@ -232,9 +232,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       return;
     }
     boolean wrote = sendReplies();
-    if (halfClose != null) {
-      halfClose.check();
-    }
+    hold.check();
     try {
       startCommands();
     } catch (RuntimeException bug) {
@@ -242,6 +240,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     wrote |= sendReplies();
     turnDue = false;
+    hold.awaitClose();
     wrote |= sendOpening();
     if (wrote) {
       if (!pipeline.isEmpty() || intake.hasRequests()) {
@@ -276,7 +275,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
     if (replies == null) {
       return false;
-    } else if (halfClose != null && !halfClose.trim(replies)) {
+    } else if (!hold.trim(replies)) {
       channel.writeAndFlush(replies);
       close();
       return false;
@@ -286,7 +285,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private boolean sendOpening() {
-    byte opening = halfClose == null || unsentBytes > 0 ? Call.NO_OPENING : halfClose.ask();
+    byte opening = unsentBytes > 0 ? Call.NO_OPENING : hold.ask();
     if (opening == Call.NO_OPENING) {
       return false;
     }
@@ -322,7 +321,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (session.hasEnded()) {
       intake.clear();
     }
-    boolean ending = session.hasEnded() || halfClose != null;
+    boolean ending = session.hasEnded() || inputEnded;
     if (ending && !intake.hasRequests() && pipeline.isEmpty() && unsentBytes == 0) {
       closeAfterReplies();
       return;
@@ -436,7 +435,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void closeAfterReplies() {
-    if (halfClose != null) {
+    if (inputEnded) {
       close();
     } else {
       release();

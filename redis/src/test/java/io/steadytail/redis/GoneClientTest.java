@@ -1,5 +1,6 @@
 package io.steadytail.redis;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,10 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -163,7 +168,8 @@ class GoneClientTest {
 
   /** So a command looks that was lost in a cut, and is sent again along with the close. */
   @ParameterizedTest
-  @ValueSource(strings = {"SET slowSync v", "SET slowSync v NX", "PING\r\nINCR slowSync"})
+  @ValueSource(
+      strings = {"SET slowSync v", "SET slowSync v NX", "INCR slowSync", "PING\r\nINCR slowSync"})
   void aWriteThatArrivesWithItsCloseAfterASilenceIsNotApplied(String command) throws Exception {
     for (int i = 0; i < 3; i++) {
       var silent = server.connect();
@@ -179,25 +185,125 @@ class GoneClientTest {
   }
 
   /** After a cut, the client's kernel sends its close only once the command is acknowledged. */
-  @Test
-  void norIsOneWhoseCloseWaitsForThat() throws Exception {
-    var silent = server.connect();
-    silent.call("PING");
+  @ParameterizedTest
+  @CsvSource({"SET k# v,1", "SET k# v NX,1", "MSET k# v l# v,1", "SET k# v,300"})
+  void norIsOneWhoseCloseWaitsForThat(String command, int count) throws Exception {
+    List<TestServer.Client> clients = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      clients.add(server.connect());
+      // Quick turns make the server's kernel delay its acknowledgements.
+      for (int turn = 0; turn < 5; turn++) {
+        clients.getLast().call("DEL", "k");
+      }
+    }
+    server.cut(true);
+    for (var gone : clients) {
+      for (int i = 0; i < count; i++) {
+        gone.send(command.replace("#", i + "x".repeat(500)) + "\r\n");
+      }
+    }
     Thread.sleep(300);
-    silent.send("SET k v\r\n");
+    for (var gone : clients) {
+      gone.socket.close();
+    }
+    Thread.sleep(100);
+    server.cut(false);
+    awaitIdle();
+
+    assertThat(server.store.values).isEmpty();
+  }
+
+  /** The server then sees just what it sees of a client that waits. */
+  @Test
+  void norIsOneWhoseCloseIsStillLost() throws Exception {
+    client.call("PING");
+    var pause = pause();
+    client.send("SET k abandoned\r\n");
+    Thread.sleep(50);
+    server.cut(true);
+    client.socket.close();
+    pause.complete(null);
     while (server.store.callersAskedFor.get() == 0) {
       Thread.sleep(1);
     }
-    Thread.sleep(40);
-    silent.socket.close();
-    awaitIdle();
 
     KnownBug.expectFailure(
         "what was written", () -> assertThat(server.store.values).as("what was written").isEmpty());
   }
 
+  /** A proxy passes a close on as a half-close, and acknowledges replies that nobody will read. */
+  @Test
+  void norIsOneWhoseClientHasClosedBehindAProxy() throws Exception {
+    for (int tries = 0; tries < 30 && server.store.values.isEmpty(); tries++) {
+      server.onLoop(() -> server.store.hold(true));
+      try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (var behind = new Socket(proxy.getInetAddress(), proxy.getLocalPort())) {
+          behind.getOutputStream().write("PING\r\nSET slow abandoned\r\n".getBytes(US_ASCII));
+        }
+        try (Socket near = proxy.accept()) {
+          Socket far = server.connect().socket;
+          near.getInputStream().transferTo(far.getOutputStream());
+          far.shutdownOutput();
+          near.getOutputStream().write(far.getInputStream().read());
+          Thread.sleep(400);
+          server.onLoop(() -> server.store.hold(false));
+          far.getInputStream().readAllBytes();
+        }
+      }
+    }
+
+    KnownBug.expectFailure(
+        "what was written", () -> assertThat(server.store.values).as("what was written").isEmpty());
+  }
+
+  @Test
+  void aClientThatWaitsOutACutIsServed() throws Exception {
+    client.call("PING");
+    server.cut(true);
+    client.send("SET k v\r\nINCR n\r\n");
+    Thread.sleep(300);
+    server.cut(false);
+
+    assertThat(client.replies(2)).containsExactly("+OK", ":1");
+  }
+
+  /** Its input never pauses, and its writes must not wait for that. */
+  @Test
+  void soIsOneThatGoesOnSendingAfterASilence() throws Exception {
+    client.send("SET k v\r\n");
+    while (server.store.values.isEmpty()) {
+      client.send("\r\n");
+    }
+    assertThat(client.reply()).isEqualTo("+OK");
+  }
+
+  /** The first asks for its caller at once, and the others long after the close. */
+  @Test
+  void aBatchOfConditionalWritesIsServedThoughItsFirstReplyIsSlow() throws Exception {
+    String batch =
+        IntStream.range(0, 50).mapToObj(i -> "SETNX slow" + i + " v\r\n").collect(joining());
+    String replies = "";
+    for (int tries = 0; tries < 10 && !replies.equals(":1\r\n".repeat(51)); tries++) {
+      server.store.values.clear();
+      server.onLoop(() -> server.store.hold(true));
+      var brief = server.connect();
+      brief.send("SETNX slowSync v\r\n" + batch);
+      brief.socket.shutdownOutput();
+      Thread.sleep(300);
+      server.onLoop(() -> server.store.hold(false));
+      replies = brief.rest();
+    }
+    assertThat(replies).isEqualTo(":1\r\n".repeat(51));
+  }
+
   @ParameterizedTest
-  @CsvSource({"SET k v,+OK", "MSET a 1 b 2,+OK", "DEL k,:0", "PING;SET k v NX,+PONG;+OK"})
+  @CsvSource({
+    "SET k v,+OK",
+    "MSET a 1 b 2,+OK",
+    "DEL k,:0",
+    "INCR n;SETNX k v,:1;:1",
+    "PING;SET k v NX,+PONG;+OK"
+  })
   void butOneWhoseClientHasOnlyEndedItsOutputIs(String commands, String replies) throws Exception {
     awaitRepliesAfterASilence(commands, replies.replace(";", "\r\n") + "\r\n");
   }
@@ -238,21 +344,35 @@ class GoneClientTest {
   /** The FIN goes unacknowledged and is sent again, and so looks like one that came late. */
   @Test
   void soIsOneWhoseServerIsOnlyALittleLate() throws Exception {
+    // A busy machine may make the server later still.
+    for (int i = 0, inARow = 0; inARow < 10; i++) {
+      assertThat(i).isLessThan(500);
+      inARow = replyOfALateServer("SET k v").equals("+OK") ? inARow + 1 : 0;
+    }
+  }
+
+  /** Its reply may begin in two ways, so its client can't be tested. */
+  @Test
+  void evenIfItBeginsWithSetNx() throws Exception {
     KnownBug.expectFailure(
         "REFUSED",
         () -> {
           for (int i = 0; i < 100; i++) {
-            var brief = server.connect();
-            brief.call("PING");
-            brief.call("PING");
-            var pause = pause();
-            brief.send("SET k v\r\n");
-            brief.socket.shutdownOutput();
-            Thread.sleep(35);
-            pause.complete(null);
-            assertThat(brief.reply()).isEqualTo("+OK");
+            assertThat(replyOfALateServer("SET k" + i + " v NX")).isEqualTo("+OK");
           }
         });
+  }
+
+  private String replyOfALateServer(String command) throws Exception {
+    var brief = server.connect();
+    brief.call("PING");
+    brief.call("PING");
+    var pause = pause();
+    brief.send(command + "\r\n");
+    brief.socket.shutdownOutput();
+    Thread.sleep(35);
+    pause.complete(null);
+    return brief.reply();
   }
 
   private void assertNotApplied() throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
@@ -34,6 +35,8 @@ import java.util.function.Supplier;
 /** A real port in front of {@link MemoryOperations}. It calls itself node 1. */
 final class TestServer implements AutoCloseable {
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
+  private static final ChannelOption<Integer> IP_MINTTL =
+      new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
 
   private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
   final NettyLoop loop = new NettyLoop("redis-test", fatal::add);
@@ -41,6 +44,7 @@ final class TestServer implements AutoCloseable {
   final LocalMap maps = new LocalMap();
   final RedisFront front;
   private final Listener listener;
+  private final List<Channel> channels = new CopyOnWriteArrayList<>();
   private volatile boolean smallBuffers;
   private final List<Client> clients = new ArrayList<>();
 
@@ -95,7 +99,15 @@ final class TestServer implements AutoCloseable {
       channel.config().setOption(ChannelOption.SO_SNDBUF, SMALL_BUFFER_BYTES);
       channel.config().setOption(ChannelOption.SO_RCVBUF, SMALL_BUFFER_BYTES);
     }
+    channels.add(channel);
     front.install(channel);
+  }
+
+  /** While they are cut, the connections so far lose every packet from their clients. */
+  void cut(boolean on) {
+    channels.stream()
+        .filter(Channel::isOpen)
+        .forEach(channel -> channel.config().setOption(IP_MINTTL, on ? 255 : 0));
   }
 
   <T> T onLoop(Supplier<T> task) {

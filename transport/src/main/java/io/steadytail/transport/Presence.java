@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client that has given up and one that has only ended its output both send a FIN. The second
  * sends it right behind its last command, and acknowledges a reply that follows. Until it has, it
- * is trusted only for a moment after its FIN, and only if this loop was not late.
+ * is trusted only for a moment after its FIN, and only if that is known to be new.
  */
 public final class Presence {
   private static final int ESTABLISHED = 1;
@@ -22,6 +22,9 @@ public final class Presence {
 
   /** A FIN that comes later than this after the last command is a client's timeout. */
   private static final long PROMPT_MILLIS = 5;
+
+  /** A FIN whose acknowledgement waits for a late loop is sent again, and dated anew, by then. */
+  private static final long RESENT_MILLIS = 25;
 
   private static final long TIMELY_NANOS = 200 * MILLI;
 
@@ -45,8 +48,11 @@ public final class Presence {
   private long endedNanos;
   private boolean prompt;
   private boolean recent;
+  private boolean trusted;
   private boolean replied;
   private boolean tookReply;
+  private boolean alerted;
+  private boolean alertedAtOnce;
   private boolean reset;
   private boolean gone;
   private long repliedNanos;
@@ -54,7 +60,11 @@ public final class Presence {
   public Presence(Channel channel, Pulse pulse) {
     this.channel = channel;
     this.pulse = pulse;
-    secure = channel.pipeline().get(SslHandler.class) != null;
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    secure = tls != null;
+    if (tls != null) {
+      var unused = tls.sslCloseFuture().addListener(closed -> onAlert(tls));
+    }
   }
 
   /** Any thread may ask. A no is final. */
@@ -82,9 +92,9 @@ public final class Presence {
     return recent;
   }
 
-  /** Says that no reply can be sent to test it. */
-  public synchronized void giveUpUnlessJustEnded() {
-    gone |= !recent;
+  /** Whether a FIN has been noted. */
+  public boolean hasEnded() {
+    return ended;
   }
 
   /** Whether a reply has followed its FIN. */
@@ -115,6 +125,15 @@ public final class Presence {
     }
   }
 
+  /** Some clients close TLS, and send no FIN until that is answered. They acknowledge any reply. */
+  private synchronized void onAlert(SslHandler tls) {
+    EpollTcpInfo info = channel instanceof EpollSocketChannel socket ? infoOf(socket) : null;
+    alerted = true;
+    alertedAtOnce = info != null && wasJustOpen(info) && followsInput(System.nanoTime());
+    // TLS 1.2 has no half-close, and the alert that answers it would pass for a reply.
+    gone |= !alertedAtOnce && tls.engine().getSession().getProtocol().equals("TLSv1.2");
+  }
+
   private boolean seemsToAwait() {
     if (!(channel instanceof EpollSocketChannel socket)) {
       return channel.isActive();
@@ -122,7 +141,7 @@ public final class Presence {
     EpollTcpInfo info = infoOf(socket);
     if (info == null || info.state() != CLOSE_WAIT) {
       reset = info == null || info.state() != ESTABLISHED;
-      return !reset;
+      return !reset && (!alerted || (alertedAtOnce && isDated()));
     }
     long now = System.nanoTime();
     long heardNanos = now - info.lastAckRecv() * MILLI;
@@ -130,27 +149,48 @@ public final class Presence {
       ended = true;
       // The FIN is the last acknowledgement that came.
       endedNanos = heardNanos;
-      prompt =
-          info.lastDataRecv() - info.lastAckRecv() <= PROMPT_MILLIS
-              && info.lastDataRecv() * MILLI <= TIMELY_NANOS;
-      // It was open when it took the last reply, or else the handshake, which also sets that time.
-      recent =
-          info.unacked() == 0
-              && info.totalRetrans() == 0
-              && info.lastDataSent() * MILLI + info.rtt() * 1000 <= TIMELY_NANOS;
-      if (prompt && info.unacked() > 0) {
-        noteReply(); // It crossed the FIN.
-      }
+      noteEnd(info);
     }
     tookReply |= replied && (info.unacked() == 0 || heardNanos - repliedNanos > TICK_NANOS);
-    return tookReply || (hasEndedAtOnce() && now - endedNanos <= TIMELY_NANOS);
+    return tookReply || (trusted && hasEndedAtOnce() && now - endedNanos <= TIMELY_NANOS);
+  }
+
+  private void noteEnd(EpollTcpInfo info) {
+    long gapMillis = info.lastDataRecv() - info.lastAckRecv();
+    boolean readLate = inputNanos - endedNanos > -TICK_NANOS / 2;
+    prompt =
+        gapMillis <= (readLate ? RESENT_MILLIS : PROMPT_MILLIS)
+            && info.lastDataRecv() * MILLI <= TIMELY_NANOS;
+    boolean crossed = prompt && info.unacked() > 0;
+    recent = wasJustOpen(info) && gapMillis <= PROMPT_MILLIS && !crossed;
+    // Writes that are under way get time for the answer to a reply that crossed the FIN.
+    trusted = recent || (crossed && gapMillis <= PROMPT_MILLIS);
+    if (crossed) {
+      noteReply();
+    }
   }
 
   /** The kernel dates only the last bytes, and under TLS those are the close itself. */
   private boolean hasEndedAtOnce() {
-    return prompt
-        && inputNanos - stalledNanos > UNDATED_NANOS
-        && (!secure || endedNanos - inputNanos <= 2 * PROMPT_MILLIS * MILLI);
+    return prompt && isDated() && (!secure || followsInput(endedNanos));
+  }
+
+  /** Whether the last commands were read about when they came. */
+  private boolean isDated() {
+    return inputNanos - stalledNanos > UNDATED_NANOS;
+  }
+
+  private boolean followsInput(long nanos) {
+    return nanos - inputNanos <= 2 * PROMPT_MILLIS * MILLI;
+  }
+
+  /**
+   * It was open when it took the last reply, or else the handshake, which also sets that time. So
+   * does a reply that is sent again, which proves nothing.
+   */
+  private static boolean wasJustOpen(EpollTcpInfo info) {
+    return info.totalRetrans() == 0
+        && info.lastDataSent() * MILLI + info.rtt() * 1000 <= TIMELY_NANOS;
   }
 
   private synchronized void noteReply() {

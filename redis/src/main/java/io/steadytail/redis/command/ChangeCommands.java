@@ -41,7 +41,7 @@ final class ChangeCommands {
 
   static Call setIfAbsent(Arguments words) {
     var put = new Put(words.bytes(2), Life.ENDLESS, When.ABSENT, null, false);
-    return call(words, new Atom(put, ChangeCommands::count));
+    return call(words, Atom.counting(put, ChangeCommands::count));
   }
 
   static Call getAndSet(Arguments words) {
@@ -53,7 +53,7 @@ final class ChangeCommands {
   }
 
   static Call deleteIfEqual(Arguments words) {
-    return call(words, new Atom(new Delete(words.bytes(2), false), ChangeCommands::count));
+    return call(words, Atom.counting(new Delete(words.bytes(2), false), ChangeCommands::count));
   }
 
   static Call getAndExpire(Arguments words) {
@@ -86,14 +86,14 @@ final class ChangeCommands {
 
   static Call persist(Arguments words) {
     var expire = new Expire(Life.ENDLESS, Expire.IF_EXPIRING, false);
-    return call(words, new Atom(expire, ChangeCommands::count));
+    return call(words, Atom.counting(expire, ChangeCommands::count));
   }
 
   /** Unlike {@code SET}, it takes a time of zero or less, which removes the key. */
   static Call expire(Arguments words, String unit) {
     int conditions = conditionsOf(words);
     Life life = Expiry.lifeOf(WriteCommands.anyExpiryOf(words, unit, 2));
-    return call(words, new Atom(new Expire(life, conditions, false), ChangeCommands::count));
+    return call(words, Atom.counting(new Expire(life, conditions, false), ChangeCommands::count));
   }
 
   private static int conditionsOf(Arguments words) {
@@ -117,7 +117,7 @@ final class ChangeCommands {
   }
 
   static Call add(Arguments words, long amount) {
-    return call(words, new Atom(new Add(amount), ChangeCommands::sum));
+    return call(words, Atom.counting(new Add(amount), ChangeCommands::sum));
   }
 
   static Call subtract(Arguments words) {
@@ -150,11 +150,11 @@ final class ChangeCommands {
 
   static Call append(Arguments words) {
     var append = new Append(words.bytes(2));
-    return call(words, new Atom(append, answer -> Resp.of(answer.after().valueBytes())));
+    return call(words, Atom.counting(append, answer -> answer.after().valueBytes()));
   }
 
-  static Resp sum(Answer answer) {
-    return Resp.of(Objects.requireNonNull(Numbers.integer(newValue(answer))));
+  static long sum(Answer answer) {
+    return Objects.requireNonNull(Numbers.integer(newValue(answer)));
   }
 
   private static byte[] newValue(Answer answer) {
@@ -166,8 +166,8 @@ final class ChangeCommands {
     return value == null ? Resp.NIL : new Resp.Bulk(value);
   }
 
-  private static Resp count(Answer answer) {
-    return Resp.of(answer.isDone() ? 1 : 0);
+  private static long count(Answer answer) {
+    return answer.isDone() ? 1 : 0;
   }
 
   private static Call call(Arguments words, Atom atom) {

@@ -32,7 +32,8 @@ final class KnownScripts {
     var add = new Add(words.integer(4), script.equals(INCREMENT));
     return ChangeCall.of(
             words.key(3),
-            new Atom(add, answer -> answer.isDone() ? ChangeCommands.sum(answer) : Resp.NIL))
+            new Atom(
+                add, answer -> answer.isDone() ? Resp.of(ChangeCommands.sum(answer)) : Resp.NIL))
         .failingAsOutage();
   }
 }

@@ -4,13 +4,24 @@ import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.redis.resp.Resp;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * A Redis command on one key, as a step of a conditional write.
  *
  * @param format sees only answers that are done or skipped
+ * @param opening the first byte of whatever {@code format} gives, or {@link Call#NO_OPENING}
  */
-public record Atom(Command command, Function<Answer, Resp> format) {
+public record Atom(Command command, Function<Answer, Resp> format, byte opening) {
+  public Atom(Command command, Function<Answer, Resp> format) {
+    this(command, format, Call.NO_OPENING);
+  }
+
+  /** One whose reply is an integer. */
+  public static Atom counting(Command command, ToLongFunction<Answer> count) {
+    return new Atom(command, answer -> Resp.of(count.applyAsLong(answer)), (byte) ':');
+  }
+
   Resp reply(Answer answer) {
     return switch (answer.status()) {
       case DONE, SKIPPED -> format.apply(answer);

@@ -46,6 +46,14 @@ public final class Pipeline {
   /** For so long after a read has queued behind a write, more are expected to. */
   private static final long MIXED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Which writes must wait, though their turn has come. */
+  public enum Hold {
+    NONE,
+    /** The one whose reply is next may start. */
+    ALL_BUT_FIRST,
+    ALL
+  }
+
   private final Loop loop;
   private final Operations operations;
   private final Room room;
@@ -62,7 +70,7 @@ public final class Pipeline {
   private long heldBytes;
   private int recentValueBytes;
   private int aloneCalls;
-  private boolean holdsWrites;
+  private Hold hold = Hold.NONE;
   private boolean stopping;
   private boolean abandoned;
 
@@ -203,17 +211,22 @@ public final class Pipeline {
     }
   }
 
-  /** Says whether writes must wait, though their turn has come. */
-  public void holdWrites(boolean hold) {
-    holdsWrites = hold;
-    if (!hold) {
+  public void holdWrites(Hold which) {
+    hold = which;
+    if (which != Hold.ALL && hasHeldWrites()) {
       ready.addAll(heldBack);
       heldBack.clear();
     }
   }
 
-  public boolean holdsWrites() {
-    return holdsWrites;
+  public boolean hasHeldWrites() {
+    return !heldBack.isEmpty();
+  }
+
+  private boolean isHeld(Call call) {
+    return (hold == Hold.ALL || (hold == Hold.ALL_BUT_FIRST && call != window.peek()))
+        && call.changesKeys()
+        && call.foregone == null;
   }
 
   /** Whether the next reply is that of a write which is held back. */
@@ -229,7 +242,7 @@ public final class Pipeline {
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
-      if (holdsWrites && call.changesKeys() && call.foregone == null) {
+      if (isHeld(call)) {
         heldBack.add(call);
         continue;
       }
@@ -354,7 +367,7 @@ public final class Pipeline {
   public void abandon() {
     abandoned = true;
     window.clear();
-    holdWrites(false);
+    holdWrites(Hold.NONE);
     ready.forEach(this::endWork);
     ready.clear();
   }

@@ -1,0 +1,99 @@
+package io.steadytail.transport;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Draws out a close that a network cut has held up. Input that follows a silence may have been sent
+ * again by the kernel of a client that has long gone. That kernel sends one segment, and the rest,
+ * with the close at its end, only as it gets acknowledgements. So this acknowledges at once, and
+ * says how long to wait for more.
+ */
+public final class Silence {
+  /** A lost segment is sent again after a round trip and at least 200 ms. */
+  private static final long LEAST_NANOS = MILLISECONDS.toNanos(150);
+
+  /** For the client's kernel to answer, and for a round trip that is longer than usual. */
+  private static final long SLACK_NANOS = MILLISECONDS.toNanos(2);
+
+  private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A live client may never pause. Each round doubles what a kernel sends again. */
+  private static final int MOST_ROUNDS = 10;
+
+  private static final long ALL_ROUNDS_NANOS = MILLISECONDS.toNanos(200);
+
+  // Netty's own view of struct tcp_info ends before these fields.
+  private static final int SEGMENTS_IN_AT = 140;
+  private static final int MIN_RTT_AT = 148;
+  private static final RawUnixChannelOption TCP_INFO =
+      new RawUnixChannelOption("whole TCP_INFO", 6, 11, MIN_RTT_AT + Integer.BYTES);
+
+  private final Channel channel;
+  private long inputNanos = System.nanoTime();
+
+  /** The longest that no wait has followed. Nothing dates a connection's first input. */
+  private long silentNanos = Long.MAX_VALUE;
+
+  private int rounds;
+  private int segments;
+
+  public Silence(Channel channel) {
+    this.channel = channel;
+  }
+
+  public void onInput() {
+    long now = System.nanoTime();
+    if (now - inputNanos >= LEAST_NANOS) {
+      silentNanos = Math.max(silentNanos, now - inputNanos);
+    }
+    inputNanos = now;
+  }
+
+  public boolean mayHideAClose() {
+    return silentNanos > 0;
+  }
+
+  /** Begins a round, and says when to call again. Zero means that the silence hides no close. */
+  public long drawOut() {
+    long waitNanos;
+    try {
+      waitNanos =
+          channel instanceof EpollSocketChannel socket && socket.isOpen() ? beginRound(socket) : 0;
+    } catch (ChannelException closed) {
+      waitNanos = 0;
+    }
+    if (waitNanos == 0) {
+      silentNanos = 0;
+      rounds = 0;
+    }
+    return waitNanos;
+  }
+
+  private long beginRound(EpollSocketChannel socket) {
+    ByteBuffer info = socket.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
+    // The mean would count the client's delayed acknowledgements. With no sample this is -1.
+    long tripNanos = MICROSECONDS.toNanos(Math.max(0, info.getInt(MIN_RTT_AT)));
+    long waitNanos = Math.min(tripNanos * 3 / 2 + SLACK_NANOS, LONGEST_WAIT_NANOS);
+    // Bytes would miss a segment that comes out of order, as the close itself may.
+    int before = segments;
+    segments = info.getInt(SEGMENTS_IN_AT);
+    boolean over =
+        rounds == 0
+            ? silentNanos - tripNanos < LEAST_NANOS
+            : segments == before || rounds == MOST_ROUNDS || rounds * waitNanos >= ALL_ROUNDS_NANOS;
+    if (over) {
+      return 0;
+    }
+    rounds++;
+    socket.config().setTcpQuickAck(true);
+    return waitNanos;
+  }
+}

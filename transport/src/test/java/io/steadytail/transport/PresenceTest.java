@@ -1,0 +1,121 @@
+package io.steadytail.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Python's asyncio closes with a TLS alert, and sends no FIN until that is answered. */
+@Timeout(120)
+class PresenceTest {
+  private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+  private final NettyLoop loop = new NettyLoop("presence-test", fatal::add);
+  private final Pulse pulse = new Pulse(loop);
+  private final BlockingQueue<Presence> closed = new LinkedBlockingQueue<>();
+  private final SSLContext context = SSLContext.getInstance("TLSv1.3");
+  private final Listener listener;
+
+  PresenceTest(@TempDir Path dir) throws Exception {
+    listener =
+        Listener.open(
+            new InetSocketAddress("127.0.0.1", 0),
+            SelfSigned.node(dir),
+            Authenticator.OPEN,
+            Map.of(),
+            List.of(new Listener.Front(loop, this::install)),
+            fatal::add);
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    try (var in = Files.newInputStream(dir.resolve("node.pem"))) {
+      store.setCertificateEntry(
+          "node", CertificateFactory.getInstance("X.509").generateCertificate(in));
+    }
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    context.init(null, trust.getTrustManagers(), null);
+  }
+
+  @AfterEach
+  void stop() {
+    listener.close();
+    loop.close();
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void aClientThatClosesTlsSomeTimeAfterItsCommandHasGone() throws Exception {
+    assertThat(awaitsAfterItsAlert(0, 300)).isFalse();
+  }
+
+  /** Both may have been held up by a cut. */
+  @Test
+  void soHasOneWhoseCommandAndAlertFollowASilence() throws Exception {
+    assertThat(awaitsAfterItsAlert(300, 0)).isFalse();
+  }
+
+  /** A busy machine may make either side late, so it has several tries. */
+  @Test
+  void oneThatEndsItsOutputAtOnceStillWaits() throws Exception {
+    for (int tries = 0; !awaitsAfterItsAlert(0, 0); tries++) {
+      assertThat(tries).isLessThan(100);
+    }
+  }
+
+  private boolean awaitsAfterItsAlert(int silentMillis, int patienceMillis) throws Exception {
+    try (var plain = new Socket("127.0.0.1", listener.port())) {
+      plain.setTcpNoDelay(true);
+      Socket tls = context.getSocketFactory().createSocket(plain, "127.0.0.1", 0, false);
+      tls.getOutputStream().write('?');
+      assertThat(tls.getInputStream().read()).isEqualTo('?');
+      Thread.sleep(silentMillis);
+      tls.getOutputStream().write('*');
+      Thread.sleep(patienceMillis);
+      tls.shutdownOutput();
+      return closed.take().awaits();
+    }
+  }
+
+  /** Echoes the first input alone. */
+  private void install(Channel channel) {
+    var presence = new Presence(channel, pulse);
+    channel
+        .pipeline()
+        .get(SslHandler.class)
+        .sslCloseFuture()
+        .addListener(_ -> closed.add(presence));
+    channel
+        .pipeline()
+        .addLast(
+            new SimpleChannelInboundHandler<Object>() {
+              private boolean echoed;
+
+              @Override
+              protected void channelRead0(ChannelHandlerContext handler, Object bytes) {
+                presence.onInput();
+                if (!echoed) {
+                  echoed = true;
+                  var _ = handler.writeAndFlush(handler.alloc().buffer().writeByte('?'));
+                }
+              }
+            });
+  }
+}
