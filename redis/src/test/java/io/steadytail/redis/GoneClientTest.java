@@ -202,7 +202,7 @@ class GoneClientTest {
         gone.send(command.replace("#", i + "x".repeat(500)) + "\r\n");
       }
     }
-    Thread.sleep(300);
+    Thread.sleep(600); // Past a retransmission, after which the close is not even sent.
     for (var gone : clients) {
       gone.socket.close();
     }
