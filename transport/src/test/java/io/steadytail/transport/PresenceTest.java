@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ class PresenceTest {
   PresenceTest(@TempDir Path dir) throws Exception {
     listener =
         Listener.open(
-            new InetSocketAddress("127.0.0.1", 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             SelfSigned.node(dir),
             Authenticator.OPEN,
             Map.of(),
@@ -81,7 +82,7 @@ class PresenceTest {
   }
 
   private boolean awaitsAfterItsAlert(int silentMillis, int patienceMillis) throws Exception {
-    try (var plain = new Socket("127.0.0.1", listener.port())) {
+    try (var plain = new Socket(InetAddress.getLoopbackAddress(), listener.port())) {
       plain.setTcpNoDelay(true);
       Socket tls = context.getSocketFactory().createSocket(plain, "127.0.0.1", 0, false);
       tls.getOutputStream().write('?');
