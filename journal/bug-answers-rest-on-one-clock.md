@@ -21,18 +21,19 @@ Every vote carries a `Time`, which is *settled* unless the clocks that the repli
 - Whatever uses the time needs two settled votes that are no further apart than 200 ms and the request's own duration, and takes the later. The third replica is asked first, and after 300 ms the request is refused.
 - A read returns a value only if its expiry is later than the votes' time, or than the latest of the disputed clocks. Otherwise it reads again, until a replica has written the tombstone.
 - A round shows a value whose time may have come only to a request whose own read found it alive. Others wait for the next round.
+- Two clocks that are wrong in turn within one request give votes that agree, and a slow link hides the error from both nodes. But the later voter's clock was set between the votes, which it can see by itself (`Steps`).
+  So for an hour it bears the burden of proof: its vote is settled only if its bounds, round trips included, are within the 200 ms.
 
 ## Ideas that were dropped
 
 - At first only replicas compared clocks. If all messages from a fast node are late by more than its error, neither node can prove it, so the coordinator compares the votes too.
 - Keeping the best lower bound of a peer's clock cures a delay that sets in, but not one that lasts. It would also hide a step back that is smaller than the delay.
+- Refusing whenever a round trip is long would cure clocks that are wrong in turn, but would refuse right clocks under every overload.
 - Trusting the clock that has not jumped would refuse less. But a suspended virtual machine loses time on both of its clocks, and sees the other node jump.
 
 ## What remains
 
 A clock that is fast by less than the 200 ms and the duration of a request passes for right, and can lengthen a life by as much.
-Two clocks that are wrong in turn within one request give votes that agree. Each node must then notice by itself, and knows the other's clock only to within the round trip of its last reading.
-`clocksThatAreSlowInTurnShortenNoLifeThoughNewsOfThemIsLate` shows that, and is expected to fail. Refusing whenever a round trip is long would cure it, but would refuse right clocks under every overload.
 [Steps under 10 ms](expiry-clocks.md) still go unseen.
 
 ## Tests
@@ -45,4 +46,5 @@ Four older scenarios read or wrote while one node was dead and another's clock w
 ## Cost
 
 While a node is away and the other two clocks disagree, relative lives, `TTL`, and reads of values that expire between the two clocks are refused. So are scans that meet such a value.
+The same goes for two nodes whose clocks were set in the last hour, while their round trips take over 200 ms.
 A read at the moment of expiry waits until the nodes have heard each other's clocks pass it. Every vote compares the clocks, and is one byte longer.

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * they hold for the same moment: otherwise a clock that was wrong could confirm one that is now.
  *
  * <p>The bounds are also widened by the round trips of the readings. The time is disputed only if
- * the clocks are apart whenever they were read, so a slow network refuses nothing.
+ * the clocks are apart whenever they were read, so a slow network refuses nothing. But a clock that
+ * was just set may have taken over another's error within one request, so it must prove that it
+ * agrees.
  */
 public final class AgreedTime {
   private static final long MILLI = 1_000_000;
@@ -70,7 +72,7 @@ public final class AgreedTime {
     if (!comparePairs(own, now)) {
       return shownWithoutPair(ownMillis, now);
     }
-    return isDisputed()
+    return isDisputed(now)
         ? new Time(latestMillis, false)
         : new Time(Math.max(earliestMillis, Math.min(ownMillis, latestMillis)), true);
   }
@@ -90,14 +92,16 @@ public final class AgreedTime {
     long earliest = earliestMillis + passedMillis;
     long latest = latestMillis + passedMillis + 1;
     boolean settled =
-        !isDisputed()
+        !isDisputed(now)
             && ownMillis >= earliest - TOLERANCE_MILLIS
             && ownMillis <= latest + TOLERANCE_MILLIS;
     return new Time(Math.max(ownMillis, settled ? earliest : latest), settled);
   }
 
-  private boolean isDisputed() {
-    return innerLatestMillis - innerEarliestMillis > TOLERANCE_MILLIS;
+  private boolean isDisputed(long now) {
+    return partition.shard.peers().ownClock().wasSetLately(now)
+        ? latestMillis - earliestMillis > TOLERANCE_MILLIS
+        : innerLatestMillis - innerEarliestMillis > TOLERANCE_MILLIS;
   }
 
   private long earliestWithoutPair(WatchedClock own, long now) {

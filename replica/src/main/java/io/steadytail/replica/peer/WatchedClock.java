@@ -15,6 +15,7 @@ public final class WatchedClock {
   private final long freshNanos;
   private final Reading first = new Reading();
   private final Reading last = new Reading();
+  private final Steps steps = new Steps();
   private boolean known;
 
   /**
@@ -35,6 +36,12 @@ public final class WatchedClock {
       first.set(wallMillis, askedNanos, answeredNanos);
     }
     known = true;
+    steps.record(wallMillis, answeredNanos);
+  }
+
+  /** Only for the watcher's own clock: a late reading of another's looks like a step. */
+  public boolean wasSetLately(long nowNanos) {
+    return steps.anyLately(nowNanos);
   }
 
   /**

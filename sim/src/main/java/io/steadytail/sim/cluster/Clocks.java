@@ -79,7 +79,7 @@ final class Clocks {
       lagMillis = Math.min(lagMillis, each.behindMillis);
     }
     long inTurnMillis = worst.values().stream().sorted().skip(1).findFirst().orElse(0L);
-    return Math.min(lagMillis, Math.max(inTurnMillis, lagMillis - UNPROVEN_MILLIS));
+    return Math.min(lagMillis, Math.max(inTurnMillis, lagMillis - Time.TOLERANCE_MILLIS));
   }
 
   /** The furthest ahead that a time which the replicas gave to an operation can be. */

@@ -11,7 +11,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 
@@ -19,7 +18,6 @@ import java.util.List;
 class DisputedClockScenariosTest extends Scene {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
-  private static final String SHORTENED = "errors below a round trip shortened the life";
 
   @Scenario
   void noLifeStartsByOneOfTwoClocksThatDisagree() {
@@ -210,27 +208,29 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   @Scenario
-  void clocksThatAreSlowInTurnShortenNoLifeThoughNewsOfThemIsLate() throws Exception {
+  void clocksThatAreSlowInTurnShortenNoLifeThoughNewsOfThemIsLate() {
     c.crash();
     pass(300);
     delayNewsOfTheClocks(1000);
     pass(25);
     a.setClockErrorMillis(-600);
-    long dueMillis = cluster.world().wallMillis() + HOUR_MILLIS;
     Gate late = stop(Request.Read.class).to(b);
     Operation put = startPut(new Expiry.After(HOUR_MILLIS));
     pass(5);
     a.setClockErrorMillis(0);
     b.setClockErrorMillis(-600);
     late.deliver();
-    saved(put);
 
-    KnownBug.expectFailure(
-        SHORTENED,
-        () ->
-            assertThat(entryOn(a, KEY).expiresAtMillis())
-                .as(SHORTENED)
-                .isGreaterThan(dueMillis - 250));
+    assertRefused(finish(put));
+  }
+
+  @Scenario
+  void oneThatWasSetStillCountsOverAQuickLink() {
+    c.crash();
+    List.of(a, b).forEach(node -> node.setClockErrorMillis(-600));
+    pass(300);
+
+    saved(startPut(new Expiry.After(HOUR_MILLIS)));
   }
 
   /** Afterwards each node's last word of the others is this old, and has just arrived. */
