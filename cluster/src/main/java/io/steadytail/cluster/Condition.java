@@ -180,6 +180,7 @@ final class Condition {
         self,
         !wasStarted || isDraining(),
         shards.stream().anyMatch(ShardStatus::isOutOfService),
+        sickness != Trouble.NONE && !sickness.stopsLog(),
         behind,
         starved,
         leftOut,

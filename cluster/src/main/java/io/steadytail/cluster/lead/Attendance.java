@@ -38,6 +38,7 @@ final class Attendance {
     boolean owesAnswer;
     long owedSinceNanos;
     long answeredRound;
+    long answeredNanos;
     @Nullable Note note;
   }
 
@@ -76,6 +77,7 @@ final class Attendance {
       Standing standing = standings.get(node);
       if (standing != null && present.round() >= standing.answeredRound) {
         standing.answeredRound = present.round();
+        standing.answeredNanos = loop.nowNanos();
         standing.everHeard = true;
         standing.owesAnswer &= sick.contains(node);
         standing.note = null;
@@ -122,6 +124,16 @@ final class Attendance {
   /** Whether it answers promptly, and is neither starting nor about to stop. */
   boolean isFit(int node) {
     return isUp(node) && !isSilentFor(node, DOWN_AFTER.dividedBy(3)) && !saysUnfit(node);
+  }
+
+  /** Whether it answers, and would be fit if it had room. Moves away from it may be its cure. */
+  boolean isOnlyFull(int node) {
+    Standing standing = standings.get(node);
+    return standing != null
+        && standing.note != null
+        && standing.note.full()
+        && !standing.note.unfit()
+        && loop.nowNanos() - standing.answeredNanos < DOWN_AFTER.toNanos();
   }
 
   boolean saysUnfit(int node) {

@@ -92,7 +92,7 @@ final class Mover {
       return mustUndoSwap(map, partition, move) ? move.aborted() : null;
     }
     if (hasGreaterNeed(map, move)
-        || holders.stream().anyMatch(node -> attendance.isSilentFor(node, COPY_PATIENCE))) {
+        || holders.stream().anyMatch(node -> isSilentFor(move, node, COPY_PATIENCE))) {
       return move.aborted();
     }
     return done && isSound(map, partition, move) ? move.swapped() : null;
@@ -110,8 +110,7 @@ final class Mover {
         || move.holders().stream()
             .anyMatch(
                 node ->
-                    attendance.isSilentFor(node, Attendance.DOWN_AFTER)
-                        || attendance.saysUnfit(node));
+                    isSilentFor(move, node, Attendance.DOWN_AFTER) || attendance.saysUnfit(node));
   }
 
   /** Whether a removed member should be replaced before this move's leaver. */
@@ -119,9 +118,23 @@ final class Mover {
     return !map.isRemoved(move.leaver()) && move.members().stream().anyMatch(map::isRemoved);
   }
 
+  /** A full leaver may be behind: it can't catch up until moves have made room. */
   private boolean isSound(ClusterMap map, int partition, Placement move) {
-    return running(map, move.holders()).stream().allMatch(attendance::isFit)
-        && !attendance.isAnyBehind(running(map, move.members()), partition);
+    List<Integer> needed =
+        running(map, move.members()).stream()
+            .filter(node -> node != move.leaver() || !attendance.isOnlyFull(node))
+            .toList();
+    return running(map, move.holders()).stream()
+            .allMatch(node -> attendance.isFit(node) || isFullMember(move, node))
+        && !attendance.isAnyBehind(needed, partition);
+  }
+
+  private boolean isSilentFor(Placement move, int node, Duration duration) {
+    return attendance.isSilentFor(node, duration) && !isFullMember(move, node);
+  }
+
+  private boolean isFullMember(Placement move, int node) {
+    return node != move.newcomer() && attendance.isOnlyFull(node);
   }
 
   /** Prefers a newcomer from the leaver's zone, so that the steps between keep zones apart. */
@@ -130,7 +143,9 @@ final class Mover {
     int leaver =
         placement.members().stream()
             .filter(node -> !planned.contains(node))
-            .max(Comparator.comparing(node -> status(map, node)))
+            .max(
+                Comparator.comparing((Integer node) -> status(map, node))
+                    .thenComparing(node -> attendance.isBehind(node, partition)))
             .orElseThrow();
     String zone = requireNonNull(map.member(leaver)).zone();
     return planned.stream()

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unfit it is starting, or about to stop, so no move should rely on it
  * @param sick it can't store, and so counts as silent (R12)
+ * @param full it lacks only room, and so can still hand partitions over
  * @param behind partitions that are not whole there, but for the starved ones
  * @param starved partitions that lack only what there was no room for. Moves may be their cure
  * @param leftOut by peer that the leader hears, the partitions that go on without it
@@ -27,6 +28,7 @@ public record Note(
     int node,
     boolean unfit,
     boolean sick,
+    boolean full,
     NavigableSet<Integer> behind,
     NavigableSet<Integer> starved,
     SortedMap<Integer, NavigableSet<Integer>> leftOut,
