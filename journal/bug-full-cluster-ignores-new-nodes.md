@@ -9,6 +9,8 @@
 **Fix.** A node tells the leader when it lacks only room. It then takes part in moves, and may be behind on a partition that it is leaving: the newcomer needs only the other two to be whole (R6).
 Where there is a choice, the member that is behind leaves first. Once it has given some partitions away, it catches up on the rest. It still counts as silent for `replace-after`.
 
+The first attempt passed in simulation and failed on real processes: after 30 s, plans left a silent node as it was. A full one may now give, but not take.
+
 **Test.** `FullClusterTest`.
 
 **Cost.** None found. A full node that has restarted while two sound ones went on without it lists nothing, so its moves wait until it has room or is replaced.

@@ -3,6 +3,7 @@ package io.steadytail.cluster.lead;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.plan.Planner;
 import io.steadytail.cluster.raft.MapLog;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Control.Present;
@@ -18,11 +19,13 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,7 +130,9 @@ public final class Leader {
   }
 
   private void review(ClusterMap map) {
-    plans.update(map, attendance.silentMillis(PLAN_AROUND_AFTER).keySet());
+    Set<Integer> silent = attendance.silentMillis(PLAN_AROUND_AFTER).keySet();
+    Set<Integer> full = silent.stream().filter(attendance::isOnlyFull).collect(Collectors.toSet());
+    plans.update(map, new Planner.Unable(silent, full));
     movesLeft = plans.movesLeft(map);
     if (ticks >= TICKS_OF_LISTENING) {
       Replacement verdict = Replacement.judge(map, attendance, settings.replaceAfter());

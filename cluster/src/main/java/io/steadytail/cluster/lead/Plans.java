@@ -7,7 +7,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a plan that fits the members. It lives only here: a new leader makes its own. */
@@ -17,7 +16,7 @@ final class Plans {
 
   private final Loop loop;
   private List<Member> members = List.of();
-  private Set<Integer> silent = Set.of();
+  private Planner.Unable unable = Planner.Unable.NOBODY;
   private long dueAtNanos;
   private @Nullable Planner planner;
   private @Nullable List<List<Integer>> plan;
@@ -31,19 +30,19 @@ final class Plans {
     return plan;
   }
 
-  void update(ClusterMap map, Set<Integer> nowSilent) {
+  void update(ClusterMap map, Planner.Unable nowUnable) {
     List<Member> nowMembers = List.copyOf(map.members().values());
-    if (!nowMembers.equals(members) || !nowSilent.equals(silent)) {
+    if (!nowMembers.equals(members) || !nowUnable.equals(unable)) {
       boolean joined = !members.isEmpty() && nowMembers.size() > members.size();
       dueAtNanos = loop.nowNanos() + (joined ? QUIET_AFTER_JOIN.toNanos() : 0);
       members = nowMembers;
-      silent = nowSilent;
+      unable = nowUnable;
       planner = null;
       plan = null;
     }
     if (planner == null && plan == null && loop.nowNanos() - dueAtNanos >= 0) {
       planner =
-          new Planner(members, map.placements().stream().map(Plans::outcome).toList(), silent);
+          new Planner(members, map.placements().stream().map(Plans::outcome).toList(), unable);
       work(planner);
     }
   }

@@ -6,7 +6,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -17,7 +16,8 @@ public final class FirstMap {
 
   public static ClusterMap of(UUID clusterId, List<Member> members, int partitions) {
     List<Integer> nobody = Collections.nCopies(Layout.COPIES, Member.NONE);
-    Planner planner = new Planner(members, Collections.nCopies(partitions, nobody), Set.of());
+    Planner planner =
+        new Planner(members, Collections.nCopies(partitions, nobody), Planner.Unable.NOBODY);
     boolean complete;
     do {
       complete = planner.step();

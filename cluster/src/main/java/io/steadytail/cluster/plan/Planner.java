@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -44,12 +45,20 @@ public final class Planner {
   private boolean filledVacancies;
 
   /**
+   * The nodes that can take no copy now.
+   *
+   * @param full those of them that can still give some away
+   */
+  public record Unable(Set<Integer> silent, Set<Integer> full) {
+    public static final Unable NOBODY = new Unable(Set.of(), Set.of());
+  }
+
+  /**
    * Starts a plan.
    *
    * @param current the holders of each partition, who may be no member at all
-   * @param silent nodes that can neither give nor take now
    */
-  public Planner(Collection<Member> members, List<List<Integer>> current, Set<Integer> silent) {
+  public Planner(Collection<Member> members, List<List<Integer>> current, Unable unable) {
     this.current = current;
     List<Member> nodes = members.stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();
     layout = new Layout(nodes, current.size());
@@ -57,7 +66,7 @@ public final class Planner {
     Map<Integer, Integer> indexOf = new HashMap<>();
     for (int node = 0; node < nodes.size(); node++) {
       indexOf.put(nodes.get(node).id(), node);
-      frozen[node] = silent.contains(nodes.get(node).id());
+      frozen[node] = unable.silent().contains(nodes.get(node).id());
     }
     for (int partition = 0; partition < current.size(); partition++) {
       for (int copy = 0; copy < COPIES; copy++) {
@@ -66,7 +75,11 @@ public final class Planner {
       }
     }
     vacateCrowdedZones();
-    quota = Quotas.of(layout, node -> frozen[node]);
+    IntPredicate gives = node -> unable.full().contains(nodes.get(node).id());
+    int[] fair = Quotas.of(layout, node -> frozen[node] && !gives.test(node));
+    quota =
+        Quotas.of(
+            layout, node -> frozen[node] && !(gives.test(node) && fair[node] < layout.load[node]));
     stuck = frozen.clone();
     run = Math.ceilDiv(2 * COPIES * current.size(), PEERS * Math.max(1, nodes.size()));
   }

@@ -47,7 +47,7 @@ final class Fleet {
   }
 
   Fleet replan() {
-    Planner planner = new Planner(members.values(), holders, Set.of());
+    Planner planner = new Planner(members.values(), holders, Planner.Unable.NOBODY);
     boolean complete;
     do {
       complete = planner.step();

@@ -17,7 +17,8 @@ class SilentZoneTest {
             node(3, "a"),
             node(4, "b"),
             node(5, "c"));
-    Planner planner = new Planner(members, List.of(List.of(1, 2, 3)), Set.of(5));
+    Planner planner =
+        new Planner(members, List.of(List.of(1, 2, 3)), new Planner.Unable(Set.of(5), Set.of()));
     boolean complete;
     do {
       complete = planner.step();

@@ -43,7 +43,7 @@ class FullClusterTest {
     centre.node(1).shardDisk.capacity(DISK_BYTES);
     centre.node(2).shardDisk.capacity(DISK_BYTES * 3 / 4);
     while (writeForASecond() > 0) {}
-    centre.runFor(10);
+    centre.runFor(40);
     assertThat(writeForASecond()).isZero();
   }
 
