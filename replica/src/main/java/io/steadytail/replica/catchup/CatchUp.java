@@ -49,6 +49,7 @@ public final class CatchUp {
   private long notBeforeNanos;
   private long behindSinceNanos;
   private boolean wasWhole;
+  private boolean awaitsRelief;
   private boolean diskChecked;
   private int unsavedRebuilds;
 
@@ -98,6 +99,7 @@ public final class CatchUp {
       wasWhole = true;
     }
     partition.abandonAttempt();
+    awaitsRelief = false;
     set(firstStep(partition));
     notBeforeNanos = shard.now();
     shard.loop().execute(this::advance);
@@ -163,7 +165,11 @@ public final class CatchUp {
   private static Progress firstStep(Partition partition) {
     return partition.isNewcomer() && partition.state.placement.phase() == Placement.Phase.COPYING
         ? new Copying()
-        : new Unfenced(new Waiting(Stage.WAITING_FOR_PEERS, List.of()));
+        : unfenced();
+  }
+
+  private static Unfenced unfenced() {
+    return new Unfenced(new Waiting(Stage.WAITING_FOR_PEERS, List.of()));
   }
 
   private void enter(Progress next) {
@@ -190,6 +196,7 @@ public final class CatchUp {
     }
     switch (progress) {
       case Copying _ -> inTurn(shard.copyTurns(), this::copy);
+      case Unfenced _ when awaitsRelief -> inTurn(shard.catchUpTurns(), this::relieve);
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
       case Sifting step -> inTurn(shard.catchUpTurns(), over -> sift(step.plan(), over));
       case Listing step -> inTurn(shard.listingTurns(), over -> pull(step, over));
@@ -242,7 +249,9 @@ public final class CatchUp {
             wanted,
             outcome -> {
               if (wanted.getAsBoolean()) {
+                awaitsRelief = outcome instanceof Fencing.TooFull;
                 switch (outcome) {
+                  case Fencing.TooFull _ -> enter(unfenced());
                   case Fenced plan -> onFenced(plan);
                   case Waiting waiting -> {
                     enter(new Unfenced(waiting));
@@ -253,6 +262,18 @@ public final class CatchUp {
               over.run();
             })
         .start();
+  }
+
+  private void relieve(Runnable over) {
+    awaitsRelief = false;
+    Relief.start(
+        partition,
+        coverage,
+        thisAttempt(),
+        () -> {
+          backOff();
+          over.run();
+        });
   }
 
   private void onFenced(Fenced plan) {

@@ -42,6 +42,9 @@ final class Fencing {
 
   record Waiting(Stage stage, List<Integer> nodes) implements Outcome {}
 
+  /** The others go on without it, and it has no room to come back. */
+  record TooFull() implements Outcome {}
+
   Fencing(Partition partition, Coverage coverage, BooleanSupplier wanted, Consumer<Outcome> done) {
     this.partition = partition;
     this.coverage = coverage;
@@ -64,7 +67,7 @@ final class Fencing {
     List<Integer> silent =
         partition.othersToFence().stream().filter(node -> !answered.containsKey(node)).toList();
     if (silent.isEmpty() && isBetterLeftOut(answered)) {
-      stayAside();
+      done.accept(new TooFull());
       return;
     }
     if (coverage.mayHaveBeenGivenUp(answered)) {

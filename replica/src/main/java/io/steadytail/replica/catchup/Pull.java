@@ -51,6 +51,7 @@ final class Pull {
   private final Consumer<@Nullable Standing> done;
 
   private boolean rescanning;
+  private boolean onlyDeletes;
   private List<Integer> lenders = List.of();
 
   /** If the source is no member: which of its entries may be taken. */
@@ -116,6 +117,16 @@ final class Pull {
     list(Position.START);
   }
 
+  /**
+   * For want of room, takes only the deletes of values that are held here, which make some. The
+   * cursor stays, and the pass counts as failed.
+   */
+  void takeDeletes() {
+    onlyDeletes = true;
+    list(
+        partition.deletesTaken.getOrDefault(source, partition.state.cursorInto(source).position()));
+  }
+
   boolean hasSkipped() {
     return skipped;
   }
@@ -149,14 +160,16 @@ final class Pull {
     if (partition.missedPurge(answer.standing())) {
       // It counts as an empty disk, unless it may be the best that is left. Then we wait until it
       // has sifted itself, or our own emptiness would pass for a good copy's word (R11).
-      done.accept(lossAccepted ? null : answer.standing());
+      done.accept(lossAccepted || onlyDeletes ? null : answer.standing());
     } else {
       shard.counters().add(Event.REPAIR_KEYS_LISTED, listing.entries().size());
-      if (listing.last()) {
+      if (listing.last() && !onlyDeletes) {
         partition.reservations.inherit(listing.stranded(), answer.standing());
       }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
-      if (listOnly == null) {
+      if (onlyDeletes) {
+        storeAll(deletesIn(listing), page.standing(), () -> endPageOfDeletes(listing));
+      } else if (listOnly == null) {
         fetchNext(page);
       } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)
           && lackingRecords(page).stream().allMatch(listOnly::addRecord)) {
@@ -164,6 +177,22 @@ final class Pull {
       } else {
         done.accept(null);
       }
+    }
+  }
+
+  private List<Item> deletesIn(Body.Listing listing) {
+    return listing.entries().stream()
+        .filter(entry -> entry.isTombstone() && lacks(entry) && !isNew(entry))
+        .map(entry -> Item.tombstone(entry.key(), entry.version()))
+        .toList();
+  }
+
+  private void endPageOfDeletes(Body.Listing listing) {
+    partition.deletesTaken.put(source, listing.next());
+    if (listing.last()) {
+      done.accept(null);
+    } else {
+      store.whenDurable(() -> list(listing.next()));
     }
   }
 
@@ -329,7 +358,11 @@ final class Pull {
 
   private void starve() {
     partition.starvedOf.add(source);
-    done.accept(null);
+    if (onlyDeletes || salvageable != null) {
+      done.accept(null);
+    } else {
+      takeDeletes();
+    }
   }
 
   private void endPage(Page page) {
@@ -346,6 +379,7 @@ final class Pull {
           if (page.listing().last()) {
             if (listOnly == null) {
               partition.starvedOf.remove(source);
+              partition.deletesTaken.remove(source);
             }
             done.accept(page.standing());
           } else {

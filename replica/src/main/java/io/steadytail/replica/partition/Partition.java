@@ -5,6 +5,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
+import io.steadytail.engine.Position;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
@@ -20,7 +21,9 @@ import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Watermarks;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,9 @@ public final class Partition {
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
   public final Set<Integer> starvedOf = new TreeSet<>();
+
+  /** How far into each peer's history it has taken the deletes, past a cursor that is held up. */
+  public final Map<Integer, Position> deletesTaken = new TreeMap<>();
 
   private final Consumer<PeerMessage> onAnswer;
   private boolean whole;

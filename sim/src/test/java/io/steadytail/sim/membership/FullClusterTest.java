@@ -14,6 +14,8 @@ import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.testkit.SimLoop;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks fill one after another, so the first is behind by the time that the others are full. */
 class FullClusterTest {
@@ -38,6 +40,24 @@ class FullClusterTest {
     assertThat(writeForASecond()).isEqualTo(50);
   }
 
+  @ParameterizedTest(name = "a peer stays short of room: {0}")
+  @ValueSource(booleans = {false, true})
+  void deletesThatAFullNodeMissedEndItsShortage(boolean peerStaysFull) {
+    fill();
+    Machine away = centre.node(2);
+    away.kill();
+    if (peerStaysFull) {
+      centre.node(1).shardDisk.capacity(DISK_BYTES / 4);
+    }
+    for (int next = 0; next < keys * 3 / 4; next += 50) {
+      int first = next;
+      forASecond((writer, i, deadline, count) -> writer.delete(key(first + i), deadline, count));
+    }
+    away.start();
+
+    centre.await(status -> status.node(away.name).whole() == 16);
+  }
+
   private void fill() {
     centre.node(0).shardDisk.capacity(DISK_BYTES);
     centre.node(1).shardDisk.capacity(DISK_BYTES);
@@ -47,8 +67,22 @@ class FullClusterTest {
     assertThat(writeForASecond()).isZero();
   }
 
-  /** Returns how many of 50 writes were saved. */
   private int writeForASecond() {
+    return forASecond(
+        (writer, _, deadline, count) ->
+            writer.put(key(keys++), VALUE, Expiry.NEVER, deadline, count));
+  }
+
+  private static byte[] key(int number) {
+    return ("key" + number).getBytes(UTF_8);
+  }
+
+  private interface Write {
+    void send(Coordinator writer, int index, long deadlineNanos, Outcome<Boolean> outcome);
+  }
+
+  /** Returns how many of 50 writes were saved. */
+  private int forASecond(Write write) {
     SimLoop loop = centre.world.newLoop();
     LocalMap map = new LocalMap();
     map.offer(centre.map());
@@ -72,10 +106,10 @@ class FullClusterTest {
         };
     int before = saved;
     for (int i = 0; i < 50; i++) {
-      byte[] key = ("key" + keys++).getBytes(UTF_8);
+      int index = i;
       loop.schedule(
           i * 20_000_000L,
-          () -> writer.put(key, VALUE, Expiry.NEVER, loop.nowNanos() + 1_000_000_000L, count));
+          () -> write.send(writer, index, loop.nowNanos() + 1_000_000_000L, count));
     }
     centre.world.await(() -> count.ended == 50);
     loop.kill();

@@ -8,6 +8,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
@@ -32,6 +33,24 @@ class PairPurgeScenariosTest extends Scene {
 
     assertEveryPairReads(KEY, null);
     assertEveryPairReads("kept", kept);
+  }
+
+  @Scenario
+  void soDoesOneThatIsTooFullToComeBack() {
+    put(KEY);
+    String kept = put("kept");
+    dataOf(c).capacity(0);
+    awaitSeal(a, b);
+    stop(Request.Write.class).to(c);
+    Gate apart = stop(PeerMessage.Exchange.class).from(c);
+    delete(KEY);
+    awaitPurgeByThePair();
+    assertThat(valueOn(c, KEY)).isNotNull();
+    apart.lift();
+    await(() -> entryOn(c, KEY) == null);
+
+    assertThat(valueOn(c, "kept")).isEqualTo(kept);
+    assertThat(List.of(a, b)).allMatch(SimNode::isSealed);
   }
 
   @Scenario

@@ -1,0 +1,33 @@
+package io.steadytail.replica.catchup;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.peer.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Lets a full replica that the others have left out give up what they have deleted, without ending
+ * their seal (R12). Otherwise it would wait for room that only catching up can make.
+ */
+final class Relief {
+  private Relief() {}
+
+  static void start(Partition partition, Coverage coverage, BooleanSupplier wanted, Runnable done) {
+    List<Integer> pair = partition.sources();
+    if (partition.state.eras.missedPurge()) {
+      // The pair's fence stands in for one of its own: no vote that it has cast counts any more.
+      Predicate<Map<Integer, Standing>> suffice =
+          answered ->
+              coverage.isComplete(answered)
+                  && answered.values().stream()
+                      .allMatch(peer -> peer.fence().out() == partition.shard.self());
+      new Sift(partition, pair, suffice, suffice, false, wanted, _ -> done.run()).start();
+    } else {
+      int source = pair.get(partition.id % pair.size());
+      new Pull(partition, source, Work.REPAIR, null, false, wanted, _ -> done.run()).takeDeletes();
+    }
+  }
+}
