@@ -11,6 +11,8 @@ Where there is a choice, the member that is behind leaves first. Once it has giv
 
 The first attempt passed in simulation and failed on real processes: after 30 s, plans left a silent node as it was. A full one may now give, but not take.
 
-**Test.** `FullClusterTest`.
+A newcomer no longer copies from a member that is sealed out, which may be in no state to list.
 
-**Cost.** None found. A full node that has restarted while two sound ones went on without it lists nothing, so its moves wait until it has room or is replaced.
+**Tests.** `newNodesEndTheShortage` and `soDoesOneThatHasRestartedWhileItWasLeftOut` in `FullClusterTest`.
+
+**Cost.** None found.

@@ -9,6 +9,6 @@
 **Fix.** A pull that finds no room goes on for the deletes of values that the replica holds. It remembers how far it has got, apart from its cursor, so each try lists only what is new.
 A replica that stays aside does the same without a fence (`Relief`). If the pair has purged those tombstones, it sifts its keys against theirs instead.
 
-**Tests.** `FullClusterTest.deletesThatAFullNodeMissedEndItsShortage` and `PairPurgeScenariosTest.soDoesOneThatIsTooFullToComeBack`, with breaks in `sim/teeth/full-disk.txt`.
+**Tests.** `FullDiskScenariosTest.aDeleteIsRepairedThoughAValueAheadOfItFindsNoRoom`, `FullClusterTest.deletesThatAFullNodeMissedEndItsShortage` and `PairPurgeScenariosTest.soDoesOneThatIsTooFullToComeBack`, with breaks in `sim/teeth/full-disk.txt`.
 
 **Cost.** A full node asks for one more listing of each partition every few seconds.

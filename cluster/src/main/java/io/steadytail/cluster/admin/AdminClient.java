@@ -112,7 +112,7 @@ public final class AdminClient {
     return afterCensus(
         false,
         now -> {
-          NavigableSet<Integer> live = ids(now, names, now::isInService);
+          NavigableSet<Integer> live = ids(now, names, now::handsOver);
           NavigableSet<Integer> dead = ids(now, names, node -> !live.contains(node));
           long staying =
               now.map.present().stream()
@@ -226,7 +226,7 @@ public final class AdminClient {
     }
     CompletableFuture<?> asked = completedFuture(true);
     if (isLeaderless(now)) {
-      if (dead.stream().anyMatch(now::isInService)) {
+      if (dead.stream().anyMatch(now::handsOver)) {
         throw new IllegalStateException(
             "a node that was silent answers again: nothing was removed");
       }

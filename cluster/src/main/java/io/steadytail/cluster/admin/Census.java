@@ -116,9 +116,24 @@ final class Census {
   }
 
   /** Whether it answers, and can do its part in moving its data away. */
-  boolean isInService(int node) {
+  /**
+   * Whether a removal has it hand its data over. One that is too full to serve still can, and is
+   * given up only where that costs no partition its second copy.
+   */
+  boolean handsOver(int node) {
     Report report = reports.get(node);
-    return report != null && !report.outOfService();
+    return report != null
+        && (!report.outOfService() || (!report.sickness().stopsLog() && !areAllWholeBut(node)));
+  }
+
+  private boolean areAllWholeBut(int node) {
+    return map.present().stream()
+        .filter(other -> other.id() != node)
+        .map(other -> reports.get(other.id()))
+        .allMatch(
+            report ->
+                report != null
+                    && report.behind().stream().allMatch(copy -> copy.stage().takesNoVote()));
   }
 
   int partitionsOf(int node) {

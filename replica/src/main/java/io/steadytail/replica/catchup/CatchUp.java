@@ -331,7 +331,9 @@ public final class CatchUp {
           .start();
     } else {
       Work work = sources.size() < partition.sources().size() ? Work.REPAIR : Work.REBALANCE;
-      pullNext(new Round.Order(sources, work, null, 0), () -> enter(new Copied()), over);
+      // One that is sealed out may be in no state to list. The swap's fence brings it in.
+      List<Integer> voting = sources.stream().filter(node -> node != state.fence.out()).toList();
+      pullNext(new Round.Order(voting, work, null, 0), () -> enter(new Copied()), over);
     }
   }
 

@@ -13,9 +13,8 @@ import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.testkit.SimLoop;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks fill one after another, so the first is behind by the time that the others are full. */
 class FullClusterTest {
@@ -35,27 +34,63 @@ class FullClusterTest {
     ClusterStatus cured = centre.awaitBalanced();
 
     assertThat(cured.nodes()).allMatch(node -> node.state() == Member.Status.ACTIVE);
-    assertThat(cured.nodes().stream().mapToInt(node -> node.figures().get("values").asInt()).sum())
-        .isGreaterThanOrEqualTo(3 * saved);
-    assertThat(writeForASecond()).isEqualTo(50);
+    assertHoldsEverything(cured);
   }
 
-  @ParameterizedTest(name = "a peer stays short of room: {0}")
-  @ValueSource(booleans = {false, true})
-  void deletesThatAFullNodeMissedEndItsShortage(boolean peerStaysFull) {
+  @Test
+  void twoFullNodesThatAreRemovedHandTheirKeysOver() {
+    centre.grow(2);
+    List<Machine> full = List.of(centre.node(1), centre.node(2));
+    full.forEach(this::leaveBehind);
+    centre.remove(full.toArray(Machine[]::new));
+
+    assertHoldsEverything(centre.awaitBalanced());
+  }
+
+  @Test
+  void soDoesOneThatHasRestartedWhileItWasLeftOut() {
+    Machine full = centre.node(2);
+    leaveBehind(full);
+    for (Machine node : List.of(full, centre.node(0))) {
+      node.kill();
+      node.start();
+      centre.runFor(10);
+    }
+    centre.build(3).forEach(Machine::start);
+
+    centre.await(status -> status.node(full.name).partitions() == 8);
+  }
+
+  @Test
+  void deletesThatAFullNodeMissedEndItsShortage() {
     fill();
     Machine away = centre.node(2);
     away.kill();
-    if (peerStaysFull) {
-      centre.node(1).shardDisk.capacity(DISK_BYTES / 4);
-    }
     for (int next = 0; next < keys * 3 / 4; next += 50) {
       int first = next;
       forASecond((writer, i, deadline, count) -> writer.delete(key(first + i), deadline, count));
     }
     away.start();
 
-    centre.await(status -> status.node(away.name).whole() == 16);
+    centre.awaitHealthy();
+  }
+
+  private void assertHoldsEverything(ClusterStatus cured) {
+    assertThat(
+            cured.nodes().stream()
+                .filter(node -> node.partitions() > 0)
+                .mapToInt(node -> node.figures().get("values").asInt())
+                .sum())
+        .isGreaterThanOrEqualTo(3 * saved);
+    assertThat(writeForASecond()).isEqualTo(50);
+  }
+
+  private void leaveBehind(Machine node) {
+    writeForASecond();
+    node.shardDisk.capacity(0);
+    centre.runFor(10);
+    writeForASecond();
+    centre.runFor(10);
   }
 
   private void fill() {

@@ -23,6 +23,22 @@ class FullDiskScenariosTest extends RoundScene {
   }
 
   @Scenario
+  void aDeleteIsRepairedThoughAValueAheadOfItFindsNoRoom() {
+    put(KEY);
+    Gate repair = stopRepair();
+    Gate missed = stop(Request.Write.class).to(c);
+    putMany("no room", 40, 2000);
+    delete(KEY);
+    missed.lift();
+    fillEveryDisk();
+    assertThat(valueOn(c, KEY)).isNotNull();
+    repair.lift();
+    await(() -> valueOn(c, KEY) == null);
+
+    assertThat(valueOn(c, "no room0")).isNull();
+  }
+
+  @Scenario
   void aRoundThatPinnedAKeyIsClosedOnFullDisks() {
     saved(client.put(KEY, 20, new Expiry.After(8000), PATIENT, NOTHING));
     Gate lost = stop(PROPOSAL);

@@ -1,0 +1,13 @@
+# `node remove` gave up two running, full nodes
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** Two of five nodes had filled, and every key was readable. `node remove` of both left 18 of 64 partitions waiting for `accept-loss`. An operator who then wiped them would have lost writes.
+
+**Cause.** A node that could not store counted as dead, and was given up with no look at what that left.
+
+**Fix.** A node that is only full [can now hand over](bug-full-cluster-ignores-new-nodes.md), and does. It is given up at once only if every other node answers and is whole.
+
+**Test.** `FullClusterTest.twoFullNodesThatAreRemovedHandTheirKeysOver`.
+
+**Cost.** Such a removal needs three other nodes, as that of any running node does.
