@@ -115,7 +115,6 @@ final class Census {
     return report == null ? Trouble.NONE : report.sickness();
   }
 
-  /** Whether it answers, and can do its part in moving its data away. */
   /**
    * Whether a removal has it hand its data over. One that is too full to serve still can, and is
    * given up only where that costs no partition its second copy.
