@@ -11,6 +11,7 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
@@ -34,6 +35,18 @@ class ReadTest {
     assertThat(rig.heard(Request.Read.class))
         .extracting(Request.Read::want)
         .containsExactly(Request.Want.VALUE, Request.Want.VERSION);
+  }
+
+  @Test
+  void aForkedMapWithTheSameEpochReplacesTheVoters() {
+    rig.hold(1, 1, 1);
+    assertThat(rig.get()).isEqualTo("v1");
+    Item newer = new Item(KEY, new Version(2, 0, 0), Item.NEVER, Rig.bytes("v2"));
+    rig.node(3).store(newer);
+    rig.node(4).store(newer);
+    rig.place(Placement.stable(Rig.FIRST.epoch(), List.of(4, 2, 3)));
+
+    assertThat(rig.get()).isEqualTo("v2");
   }
 
   @Test

@@ -15,7 +15,7 @@ public final class Route {
   /** For plain writes, which also wait for their logs. */
   public final Windows stores;
 
-  private final int epoch;
+  private final Placement placement;
   private final Peer[] voters;
   private final long[] avoidUntilNanos;
 
@@ -32,7 +32,7 @@ public final class Route {
         voters.length <= 3
             && Arrays.stream(voters).mapToInt(Peer::nodeId).distinct().count() == voters.length,
         "a partition's votes come from at most three different nodes");
-    epoch = placement.epoch();
+    this.placement = placement;
     byPlace = new int[] {ReplicaChoice.NONE, ReplicaChoice.NONE, ReplicaChoice.NONE};
     for (int index = 0; index < voters.length; index++) {
       byPlace[placement.members().indexOf(voters[index].nodeId())] = index;
@@ -49,7 +49,12 @@ public final class Route {
   }
 
   public int epoch() {
-    return epoch;
+    return placement.epoch();
+  }
+
+  /** The epoch would not tell, since forked maps can give one epoch to different members. */
+  boolean follows(Placement other) {
+    return placement.equals(other);
   }
 
   public boolean hasOwn() {

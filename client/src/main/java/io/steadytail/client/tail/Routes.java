@@ -141,7 +141,7 @@ public final class Routes {
       Route route = routes[partition];
       // Operations start over on a stale route, and a growing cluster has many maps a second.
       if (route != null
-          && (route.epoch() != latest.placements().get(partition).epoch()
+          && (!route.follows(latest.placements().get(partition))
               || usesAny(route, gone)
               || (membersChanged && route.size() < 3 && !route.has(voters(latest, partition))))) {
         route.stale = true;
