@@ -214,6 +214,14 @@ class ChangeTest {
     assertThat(sum(beside)).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"inf", "-Infinity"})
+  void aSumWithAStoredInfinityIsOutOfRangeAsInRedis(String stored) {
+    rig.put(stored).success();
+    var sum = run(new Command.AddDecimal(BigDecimal.ONE));
+    assertThat(sum.success()).extracting(Answer::status).containsExactly(Answer.Status.OVERFLOW);
+  }
+
   @Test
   void aMalformedCommandCannotBeMade() {
     assertThatNullPointerException()

@@ -138,7 +138,7 @@ public final class Commands {
     private Answer add(BigDecimal amount) {
       BigDecimal old = before.exists() ? Numbers.decimal(value()) : BigDecimal.ZERO;
       if (old == null) {
-        return not(Status.NOT_A_NUMBER);
+        return not(Numbers.isInfinite(value()) ? Status.OVERFLOW : Status.NOT_A_NUMBER);
       }
       // The sum would have as many digits as the exponent says.
       if (!Numbers.isInRange(amount)) {

@@ -45,6 +45,12 @@ public final class Numbers {
     }
   }
 
+  /** Redis takes infinity for a number, and objects only to a sum with it. */
+  public static boolean isInfinite(byte[] bytes) {
+    return bytes.length <= "+infinity".length()
+        && new String(bytes, ISO_8859_1).matches("(?i)[+-]?inf(inity)?");
+  }
+
   public static byte[] bytes(long number) {
     return Long.toString(number).getBytes(ISO_8859_1);
   }
