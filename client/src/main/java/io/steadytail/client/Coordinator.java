@@ -20,20 +20,26 @@ public final class Coordinator implements Operations {
   private final Context context;
   private final boolean background;
   private final boolean copies;
+  private final @Nullable LaneCalls calls;
   private final SharedReads valueReads;
   private final SharedPuts puts;
   private final SharedChanges changes;
 
   public Coordinator(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
-    this(new Context(loop, network, maps, settings), false, false, true);
+    this(new Context(loop, network, maps, settings), false, false, true, null);
     loop.execute(context.routes()::follow);
   }
 
   private Coordinator(
-      Context context, boolean background, boolean copies, boolean copiesValuesRead) {
+      Context context,
+      boolean background,
+      boolean copies,
+      boolean copiesValuesRead,
+      @Nullable LaneCalls calls) {
     this.context = context;
     this.background = background;
     this.copies = copies;
+    this.calls = calls;
     changes = new SharedChanges(context, background);
     valueReads =
         new SharedReads(
@@ -48,26 +54,31 @@ public final class Coordinator implements Operations {
    * The same coordinator for work that nobody waits for: replicas pace it, and it is not hedged.
    */
   public Coordinator background() {
-    return new Coordinator(context, true, copies, true);
+    return new Coordinator(context, true, copies, true, calls);
   }
 
   /** The same for an application, which may reuse an array as soon as its operation has ended. */
-  Coordinator forBorrowedArrays() {
-    return new Coordinator(context, background, true, true);
+  Coordinator forBorrowedArrays(LaneCalls open) {
+    return new Coordinator(context, background, true, true, open);
   }
 
-  /** The same for a server, which changes no array. A read's sharers all get the same one. */
+  /**
+   * The same for a server, which changes no array, and stops if its loop fails. A read's sharers
+   * all get the same array.
+   */
   public Coordinator sharingArrays() {
-    return new Coordinator(context, background, false, false);
+    return new Coordinator(context, background, false, false, null);
   }
 
   @Override
   public void read(
       byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome) {
+    Sizes.checkKey(key);
+    var heard = this.<@Nullable Found>noted(outcome, false);
     if (withValue) {
-      valueReads.read(Sizes.checkKey(key), deadlineNanos, outcome);
+      valueReads.read(key, deadlineNanos, heard);
     } else {
-      Read.start(context, Sizes.checkKey(key), false, 1, background, deadlineNanos, outcome);
+      Read.start(context, key, false, 1, background, deadlineNanos, heard);
     }
   }
 
@@ -76,29 +87,45 @@ public final class Coordinator implements Operations {
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Sizes.checkKey(key);
     Sizes.checkValue(value);
-    puts.put(key, copies ? Sizes.detach(value, value) : value, expiry, deadlineNanos, outcome);
+    puts.put(
+        key,
+        copies ? Sizes.detach(value, value) : value,
+        expiry,
+        deadlineNanos,
+        noted(outcome, true));
   }
 
   @Override
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
     Write.start(
-        context, Sizes.checkKey(key), null, Expiry.NEVER, background, deadlineNanos, outcome);
+        context,
+        Sizes.checkKey(key),
+        null,
+        Expiry.NEVER,
+        background,
+        deadlineNanos,
+        noted(outcome, true));
   }
 
   @Override
   public void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
-    changes.change(Sizes.checkKey(key), Sizes.checkCommands(commands), deadlineNanos, outcome);
+    changes.change(
+        Sizes.checkKey(key), Sizes.checkCommands(commands), deadlineNanos, noted(outcome, true));
   }
 
   @Override
   public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
-    Scan.start(context, cursor, count, background, deadlineNanos, outcome);
+    Scan.start(context, cursor, count, background, deadlineNanos, noted(outcome, false));
   }
 
   @Override
   public boolean seemsDown(int nodeId) {
     return context.routes().seemsDown(nodeId);
+  }
+
+  private <T extends @Nullable Object> Outcome<T> noted(Outcome<T> outcome, boolean writes) {
+    return calls == null ? outcome : calls.add(outcome, writes);
   }
 
   private void readValue(

@@ -3,7 +3,9 @@ package io.steadytail.client;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.transport.StackRoom;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,37 +13,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blocks whether the calling thread waits for the outcome
  */
-record HandOff(Lanes lanes, boolean background, boolean blocks) implements Operations {
+record HandOff(Keeper keeper, boolean background, boolean blocks) implements Operations {
   private static final byte[] NO_KEY = {};
+
+  /** Enough to queue a call and wake its loop. */
+  private static final int STACK_KIB = 2;
+
+  Lanes lanes() {
+    return keeper.lanes();
+  }
 
   @Override
   public void read(
       byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome) {
-    Sizes.checkKey(key);
-    Lane lane = lanes.of(key);
-    var heard = heardOn(lane, outcome);
-    submit(
-        lane,
-        key,
+    this.<@Nullable Found>submit(
+        Sizes.checkKey(key),
         1,
         0,
+        false,
         deadlineNanos,
-        heard,
-        () -> lane.coordinator(background).read(key, withValue, deadlineNanos, heard));
+        outcome,
+        (on, heard) -> on.read(key, withValue, deadlineNanos, heard));
   }
 
   void readAll(List<byte[]> keys, long deadlineNanos, Outcome<List<byte @Nullable []>> outcome) {
     List<byte[]> checked = keys.stream().map(Sizes::checkKey).toList();
-    Lane lane = lanes.next(deadlineNanos);
-    var heard = heardOn(lane, outcome);
-    submit(
-        lane,
-        NO_KEY,
+    this.<List<byte @Nullable []>>submit(
+        null,
         checked.size(),
         0,
+        false,
         deadlineNanos,
-        heard,
-        () -> new MultiRead(lane.coordinator(background), checked, deadlineNanos, heard).start());
+        outcome,
+        (on, heard) -> new MultiRead(on, checked, deadlineNanos, heard).start());
   }
 
   @Override
@@ -49,86 +53,79 @@ record HandOff(Lanes lanes, boolean background, boolean blocks) implements Opera
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     byte[] ownKey = Sizes.detach(Sizes.checkKey(key), value);
     byte[] ownValue = Sizes.detach(Sizes.checkValue(value), value);
-    Lane lane = lanes.of(key);
-    var heard = heardOn(lane, outcome);
     submit(
-        lane,
         ownKey,
         1,
         value.length,
+        true,
         deadlineNanos,
-        heard,
-        () -> lane.coordinator(background).put(ownKey, ownValue, expiry, deadlineNanos, heard));
+        outcome,
+        (on, heard) -> on.put(ownKey, ownValue, expiry, deadlineNanos, heard));
   }
 
   @Override
   public void delete(byte[] key, long deadlineNanos, Outcome<Boolean> outcome) {
-    Sizes.checkKey(key);
-    Lane lane = lanes.of(key);
-    var heard = heardOn(lane, outcome);
     submit(
-        lane,
-        key,
+        Sizes.checkKey(key),
         1,
         0,
+        true,
         deadlineNanos,
-        heard,
-        () -> lane.coordinator(background).delete(key, deadlineNanos, heard));
+        outcome,
+        (on, heard) -> on.delete(key, deadlineNanos, heard));
   }
 
   @Override
   public void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
     List<Command> own = Sizes.checkCommands(List.copyOf(commands));
-    Lane lane = lanes.of(Sizes.checkKey(key));
-    var heard = heardOn(lane, outcome);
     submit(
-        lane,
-        key,
+        Sizes.checkKey(key),
         1,
         (int) Commands.bytes(own),
+        true,
         deadlineNanos,
-        heard,
-        () -> lane.coordinator(background).change(key, own, deadlineNanos, heard));
+        outcome,
+        (on, heard) -> on.change(key, own, deadlineNanos, heard));
   }
 
   @Override
   public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
-    Lane lane = lanes.next(deadlineNanos);
-    var heard = heardOn(lane, outcome);
     submit(
-        lane,
-        NO_KEY,
+        null,
         1,
         0,
+        false,
         deadlineNanos,
-        heard,
-        () -> lane.coordinator(background).scan(cursor, count, deadlineNanos, heard));
+        outcome,
+        (on, heard) -> on.scan(cursor, count, deadlineNanos, heard));
   }
 
-  /** A blocking call's outcome only wakes its thread, so it can be heard at any point. */
-  private <T extends @Nullable Object> Outcome<T> heardOn(Lane lane, Outcome<T> outcome) {
-    return blocks ? outcome : new Later<>(lane.loop(), outcome);
-  }
-
-  private void submit(
-      Lane lane,
-      byte[] key,
+  /** The key is null for a call on many. */
+  private <T extends @Nullable Object> void submit(
+      byte @Nullable [] key,
       int operations,
       int valueBytes,
+      boolean writes,
       long deadlineNanos,
-      Outcome<?> outcome,
-      Runnable start) {
-    lane.intake()
-        .submit(
-            new Intake.Call(
-                key,
-                operations,
-                valueBytes,
-                blocks,
-                System.nanoTime(),
-                deadlineNanos,
-                outcome,
-                start));
+      Outcome<T> outcome,
+      BiConsumer<Coordinator, Outcome<T>> start) {
+    StackRoom.require(STACK_KIB);
+    Lanes lanes = lanes();
+    Lane lane = key == null ? lanes.next(deadlineNanos) : lanes.of(key);
+    OpenCall<T> call = keeper.newCall(lanes, writes, blocks, deadlineNanos, outcome);
+    // A blocking call's outcome only wakes its thread, so it can be heard at any point.
+    Outcome<T> heard = blocks ? call : new Later<>(lane.loop(), call);
+    call.submit(
+        lane.intake(),
+        new Intake.Call(
+            key == null ? NO_KEY : key,
+            operations,
+            valueBytes,
+            blocks,
+            System.nanoTime(),
+            deadlineNanos,
+            heard,
+            () -> start.accept(lane.coordinator(background), heard)));
   }
 }

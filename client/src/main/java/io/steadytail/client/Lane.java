@@ -17,6 +17,7 @@ public final class Lane {
   private final Coordinator coordinator;
   private final Coordinator background;
   private final Coordinator direct;
+  private final LaneCalls directCalls;
   private final Intake intake;
 
   Lane(NettyNetwork network, int loops, MapSource maps, CoordinatorSettings settings) {
@@ -26,7 +27,8 @@ public final class Lane {
     this.maps = maps;
     coordinator = new Coordinator(loop, network.gatheredBy(gathering), maps, settings);
     background = coordinator.background();
-    direct = coordinator.forBorrowedArrays();
+    directCalls = new LaneCalls(loop);
+    direct = coordinator.forBorrowedArrays(directCalls);
     intake = new Intake(gathering, System::nanoTime, settings.maxPendingBytes());
   }
 
@@ -54,6 +56,11 @@ public final class Lane {
 
   Intake intake() {
     return intake;
+  }
+
+  /** For an abandoned lane. Returns whether its loop and all calls on it have ended. */
+  boolean endDirectCalls(String reason) {
+    return loop.eventLoop().isTerminated() && directCalls.endAll(reason);
   }
 
   /** Ends the loop once every operation has heard its outcome. */

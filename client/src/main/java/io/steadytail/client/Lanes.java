@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,47 +29,136 @@ final class Lanes {
   /** A refusal by one seed may be that seed's fault, so the others get this long to accept. */
   private static final long REFUSAL_PATIENCE_NANOS = 1_500_000_000;
 
+  private final ClientSettings settings;
+  private final ClusterId cluster;
+  private final @Nullable NettyLoop[] loops;
   private final List<Lane> lanes;
   private final List<LocalMap> maps = new ArrayList<>();
   private final NettyNetwork firstNetwork;
   private final MapFollower follower;
   private final CountDownLatch awaitingMap;
   private final AtomicBoolean suspicious = new AtomicBoolean();
+  private volatile @Nullable Throwable fault;
+  private volatile @Nullable Thread keeper;
   private volatile @Nullable ClusterMap map;
   private volatile CoordinatorStats uncounted = CoordinatorStats.ZERO;
   private volatile KeyLanes deal = new KeyLanes(1, 1, 1);
 
-  private Lanes(ClientSettings settings) {
-    List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec());
-    ClusterId cluster = ClusterId.unknown();
-    List<NettyNetwork> networks = new ArrayList<>();
-    for (int i = 0; i < settings.loops(); i++) {
-      var loop =
-          NettyLoop.forCallers(
-              "steadytail-client-" + i, cause -> LOG.error("a callback failed", cause));
-      networks.add(new NettyNetwork(loop, codecs, cluster, settings.security()));
+  private Lanes(ClientSettings settings, ClusterId cluster, @Nullable ClusterMap known) {
+    this.settings = settings;
+    this.cluster = cluster;
+    loops = new NettyLoop[settings.loops()];
+    try {
+      List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec());
+      List<NettyNetwork> networks = new ArrayList<>();
+      for (int i = 0; i < loops.length; i++) {
+        NettyLoop loop = NettyLoop.forCallers("steadytail-client-" + i, this::onThrown);
+        loops[i] = loop;
+        networks.add(new NettyNetwork(loop, codecs, cluster, settings.security()));
+      }
+      firstNetwork = networks.getFirst();
+      follower = new MapFollower(firstNetwork.loop(), firstNetwork, settings.seeds(), known);
+      awaitingMap = new CountDownLatch(networks.size());
+      List<Lane> made = new ArrayList<>();
+      for (NettyNetwork network : networks) {
+        maps.add(new LocalMap(this::suspectStale));
+        made.add(new Lane(network, settings.loops(), maps.getLast(), settings.coordinator()));
+      }
+      lanes = List.copyOf(made);
+      if (known != null) {
+        share(known);
+      }
+      firstNetwork.loop().execute(() -> follower.subscribe(this::share));
+    } catch (RuntimeException | Error failure) {
+      abandon(failure);
+      stopLoops();
+      throw failure;
     }
-    firstNetwork = networks.getFirst();
-    follower = new MapFollower(firstNetwork.loop(), firstNetwork, settings.seeds());
-    awaitingMap = new CountDownLatch(networks.size());
-    List<Lane> made = new ArrayList<>();
-    for (NettyNetwork network : networks) {
-      maps.add(new LocalMap(this::suspectStale));
-      made.add(new Lane(network, settings.loops(), maps.getLast(), settings.coordinator()));
-    }
-    lanes = List.copyOf(made);
   }
 
   /** Returns once every lane has a map. */
   static Lanes connect(ClientSettings settings) {
-    Lanes lanes = new Lanes(settings);
-    lanes.firstNetwork.loop().execute(() -> lanes.follower.subscribe(lanes::share));
+    Lanes lanes = new Lanes(settings, ClusterId.unknown(), null);
     try {
-      lanes.awaitMap(settings);
+      lanes.awaitMap();
       return lanes;
     } catch (RuntimeException failure) {
       lanes.close();
       throw failure;
+    }
+  }
+
+  /** New lanes for the same cluster, which take over only the map and the counts. */
+  Lanes successor() {
+    CoordinatorStats inherited = CoordinatorStats.ZERO.minus(stats());
+    Lanes next = new Lanes(settings, cluster, map());
+    next.uncounted = inherited;
+    return next;
+  }
+
+  /** Gives up on every loop's state. It allocates nothing, since the heap may be full. */
+  void abandon(Throwable cause) {
+    for (NettyLoop loop : loops) {
+      if (loop != null) {
+        loop.abandon();
+      }
+    }
+    if (fault == null) {
+      fault = cause;
+      LockSupport.unpark(keeper);
+    }
+  }
+
+  boolean isAbandoned() {
+    return fault != null;
+  }
+
+  /** Why they were abandoned, if they were. */
+  @Nullable Throwable fault() {
+    return fault;
+  }
+
+  String whyAbandoned() {
+    return "the client had to restart its loops: " + fault;
+  }
+
+  /** Returns whether nothing is left of abandoned lanes. */
+  boolean endDirectCalls() {
+    boolean all = true;
+    for (Lane lane : lanes) {
+      all &= lane.endDirectCalls(whyAbandoned());
+    }
+    return all;
+  }
+
+  void wakeIfAbandoned(Thread thread) {
+    keeper = thread;
+  }
+
+  /** Closes the loops without waiting for them, since one may be stuck. */
+  void stopLoops() {
+    for (NettyLoop loop : loops) {
+      if (loop != null) {
+        Future<?> unused = loop.eventLoop().shutdownGracefully(0, 2, TimeUnit.SECONDS);
+      }
+    }
+  }
+
+  /** For a thread that must go on whatever happens. */
+  static void log(String what, Throwable cause) {
+    try {
+      LOG.error(what, cause);
+    } catch (Throwable ignored) {
+      // There is nowhere else to say it.
+    }
+  }
+
+  /** An exception may be that of an application's code on a lane, but an error strikes anywhere. */
+  private void onThrown(Throwable cause) {
+    if (cause instanceof Error) {
+      abandon(cause);
+    } else {
+      log("a callback failed", cause);
     }
   }
 
@@ -114,6 +205,10 @@ final class Lanes {
   }
 
   void close() {
+    if (isAbandoned()) {
+      stopLoops();
+      return;
+    }
     lanes.forEach(Lane::close);
     if (lanes.stream().noneMatch(lane -> lane.loop().needsThisThread())) {
       lanes.forEach(
@@ -156,7 +251,7 @@ final class Lanes {
     }
   }
 
-  private void awaitMap(ClientSettings settings) {
+  private void awaitMap() {
     long start = System.nanoTime();
     try {
       while (!awaitingMap.await(20, TimeUnit.MILLISECONDS)) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,8 @@ public final class SteadytailClient implements AutoCloseable {
       long deadlineNanos = System.nanoTime() + settings.connectTimeout().toNanos();
       Lanes lanes = Lanes.connect(settings);
       var client =
-          new SteadytailClient(new HandOff(lanes, false, false), settings.timeout().toNanos());
+          new SteadytailClient(
+              new HandOff(Keeper.of(lanes), false, false), settings.timeout().toNanos());
       Rehearsal.run(client, lanes.map(), deadlineNanos);
       lanes.countFromNow();
       return client;
@@ -65,7 +67,7 @@ public final class SteadytailClient implements AutoCloseable {
    * A view for bulk work, which nodes delay in favour of other requests. Give it a long timeout.
    */
   public SteadytailClient background() {
-    return new SteadytailClient(new HandOff(operations.lanes(), true, false), timeoutNanos);
+    return new SteadytailClient(new HandOff(operations.keeper(), true, false), timeoutNanos);
   }
 
   /** Returns null if the key is absent. */
@@ -278,8 +280,17 @@ public final class SteadytailClient implements AutoCloseable {
     return operations;
   }
 
+  /** The client's loops, until it {@link #onRestart restarts} them. */
   public List<Lane> lanes() {
     return operations.lanes().all();
+  }
+
+  /**
+   * Tells of each fault, such as an {@link Error} on a loop, that made the client replace its
+   * {@link #lanes}. The old ones run no more tasks, and their calls fail.
+   */
+  public void onRestart(Consumer<Throwable> listener) {
+    operations.keeper().onRestart(listener);
   }
 
   /**
@@ -299,7 +310,7 @@ public final class SteadytailClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    operations.lanes().close();
+    operations.keeper().close();
   }
 
   private <R extends @Nullable Object> CompletableFuture<R> apply(
@@ -322,7 +333,7 @@ public final class SteadytailClient implements AutoCloseable {
       throw new IllegalStateException("a blocking call on the client's own thread would never end");
     }
     try {
-      var blocking = new HandOff(operations.lanes(), operations.background(), true);
+      var blocking = new HandOff(operations.keeper(), operations.background(), true);
       return operation.apply(new SteadytailClient(blocking, timeoutNanos)).join();
     } catch (CompletionException wrapped) {
       if (wrapped.getCause() instanceof SteadytailException failure) {
@@ -335,7 +346,7 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   private static final class Promise<T extends @Nullable Object, R extends @Nullable Object>
-      implements Outcome<T> {
+      implements Outcome<T>, OpenCall.Repeatable {
     final CompletableFuture<R> future = new CompletableFuture<>();
     private final Function<T, R> convert;
 

@@ -434,6 +434,142 @@ class SteadytailClientTest {
   }
 
   @Test
+  void anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed() {
+    client.put(KEY, KEY);
+    decline(_ -> Reason.CATCHING_UP);
+    var patient = client.withTimeout(Duration.ofMinutes(5));
+    var read = patient.getAsync(KEY);
+    var write = patient.putAsync(bytes("other"), KEY);
+    var restarted = new CompletableFuture<Throwable>();
+    client.onRestart(restarted::complete);
+    listeners.getFirst().close();
+    List<Lane> old = client.lanes();
+    var error = new OutOfMemoryError("of a test");
+    var wentOn = new AtomicInteger();
+    NettyLoop struck = old.getLast().loop();
+    var onTheLane = new CompletableFuture<Operations.Failure>();
+    var outcome =
+        new Operations.Outcome<Boolean>() {
+          @Override
+          public void succeeded(Boolean existed) {
+            onTheLane.complete(null);
+          }
+
+          @Override
+          public void failed(Operations.Failure failure, String reason) {
+            onTheLane.complete(failure);
+          }
+        };
+    struck.execute(
+        () -> {
+          long deadlineNanos = System.nanoTime() + Duration.ofMinutes(5).toNanos();
+          old.getLast().coordinator().delete(KEY, deadlineNanos, outcome);
+          struck.execute(wentOn::incrementAndGet);
+          throw error;
+        });
+
+    assertThat(restarted).succeedsWithin(PATIENCE).isSameAs(error);
+    assertThatThrownBy(read::join).hasCauseInstanceOf(RefusedException.class);
+    assertThatThrownBy(write::join).hasCauseInstanceOf(UncertainException.class);
+    assertThat(onTheLane).succeedsWithin(PATIENCE).isEqualTo(Operations.Failure.UNCERTAIN);
+    decline(_ -> null);
+    assertThat(client.get(KEY)).isEqualTo(KEY);
+    assertThat(client.stats().get(Count.WRITES)).isPositive();
+    old.forEach(lane -> lane.loop().eventLoop().terminationFuture().awaitUninterruptibly());
+    assertThat(wentOn).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallEndsAlthoughItsLoopIsStuckOrGone(boolean gone) {
+    var release = new CompletableFuture<Void>();
+    var restarted = new CompletableFuture<Throwable>();
+    client.onRestart(restarted::complete);
+    NettyLoop own = client.lanes().get(client.laneOf(KEY)).loop();
+    if (gone) {
+      own.close();
+    } else {
+      var stuck = new CompletableFuture<Void>();
+      own.execute(
+          () -> {
+            stuck.complete(null);
+            release.join();
+          });
+      stuck.join();
+    }
+    try {
+      assertThat(client.withTimeout(Duration.ofMillis(10)).putAsync(KEY, KEY))
+          .failsWithin(PATIENCE)
+          .withThrowableThat()
+          .withCauseInstanceOf(UncertainException.class);
+      restarted.join();
+      assertThat(client.get(KEY)).isNull();
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
+  void aCallersStackOverflowFailsNobodyElse() throws InterruptedException {
+    List<Lane> before = client.lanes();
+    client.increment(KEY, 1);
+    client.incrementAsync(KEY, 1).join();
+    Runnable overflows =
+        () -> {
+          for (int round = 0; round < 5; round++) {
+            callOnTheWayBack(() -> client.increment(KEY, 1), new int[] {20});
+          }
+        };
+    Thread caller = Thread.ofPlatform().daemon().stackSize(256 << 10).start(overflows);
+
+    assertThat(caller.join(PATIENCE)).isTrue();
+    assertThat(client.increment(KEY, 1)).isGreaterThan(100);
+    assertThat(client.lanes()).isSameAs(before);
+  }
+
+  /** Overflows the stack, and then calls with ever more room, until enough calls have returned. */
+  @SuppressWarnings("InfiniteRecursion")
+  private static void callOnTheWayBack(Runnable call, int[] wanted) {
+    try {
+      callOnTheWayBack(call, wanted);
+    } catch (StackOverflowError expected) {
+      // This frame has a little more room than the last.
+    }
+    if (wanted[0] > 0) {
+      LockSupport.parkNanos(100_000); // Lets the loop fall asleep, so that it can be borrowed.
+      call.run();
+      wanted[0]--;
+    }
+  }
+
+  @Test
+  void anErrorOfACallbackFailsNobodyElse() {
+    List<Lane> before = client.lanes();
+    var told = new AtomicInteger();
+    var throwing =
+        new Operations.Outcome<Boolean>() {
+          @Override
+          public void succeeded(Boolean existed) {
+            told.incrementAndGet();
+            throw new AssertionError("of a test");
+          }
+
+          @Override
+          public void failed(Operations.Failure failure, String reason) {
+            told.addAndGet(100);
+          }
+        };
+    client.operations().delete(KEY, System.nanoTime() + PATIENCE.toNanos(), throwing);
+    while (told.get() == 0) {
+      assertThat(client.getAsync(KEY).join()).isNull();
+    }
+
+    assertThat(client.getAsync(KEY).join()).isNull();
+    assertThat(told).hasValue(1);
+    assertThat(client.lanes()).isSameAs(before);
+  }
+
+  @Test
   void connectingToNothingNamesTheSeeds() {
     listeners.forEach(Listener::close);
     assertThatThrownBy(

@@ -277,7 +277,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
       place.leave();
     }
     // This end may have learned its own cluster only after the handshake.
-    if (sameCluster || acceptCluster(peerCluster)) {
+    if (!loop.isAbandoned() && (sameCluster || acceptCluster(peerCluster))) {
       try {
         onMessage(message);
       } catch (Throwable cause) {

@@ -53,7 +53,7 @@ final class Datagrams {
         count == PACKETS && vectors < VECTORS_PER_TURN;
         vectors++) {
       count = incoming.receive(socket.descriptor());
-      for (int i = 0; i < count; i++) {
+      for (int i = 0; i < count && !loop.isAbandoned(); i++) {
         int length = incoming.take(i, arrived.array(), sender);
         arrived.setIndex(0, length);
         Flow flow = length < Flow.HEADER_BYTES ? null : socket.flow(Flow.idOf(arrived));
@@ -118,7 +118,7 @@ final class Datagrams {
 
   private void flush() {
     int filled = 0;
-    for (int i = 0; i < owners.size(); i++) {
+    for (int i = 0; i < owners.size() && !loop.isAbandoned(); i++) {
       Flow flow = owners.get(i);
       flow.slot = -1;
       flow.finish(slots.get(i), sealed, outgoing, filled++);

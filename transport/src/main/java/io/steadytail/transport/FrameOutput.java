@@ -85,6 +85,10 @@ final class FrameOutput {
       held.cancel();
       held = null;
     }
+    if (loop.isAbandoned()) {
+      out.release(); // It may end in half a frame.
+      return;
+    }
     int bytes = out.capacity();
     // Growing a buffer copies it, so the size follows the largest of the recent batches.
     nextBatchBytes =

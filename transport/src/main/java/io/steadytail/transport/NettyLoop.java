@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Tasks that keep deferring more tasks get this long before the sockets have their turn. */
   private static final long TASK_QUANTUM_NANOS = 200_000;
 
+  private static final long FULL_HEAP_PAUSE_NANOS = 10_000_000;
+
   private static final long BUFFER_BUDGET_BYTES = 64 << 20;
 
   /** Calls that follow one another more closely are left to the loop, which sends them together. */
   private static final long BURST_NANOS = 20_000;
+
+  /** Several times what a call needs of a borrower's stack. */
+  private static final int BORROWER_STACK_KIB = 16;
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
@@ -39,6 +45,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long lentNanos = System.nanoTime() - BURST_NANOS;
   private @Nullable Datagrams datagrams;
   private long turn;
+  private volatile boolean abandoned;
   private Gate gate = ignored -> true;
 
   /** May hold a turn's flushes over, and must then see to it that another turn comes. */
@@ -128,7 +135,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     try {
       if (!turns.flushes.isEmpty()
           || turns.isShuttingDown()
-          || System.nanoTime() - lentNanos < BURST_NANOS) {
+          || System.nanoTime() - lentNanos < BURST_NANOS
+          || !StackRoom.has(BORROWER_STACK_KIB)) {
         return false;
       }
       guarded(call);
@@ -174,6 +182,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  /** Runs an application's code, which may block, without any loop. */
+  public static void callBackAside(Runnable callback) {
+    SideThreads.CALLBACKS.execute(callback);
+  }
+
   /** A caller's timeout, which a callback that blocks must not use up. Call it on the loop. */
   public void expectOutcomeWithin(long timeoutNanos) {
     turns.callbacks.expect(timeoutNanos);
@@ -194,6 +207,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Reports a failure after which the loop's state can't be trusted. */
   public void fail(Throwable cause) {
     onFatal.accept(cause);
+  }
+
+  /**
+   * Runs no more tasks, timers, callbacks or flushes, so that nothing comes of a broken state. It
+   * must still be closed. Any thread may call it, even with a full heap.
+   */
+  public void abandon() {
+    abandoned = true;
+  }
+
+  public boolean isAbandoned() {
+    return abandoned;
   }
 
   /** Closes the loop's connections and ends its thread. Other threads wait for that. */
@@ -226,6 +251,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   /** Runs a task now, on the loop, and reports what it throws. */
   public void guarded(Runnable task) {
+    if (abandoned) {
+      return;
+    }
     try {
       task.run();
     } catch (Throwable cause) {
@@ -263,9 +291,30 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public boolean turn() {
-      runIo();
-      runAllTasks(TASK_QUANTUM_NANOS);
+      try {
+        runIo();
+        runAllTasks(TASK_QUANTUM_NANOS);
+      } catch (Error cause) {
+        fail(cause);
+      }
       return !isShuttingDown();
+    }
+
+    /** Netty would end the thread unnoticed, and with a full heap leave its sockets open. */
+    @Override
+    protected void run() {
+      while (true) {
+        try {
+          super.run();
+          return;
+        } catch (OutOfMemoryError cause) {
+          fail(cause);
+          LockSupport.parkNanos(FULL_HEAP_PAUSE_NANOS);
+        } catch (RuntimeException | Error cause) {
+          fail(new AssertionError("a loop's thread has ended", cause));
+          throw cause;
+        }
+      }
     }
 
     @Override

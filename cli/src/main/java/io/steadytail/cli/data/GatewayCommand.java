@@ -44,6 +44,8 @@ public final class GatewayCommand implements Subcommand {
     var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
     try (var client = Clients.connect(cluster, access, threads)) {
+      // Its connections live on the lanes, so it can't outlast them.
+      client.onRestart(Steadytail::halt);
       List<RedisFront> fronts = new ArrayList<>();
       var slowLog = new SlowLog();
       List<Listener.Front> doors = new ArrayList<>();

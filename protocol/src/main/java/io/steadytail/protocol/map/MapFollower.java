@@ -50,6 +50,11 @@ public final class MapFollower implements MapSource, Receiver {
 
   /** Starts following. It may be constructed on any thread. */
   public MapFollower(Loop loop, Network network, List<Endpoint> seeds) {
+    this(loop, network, seeds, null);
+  }
+
+  /** Goes on from a map, if there is one, since the seeds may have left the cluster by now. */
+  public MapFollower(Loop loop, Network network, List<Endpoint> seeds, @Nullable ClusterMap known) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("at least one seed address is needed");
     }
@@ -57,7 +62,10 @@ public final class MapFollower implements MapSource, Receiver {
     this.network = network;
     this.seeds =
         seeds.stream().map(at -> new Endpoint(at.host(), at.port(), Endpoint.CONTROL)).toList();
-    loop.execute(() -> new SeedPoll(loop, network, this.seeds, new FirstMap()));
+    loop.execute(
+        known == null
+            ? () -> new SeedPoll(loop, network, this.seeds, new FirstMap())
+            : () -> new FirstMap().settled(known));
   }
 
   /** Why the seeds' answers give no map yet, if any has answered. Any thread may ask. */

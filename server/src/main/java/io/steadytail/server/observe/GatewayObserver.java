@@ -9,6 +9,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.steadytail.client.Lane;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a gateway's HTTP port. */
 public final class GatewayObserver {
+  private static final long PROBE_NANOS = 1_000_000_000;
   private static final int PROBES = 8;
 
   private final SteadytailClient client;
@@ -74,15 +78,36 @@ public final class GatewayObserver {
   private @Nullable String unready() {
     List<CompletableFuture<String>> failures =
         IntStream.range(0, PROBES)
-            .mapToObj(i -> client.getAsync(("steadytail:ready:" + i).getBytes(US_ASCII)))
-            .map(
-                read ->
-                    read.handle((_, failure) -> failure == null ? "" : "" + failure.getMessage()))
+            .mapToObj(i -> probe(("steadytail:ready:" + i).getBytes(US_ASCII)))
             .map(read -> read.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS))
             .toList();
     return failures.stream().anyMatch(failure -> failure.join().isEmpty())
         ? null
         : "it can read no key: " + failures.getFirst().join();
+  }
+
+  /**
+   * Completes with why the read failed, or with nothing. It starts on the lane, since the client
+   * would take a late call for a fault, and a check must not stop a gateway that is only slow.
+   */
+  private CompletableFuture<String> probe(byte[] key) {
+    var heard = new CompletableFuture<String>();
+    var outcome =
+        new Outcome<@Nullable Found>() {
+          @Override
+          public void succeeded(@Nullable Found found) {
+            heard.complete("");
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            heard.complete(reason);
+          }
+        };
+    Lane lane = client.lanes().get(client.laneOf(key));
+    long deadlineNanos = System.nanoTime() + PROBE_NANOS;
+    lane.loop().execute(() -> lane.coordinator().read(key, true, deadlineNanos, outcome));
+    return heard;
   }
 
   private MetricSnapshots metrics() {

@@ -1,0 +1,36 @@
+# A full heap or a stack overflow in the application wedged the Java client
+
+**Found by** an independent tester (a model) of the clients.
+
+| How it showed | Cause |
+|---|---|
+| After the application's heap was full for a moment, every call hung for good | The loop's thread had ended, or had lost a task. Timeouts are that loop's timers |
+| After one caller's `StackOverflowError`, a key's conditional writes were refused for every thread | A small call runs on its caller's stack, and overflowed it between marking the key busy and starting the operation |
+
+In both, the client only logged the error and went on with half-changed state. So did the gateway.
+The tester also read that `Peer.send` sends before it uses up the request's id, so an error in between could give a read another key's reply. Nobody saw that happen.
+
+## Fix
+
+- An `Error` on a loop abandons all of the client's loops. From then on they send nothing and no outcome of theirs is believed, which also closes the gap in `Peer.send`.
+- `Keeper`, a thread of the client, starts new loops from the last map. It knows every open call, and ends those of the old loops: writes as uncertain, the rest as refused. Calls made on a lane's own coordinator end once its thread has.
+- Netty swallows some errors, so a call that is still open a second after its deadline counts as one.
+- A call first checks that its caller's stack has room: 2 KiB to be queued, and 16 KiB to run there. An overflow thus fails only its own caller.
+- The gateway stops with status 70, as a node does, since its connections live on the loops.
+
+## Cost
+
+One more thread for each client, which wakes ten times a second. Each call passes through a concurrent set and checks the stack, which has not been timed.
+A restart fails every call in progress, and may leak the old connections' direct buffers.
+
+## What is left
+
+- A program that keeps `lanes()` must fetch them again after a restart, which `onRestart` tells it of. Tasks given to an old loop are dropped, as they are after `close`.
+- No call can end while the heap stays full.
+- An error that Netty swallows, and that makes no call late, goes unnoticed.
+- The JVM never retries a class whose initializer an error has interrupted.
+
+## Tests
+
+In `SteadytailClientTest`: `anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed`, `aCallEndsAlthoughItsLoopIsStuckOrGone` and `aCallersStackOverflowFailsNobodyElse`.
+The tester's two scripts pass on real processes. A real gateway that was given too little direct memory stopped with status 70, which no test in `bin/test` covers.
