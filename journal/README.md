@@ -111,38 +111,46 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Abandoned scrapes of the HTTP port piled up](bug-abandoned-scrapes-pile-up.md)
 - [A write from a closed connection undid a later one](bug-abandoned-write.md)
 - [`accept-loss` dropped conditional writes that a disk still held](bug-accept-loss-drops-conditional-writes.md)
+- [`accept-loss --yes` reported success though a node had not heard](bug-accept-loss-hides-a-missed-order.md)
 - [One wrong clock, or a slow network, changed an answer](bug-answers-rest-on-one-clock.md)
 - [A decimal amount out of range hung the client, or failed other callers](bug-bad-decimal.md)
+- [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
-- [A closed connection's writes started long after the close (open after a cut)](bug-closed-connection-writes-on.md)
+- [A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)](bug-closed-connection-writes-on.md)
+- [Crafted keys hid a missed write from routine repair](bug-crafted-keys-fool-repair.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bug-crash-loop-looks-like-rollback.md)
 - [Overload ends in timeouts and uncertain writes, and retries keep it going](bug-crowd-swamps-replicas.md)
 - [A node that was cut off advertised every slot as its own](bug-cut-off-node-claims-every-slot.md)
 - [A node that its peers could not reach counted as a whole voter](bug-cut-off-node-counts-as-healthy.md)
 - [A replaced machine that restarted while it was cut off ended its successor](bug-cut-off-restart-ends-successor.md)
+- [A damaged run on a full disk kept the node from starting](bug-damage-on-full-disk-never-opens.md)
 - [The simulator's operator never gave up a node that died while it drained](bug-death-in-drain-in-simulator.md)
 - [With disputed clocks, a delete counted keys that had expired](bug-delete-counts-expired-keys.md)
 - [A delete answered 0 for a key that had just been renewed](bug-delete-misses-a-renewal.md)
 - [`--dir` acted on whichever cluster ran on the folder's ports](bug-dir-reaches-another-cluster.md)
 - [A member's disk that returned after `accept-loss` undid later conditional writes](bug-disk-returns-after-accepted-loss.md)
+- [django-redis counted one call twice](bug-django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bug-django-incr-loses-counts.md)
 - [With no quorum, pipelined commands on one key failed 1.5 s apart](bug-errors-come-one-by-one.md)
 - [A failed SET undid a later conditional write](bug-failed-set-undoes-conditional.md)
 - [A failed write undid a later one when clocks differed](bug-failed-write-outranks-later.md)
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
 - [Spring and Django hide refusals (open)](bug-frameworks-hide-refusals.md)
+- [Adding nodes to a full cluster moved nothing](bug-full-cluster-ignores-new-nodes.md)
 - [More ways in which a full disk jammed](bug-full-disk-jams-again.md)
 - [After a start on a full disk, a restored folder went unnoticed](bug-full-disk-leaves-origin-stale.md)
 - [A full disk stopped deletes and reads](bug-full-disk-stops-deletes.md)
 - [A disk too full for large values dropped them all, and was called healthy](bug-full-disk-unseen-with-large-values.md)
 - [A full node ended the seal when a peer restarted](bug-full-node-ends-seal-at-restart.md)
-- [A power cut that garbles the end of the log counts as damage (open)](bug-garbled-tail-counts-as-damage.md)
+- [A full node that missed deletes stayed full for good](bug-full-node-misses-deletes.md)
+- [A power cut that garbled the end of the log counted as damage](bug-garbled-tail-counts-as-damage.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bug-gateway-flushes-without-admin-rights.md)
 - [Wrong passwords kept right ones out](bug-guesses-keep-right-passwords-out.md)
+- [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bug-half-closed-client-refused.md)
 - [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
-- [A flood takes a node past its stated memory](bug-heap-passes-its-allowance.md)
+- [A flood took a node past its stated memory](bug-heap-passes-its-allowance.md)
 - [A long line of conditional writes overflowed the stack](bug-hot-key-line.md)
 - [A get or put of a hot key outlived its timeout](bug-hot-key-timeout.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bug-hot-set-leaks.md)
@@ -153,13 +161,14 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [ioredis's cluster mode loses the order of commands after a node restarts (open)](bug-ioredis-forgets-a-restarted-node.md)
 - [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
 - [Conditional writes of many large values swamped the cluster](bug-large-rounds-collapse.md)
+- [A read failed that had to copy a large value to a full disk (partly open)](bug-large-write-back-refused.md)
 - [A failed conditional write was applied after later writes](bug-late-conditional-write.md)
-- [Four limits that were known by reading or by simulation](bug-leads-in-repair-and-the-map.md)
+- [Three limits that were known by reading or by simulation](bug-leads-in-repair-and-the-map.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (open)](bug-lettuce-reorders-at-failover.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bug-locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bug-lock-file-shuts-out-owner.md)
-- [Behind a link of 280 ms, an idle cluster saves no write (open)](bug-long-link-saves-no-write.md)
-- [Over 15 native links with the largest value at once get one closed (open)](bug-many-large-values-close-a-link.md)
+- [Behind a link of 280 ms, an idle cluster saved no write](bug-long-link-saves-no-write.md)
+- [Over 15 native links with the largest value at once got one closed](bug-many-large-values-close-a-link.md)
 - [A cluster that was moved by copying had no plain way out](bug-moved-cluster-has-no-way-out.md)
 - [With CPU short, growing the cluster fails conditional writes](bug-moves-starve-conditional-writes.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
@@ -174,11 +183,13 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Prompt Redis clients were closed for memory that others held](bug-prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bug-proposers-duel.md)
 - [Requests are refused while background work still runs](bug-refusals-out-of-order.md)
-- [Two removed nodes that start again serve old values (narrowed, and open)](bug-removed-pair-serves-again.md)
+- [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
+- [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
+- [Two removed nodes that start again serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
 - [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
 - [Two intact disks that were brought back counted as lost](bug-returned-disks.md)
-- [After all of a partition's disks and the map are lost, its holders can wait for each other for ever (open)](bug-rival-hearsay-never-ends.md)
+- [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bug-rival-hearsay-never-ends.md)
 - [A restore with `rsync` passed for the original folder (partly open)](bug-rsync-restore-unnoticed.md)
 - [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bug-scans-contradict-reads.md)
@@ -193,6 +204,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
+- [Nothing named the keys that no node could read](bug-unreadable-keys-not-named.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)
 - [Retired passwords and removed users kept their access](bug-withdrawn-users-keep-access.md)
