@@ -201,6 +201,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Stale seeds kept a sound member from restarting](bug-stale-seeds-lock-out-a-member.md)
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
+- [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)

@@ -12,14 +12,17 @@ import java.util.TreeSet;
  * for whole, since it would hear otherwise only from them.
  *
  * @param unreached the nodes that have been silent for long enough to be sealed out
+ * @param otherTime the nodes whose clocks are provably too far from this one's to settle the time
  * @param leftOut by node, the partitions that go on without it
  */
 public record Contact(
-    NavigableSet<Integer> unreached, SortedMap<Integer, NavigableSet<Integer>> leftOut) {
+    NavigableSet<Integer> unreached,
+    NavigableSet<Integer> otherTime,
+    SortedMap<Integer, NavigableSet<Integer>> leftOut) {
 
   /** With every peer in touch. */
   public static Contact full() {
-    return new Contact(new TreeSet<>(), new TreeMap<>());
+    return new Contact(new TreeSet<>(), new TreeSet<>(), new TreeMap<>());
   }
 
   /** A new sum of some shards'. */
@@ -27,6 +30,7 @@ public record Contact(
     Contact sum = full();
     for (ShardStatus shard : shards) {
       sum.unreached.addAll(shard.contact().unreached);
+      sum.otherTime.addAll(shard.contact().otherTime);
       shard.contact().leftOut.forEach(sum::leaveOut);
     }
     return sum;

@@ -4,6 +4,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.WatchedClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -86,10 +87,15 @@ final class StatusSweep {
 
   private void noteContact(Partition partition) {
     long sealAfterNanos = partition.shard.settings().sealAfter().toNanos();
+    long now = partition.shard.now();
+    WatchedClock ownClock = partition.shard.peers().ownClock();
     for (int node : partition.sources()) {
       Peer peer = partition.peer(node);
       if (peer != null && peer.silentNanos() >= sealAfterNanos) {
         contact.unreached().add(node);
+      }
+      if (peer != null && peer.clock().disagreesWith(ownClock, now)) {
+        contact.otherTime().add(node);
       }
       if (peer != null && node == partition.state.fence.out()) {
         contact.leaveOut(node, Set.of(partition.id));

@@ -100,6 +100,11 @@ final class Census {
     return report != null && report.contact().unreached().contains(peer) && isServing(peer);
   }
 
+  boolean doubtsClockOf(int node, int peer) {
+    Report report = reports.get(node);
+    return report != null && report.contact().otherTime().contains(peer);
+  }
+
   long wholeMembers(int partition) {
     return map.placements().get(partition).members().stream()
         .filter(node -> isWhole(node, partition))

@@ -54,6 +54,8 @@ final class StopCheck {
     for (int partner : census.map.placements().get(partition).members()) {
       if (partner != stopping && census.failsToReach(peer, partner)) {
         return "can't reach " + census.name(partner);
+      } else if (partner != stopping && census.doubtsClockOf(peer, partner)) {
+        return "and " + census.name(partner) + " disagree on the time";
       }
     }
     if (!census.isWhole(peer, partition) || census.unaccounted(peer) > 0) {

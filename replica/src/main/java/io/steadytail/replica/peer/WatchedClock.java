@@ -1,5 +1,7 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.protocol.quorum.Time;
+
 /**
  * What readings have shown of one wall clock, and for how long it has run without a jump.
  *
@@ -53,6 +55,15 @@ public final class WatchedClock {
         && other.isFresh(nowNanos)
         && first.answeredNanos - other.last.askedNanos <= 0
         && other.first.answeredNanos - last.askedNanos <= 0;
+  }
+
+  /** Whether the two are further apart than is tolerated, whenever they were read. */
+  public boolean disagreesWith(WatchedClock other, long nowNanos) {
+    return ranBeside(other, nowNanos)
+        && Math.max(
+                earliestMillis(nowNanos) - other.latestMillis(nowNanos),
+                other.earliestMillis(nowNanos) - latestMillis(nowNanos))
+            > Time.TOLERANCE_MILLIS;
   }
 
   /** The least that it can show by now, unless it has jumped since it was read. */

@@ -263,6 +263,18 @@ class HealthScenariosTest extends Scene {
   }
 
   @Scenario
+  void norIsOneThatSettlesTheTimeBetweenTheOtherTwo() {
+    c.setClockErrorMillis(5000);
+    pass(500);
+
+    assertThat(objectionsToStopping(a)).anyMatch(why -> why.contains("disagree on the time"));
+    assertThat(objectionsToStopping(c)).isEmpty();
+    c.setClockErrorMillis(0);
+    pass(500);
+    assertThat(objectionsToStopping(a)).isEmpty();
+  }
+
+  @Scenario
   void aSilentNodeIsNotGivenUpWhileItsPartnerIsLeftOut() {
     addSpare();
     stop(PeerMessage.class).across(c);

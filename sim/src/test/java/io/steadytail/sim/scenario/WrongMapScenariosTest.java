@@ -251,6 +251,7 @@ class WrongMapScenariosTest extends Scene {
 
     assertThat(List.of(a, b, c)).allMatch(node -> node.wholePartitions() == 1);
     assertThat(status().healthy()).isFalse();
+    assertThat(status().problems()).anyMatch(each -> each.what().contains("and the map differ"));
     assertThat(objectionsToStopping(a)).isNotEmpty();
     cIsAway.lift();
     show(placement(), a, b, c);
