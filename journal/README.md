@@ -133,8 +133,10 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [django-redis counted one call twice](bug-django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bug-django-incr-loses-counts.md)
 - [With no quorum, pipelined commands on one key failed 1.5 s apart](bug-errors-come-one-by-one.md)
+- [A full heap or a stack overflow in the application wedged the Java client](bug-errors-wedge-the-java-client.md)
 - [A failed SET undid a later conditional write](bug-failed-set-undoes-conditional.md)
 - [A failed write undid a later one when clocks differed](bug-failed-write-outranks-later.md)
+- [A client kept a partition's old voters after a fork of the map](bug-forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
 - [Spring and Django hide refusals (open)](bug-frameworks-hide-refusals.md)
 - [Adding nodes to a full cluster moved nothing](bug-full-cluster-ignores-new-nodes.md)
@@ -143,7 +145,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A full disk stopped deletes and reads](bug-full-disk-stops-deletes.md)
 - [A disk too full for large values dropped them all, and was called healthy](bug-full-disk-unseen-with-large-values.md)
 - [A full node ended the seal when a peer restarted](bug-full-node-ends-seal-at-restart.md)
-- [A full node that missed deletes stayed full for good](bug-full-node-misses-deletes.md)
+- [A full node that missed deletes stayed full for good (open for overwrites)](bug-full-node-misses-deletes.md)
 - [A power cut that garbled the end of the log counted as damage](bug-garbled-tail-counts-as-damage.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bug-gateway-flushes-without-admin-rights.md)
 - [Wrong passwords kept right ones out](bug-guesses-keep-right-passwords-out.md)
@@ -202,6 +204,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
+- [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bug-stored-infinity-wrong-error.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)

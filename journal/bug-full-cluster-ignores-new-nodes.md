@@ -13,6 +13,6 @@ The first attempt passed in simulation and failed on real processes: after 30 s,
 
 A newcomer no longer copies from a member that is sealed out, which may be in no state to list.
 
-**Tests.** `newNodesEndTheShortage` and `soDoesOneThatHasRestartedWhileItWasLeftOut` in `FullClusterTest`.
+**Tests.** `newNodesEndTheShortage` and `aFullNodeThatRestartedWhileItWasLeftOutHandsOver` in `FullClusterTest`.
 
 **Cost.** None found.

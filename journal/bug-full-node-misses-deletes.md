@@ -1,4 +1,4 @@
-# A full node that missed deletes stayed full for good
+# A full node that missed deletes stayed full for good (open for overwrites)
 
 **Found by** an independent tester (a model) of the disks.
 
@@ -12,3 +12,6 @@ A replica that stays aside does the same without a fence (`Relief`). If the pair
 **Tests.** `FullDiskScenariosTest.aDeleteIsRepairedThoughAValueAheadOfItFindsNoRoom`, `FullClusterTest.deletesThatAFullNodeMissedEndItsShortage` and `PairPurgeScenariosTest.soDoesOneThatIsTooFullToComeBack`, with breaks in `sim/teeth/full-disk.txt`.
 
 **Cost.** A full node asks for one more listing of each partition every few seconds.
+
+**Open.** An independent tester (a model) of this fix showed the same with values that were overwritten by small ones, since a full store takes no value. Dropping the old value on a peer's word is unsafe: the newer one may be a failed write.
+Not yet tried: fetching a replacement that is far smaller, into the reserve. `FullClusterTest.soDoSmallValuesInPlaceOfLargeOnes` is expected to fail.

@@ -7,7 +7,8 @@
 **Cause.** A node that could not store counted as dead, and was given up with no look at what that left.
 
 **Fix.** A node that is only full [can now hand over](bug-full-cluster-ignores-new-nodes.md), and does. It is given up at once only if every other node answers and is whole.
+An independent tester (a model) of that fix showed that a node which had been given up before, and was not yet replaced, went unseen. It counts now.
 
-**Test.** `FullClusterTest.twoFullNodesThatAreRemovedHandTheirKeysOver`.
+**Tests.** `twoFullNodesThatAreRemovedHandTheirKeysOver` and `aFullNodeIsNotGivenUpWhileAnEarlierLossIsNotMadeGood` in `FullClusterTest`.
 
 **Cost.** Such a removal needs three other nodes, as that of any running node does.

@@ -20,6 +20,8 @@ Two kinds still passed: one taken since the node last started, which has the sam
 after the last change of any, and after `origin` (`RestoredFiles`). A folder that was moved, and has been used since, passes. The node empties `origin` before it opens the store, whose first write hides the sign.
 Without `origin`, this applies only to data formats from before 4, since otherwise an operator has deleted it to vouch for the copy.
 
+An independent tester (a model) of this fix showed that a saved `manifest-a.bak` made a sound folder a copy. Only the store's own names count now.
+
 **Tests.** `RestoredFilesTest`. On real processes, both kinds beside a wiped disk now refuse all 200 reads, and the first heals by itself if the other disks are sound.
 
 **Cost.** Folders of 0.2.0 that are copied and then upgraded, with no run between, wait until the operator vouches for them, as `status` advises. So may a folder whose clock was set back just before its node stopped.

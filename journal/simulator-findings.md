@@ -71,7 +71,7 @@ These failures were the simulator's own.
 | A partition waited for an operator after one wipe | Another node's reads were failing at the time. It can't tell that from damage, so two disks were bad | Failing reads spend the budget of one lost disk |
 | The last write was refused as "disk full" | It came within 100 ms of the space being freed, before the store had looked again | The end of a run waits for one tick of the engine, and for the flag to clear |
 | A drain never ended | A node was given up meanwhile, which left two to hold three copies | The end of a run adds a node if fewer than three are staying |
-| `accept-loss` was said to lose a value (seed 482, with conditional writes) | The write had failed, and the only log file that held it was gone. Its entry was still in the index | `Remains` demands a value only from a disk that can still read it |
+| `accept-loss` was said to lose a value (seed 482 at 804605a, with conditional writes) | The write had failed, and the only log file that held it was gone. Its entry was still in the index | `Remains` demands a value only from a disk that can still read it |
 | A scenario passed with R2 broken | Its damaged value was served from the cache, and it accepted either outcome | It restarts the node first, and demands a refusal |
 
 ## How it is built, and why

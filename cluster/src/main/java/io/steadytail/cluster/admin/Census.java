@@ -130,14 +130,22 @@ final class Census {
         && (!report.outOfService() || (!report.sickness().stopsLog() && !areAllWholeBut(node)));
   }
 
+  /** Whether a node that was given up has yet to be replaced in a partition of this one's. */
+  boolean sharesWithRemoved(int node) {
+    return map.placements().stream()
+        .map(Placement::members)
+        .anyMatch(members -> members.contains(node) && members.stream().anyMatch(map::isRemoved));
+  }
+
   private boolean areAllWholeBut(int node) {
-    return map.present().stream()
-        .filter(other -> other.id() != node)
-        .map(other -> reports.get(other.id()))
-        .allMatch(
-            report ->
-                report != null
-                    && report.behind().stream().allMatch(copy -> copy.stage().takesNoVote()));
+    return !sharesWithRemoved(node)
+        && map.present().stream()
+            .filter(other -> other.id() != node)
+            .map(other -> reports.get(other.id()))
+            .allMatch(
+                report ->
+                    report != null
+                        && report.behind().stream().allMatch(copy -> copy.stage().takesNoVote()));
   }
 
   int partitionsOf(int node) {

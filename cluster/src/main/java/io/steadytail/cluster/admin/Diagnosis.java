@@ -182,7 +182,9 @@ final class Diagnosis {
                 n -> n == sick || (census.isServing(n) && census.sickness(n) == Trouble.NONE));
     String name = census.name(sick);
     return cure.formatted(name)
-        + (alone ? "; or give it up for good: steadytail node remove " + name : "");
+        + (alone && !census.sharesWithRemoved(sick)
+            ? "; or give it up for good: steadytail node remove " + name
+            : "");
   }
 
   private void examineReplicas(Member node, Report report) {

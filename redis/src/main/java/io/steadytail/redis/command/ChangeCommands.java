@@ -1,7 +1,5 @@
 package io.steadytail.redis.command;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.protocol.change.Answer;
@@ -129,7 +127,7 @@ final class ChangeCommands {
 
   static Call addDecimal(Arguments words) {
     BigDecimal amount = Numbers.decimal(words.bytes(2));
-    if (amount == null && isInfinite(words.bytes(2))) {
+    if (amount == null && Numbers.isInfinite(words.bytes(2))) {
       return ReadCommands.look(words, true, ChangeCommands::infiniteSum);
     } else if (amount == null) {
       throw new Rejected(NOT_A_FLOAT);
@@ -140,12 +138,8 @@ final class ChangeCommands {
   /** Redis takes infinity for a number, and objects only to the sum. */
   private static Resp infiniteSum(@Nullable Found found) {
     byte[] held = found == null ? null : found.value();
-    boolean isNumber = held == null || Numbers.decimal(held) != null || isInfinite(held);
+    boolean isNumber = held == null || Numbers.decimal(held) != null || Numbers.isInfinite(held);
     return Resp.error(isNumber ? "ERR increment would produce NaN or Infinity" : NOT_A_FLOAT);
-  }
-
-  private static boolean isInfinite(byte[] number) {
-    return new String(number, ISO_8859_1).matches("(?i)[+-]?inf(inity)?");
   }
 
   static Call append(Arguments words) {

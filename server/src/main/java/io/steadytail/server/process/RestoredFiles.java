@@ -31,7 +31,7 @@ final class RestoredFiles {
     }
     Instant now = Instant.now();
     Instant lastCreated = Instant.MIN;
-    try (var files = Files.newDirectoryStream(folder, "{manifest,log,run}-*")) {
+    try (var files = Files.newDirectoryStream(folder, RestoredFiles::isOfTheStore)) {
       for (Path file : files) {
         BasicFileAttributes times = timesOf(file);
         Instant created = times.creationTime().toInstant();
@@ -41,6 +41,10 @@ final class RestoredFiles {
       }
     }
     return lastCreated.isAfter(lastUsed);
+  }
+
+  private static boolean isOfTheStore(Path file) {
+    return String.valueOf(file.getFileName()).matches("manifest-[ab]|(log|run)-[0-9]+");
   }
 
   /** A manifest starts with the version of its format, and a node renews both as it opens them. */

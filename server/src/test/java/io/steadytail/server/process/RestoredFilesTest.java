@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,9 +94,10 @@ class RestoredFilesTest {
   void aStrangersFileMakesNoCopy() throws Exception {
     runRelease(4);
     folder.markAsOriginal();
-    write("notes");
-
-    putBack(backUp("notes"));
+    for (String name : List.of("notes", "manifest-a.bak", "log-12.gz")) {
+      write(name);
+      putBack(backUp(name));
+    }
 
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
   }

@@ -12,6 +12,7 @@ import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,23 @@ class FullClusterTest {
   }
 
   @Test
-  void soDoesOneThatHasRestartedWhileItWasLeftOut() {
+  void aFullNodeIsNotGivenUpWhileAnEarlierLossIsNotMadeGood() {
+    centre.grow(2);
+    Machine full = centre.node(2);
+    Machine dead = centre.node(1);
+    leaveBehind(full);
+    dead.kill();
+    centre.remove(dead);
+    centre.runFor(5);
+    centre.remove(full);
+
+    assertThat(centre.status().node(full.name).state()).isEqualTo(Member.Status.LEAVING);
+    full.shardDisk.heal();
+    assertHoldsEverything(centre.awaitBalanced());
+  }
+
+  @Test
+  void aFullNodeThatRestartedWhileItWasLeftOutHandsOver() {
     Machine full = centre.node(2);
     leaveBehind(full);
     for (Machine node : List.of(full, centre.node(0))) {
@@ -73,6 +90,24 @@ class FullClusterTest {
     away.start();
 
     centre.awaitHealthy();
+  }
+
+  /** An open bug: a full store takes no value, not even one that replaces a larger one. */
+  @Test
+  void soDoSmallValuesInPlaceOfLargeOnes() throws Exception {
+    centre.node(2).shardDisk.capacity(DISK_BYTES / 2);
+    for (int second = 0; second < 15; second++) {
+      writeForASecond();
+    }
+    for (int next = 0; next < keys; next += 50) {
+      int first = next;
+      forASecond(
+          (writer, i, deadline, count) ->
+              writer.put(key(first + i), new byte[1], Expiry.NEVER, deadline, count));
+    }
+    centre.runFor(30);
+
+    KnownBug.expectFailure("disk is full", () -> assertThat(centre.status().problems()).isEmpty());
   }
 
   private void assertHoldsEverything(ClusterStatus cured) {
