@@ -32,7 +32,13 @@ On real processes, the tester's case then revived 0 of 36 keys, and the TLS case
 - Sending the first byte of every reply early would be exact. But no byte begins both a success and an error, so every refusal would cost an ordinary client its connection.
 - Testing after a late close as well would serve more half-closed clients. But a proxy acknowledges for a client that has gone, so writes that are now refused would start.
 
+**TLS pipelines.** An independent tester (a model) of that fix revived 63 of 90 keys with asyncio's pipelines. The server's own reply to a command ahead of the write passed for proof that the client had just been open.
+Under TLS that is now judged as the input arrives, and a close within a second of input that may be old is final. So a TLS client that ends its output after a silence has its writes refused.
+
 ## What stays open
+
+**ioredis's `disconnect()`.** It ends its output, and keeps the socket for 2 s. If a cut ends within those, the server gets a command and a FIN together, and its reply is acknowledged, just as from `nc -N` after a silence (30 of 30).
+With `disconnectTimeout: 0`, no key came back. `norIsOneWhoseClientEndedItsOutputWhenItGaveUp` is expected to fail.
 
 **A close that is still lost or late when the wait ends.** The server then knows just what it knows of a client that waits. That happens if the cut returns or heals one way only, or if the link is much slower than at its best.
 It also happens if the close lies behind more than the rounds bring: on a link of 20 ms that they crowded, pipelines of 200 KB and more had writes come back, and once so did a small one beside them. Without those, none did.

@@ -231,6 +231,24 @@ class GoneClientTest {
         "what was written", () -> assertThat(server.store.values).as("what was written").isEmpty());
   }
 
+  /** As ioredis's {@code disconnect()} does. The same packets come from a client that waits. */
+  @Test
+  void norIsOneWhoseClientEndedItsOutputWhenItGaveUp() throws Exception {
+    for (int tries = 0; tries < 30 && server.store.values.isEmpty(); tries++) {
+      var gone = server.connect();
+      gone.call("PING");
+      server.cut(true);
+      gone.send("SET k abandoned\r\n");
+      Thread.sleep(500);
+      gone.socket.shutdownOutput();
+      server.cut(false);
+      gone.rest();
+    }
+
+    KnownBug.expectFailure(
+        "what was written", () -> assertThat(server.store.values).as("what was written").isEmpty());
+  }
+
   /** A proxy passes a close on as a half-close, and acknowledges replies that nobody will read. */
   @Test
   void norIsOneWhoseClientHasClosedBehindAProxy() throws Exception {

@@ -34,6 +34,9 @@ public final class Presence {
   /** For so long after a stall, a command that was read then may still be running. */
   private static final long UNDATED_NANOS = 2000 * MILLI;
 
+  /** Longer than a {@link Silence} takes to draw a close out. */
+  private static final long HELD_UP_NANOS = 1000 * MILLI;
+
   /** The longest tick of the kernel's times. */
   private static final long TICK_NANOS = 10 * MILLI;
 
@@ -44,6 +47,7 @@ public final class Presence {
   // Times are those of System.nanoTime(), which every thread can read.
   private volatile long inputNanos = System.nanoTime();
   private volatile long stalledNanos = inputNanos - 2 * UNDATED_NANOS;
+  private volatile long heldUpNanos = inputNanos - 2 * HELD_UP_NANOS;
   private volatile boolean ended;
   private long endedNanos;
   private boolean prompt;
@@ -104,7 +108,11 @@ public final class Presence {
 
   /** Commands have been read. */
   public void onInput() {
-    inputNanos = System.nanoTime();
+    long now = System.nanoTime();
+    if (secure && now - inputNanos >= Silence.LEAST_NANOS && !wasJustOpen(info())) {
+      heldUpNanos = now;
+    }
+    inputNanos = now;
     if (pulse.isAfterAStall()) {
       stalledNanos = inputNanos;
     }
@@ -127,9 +135,8 @@ public final class Presence {
 
   /** Some clients close TLS, and send no FIN until that is answered. They acknowledge any reply. */
   private synchronized void onAlert(SslHandler tls) {
-    EpollTcpInfo info = channel instanceof EpollSocketChannel socket ? infoOf(socket) : null;
     alerted = true;
-    alertedAtOnce = info != null && wasJustOpen(info) && followsInput(System.nanoTime());
+    alertedAtOnce = wasJustOpen(info()) && followsInput(System.nanoTime());
     // TLS 1.2 has no half-close, and the alert that answers it would pass for a reply.
     gone |= !alertedAtOnce && tls.engine().getSession().getProtocol().equals("TLSv1.2");
   }
@@ -180,16 +187,21 @@ public final class Presence {
     return inputNanos - stalledNanos > UNDATED_NANOS;
   }
 
+  /**
+   * Whether a TLS client closed right behind commands that are known to be new. One that has given
+   * up may keep its socket until its alert is answered, so no reply can test it.
+   */
   private boolean followsInput(long nanos) {
-    return nanos - inputNanos <= 2 * PROMPT_MILLIS * MILLI;
+    return nanos - inputNanos <= 2 * PROMPT_MILLIS * MILLI && nanos - heldUpNanos > HELD_UP_NANOS;
   }
 
   /**
    * It was open when it took the last reply, or else the handshake, which also sets that time. So
    * does a reply that is sent again, which proves nothing.
    */
-  private static boolean wasJustOpen(EpollTcpInfo info) {
-    return info.totalRetrans() == 0
+  private static boolean wasJustOpen(@Nullable EpollTcpInfo info) {
+    return info != null
+        && info.totalRetrans() == 0
         && info.lastDataSent() * MILLI + info.rtt() * 1000 <= TIMELY_NANOS;
   }
 
@@ -198,6 +210,10 @@ public final class Presence {
       replied = true;
       repliedNanos = System.nanoTime();
     }
+  }
+
+  private @Nullable EpollTcpInfo info() {
+    return channel instanceof EpollSocketChannel socket ? infoOf(socket) : null;
   }
 
   /** Null if the channel is closed. Its descriptor may then be another connection's. */

@@ -18,7 +18,7 @@ import java.nio.ByteOrder;
  */
 public final class Silence {
   /** A lost segment is sent again after a round trip and at least 200 ms. */
-  private static final long LEAST_NANOS = MILLISECONDS.toNanos(150);
+  static final long LEAST_NANOS = MILLISECONDS.toNanos(150);
 
   /** For the client's kernel to answer, and for a round trip that is longer than usual. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(2);

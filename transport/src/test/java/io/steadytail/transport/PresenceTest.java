@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -73,6 +74,14 @@ class PresenceTest {
     assertThat(awaitsAfterItsAlert(300, 0)).isFalse();
   }
 
+  /** The reply to a command ahead of the write says nothing of when the two were sent. */
+  @Test
+  void evenIfPartOfThatInputHasJustBeenAnswered() throws Exception {
+    for (int tries = 0; tries < 5; tries++) {
+      assertThat(awaitsAfterItsAlert(300, 0, true)).isFalse();
+    }
+  }
+
   /** A busy machine may make either side late, so it has several tries. */
   @Test
   void oneThatEndsItsOutputAtOnceStillWaits() throws Exception {
@@ -82,12 +91,19 @@ class PresenceTest {
   }
 
   private boolean awaitsAfterItsAlert(int silentMillis, int patienceMillis) throws Exception {
+    return awaitsAfterItsAlert(silentMillis, patienceMillis, false);
+  }
+
+  private boolean awaitsAfterItsAlert(int silentMillis, int patienceMillis, boolean readAhead)
+      throws Exception {
     try (var plain = new Socket(InetAddress.getLoopbackAddress(), listener.port())) {
       plain.setTcpNoDelay(true);
       Socket tls = context.getSocketFactory().createSocket(plain, "127.0.0.1", 0, false);
-      tls.getOutputStream().write('?');
-      assertThat(tls.getInputStream().read()).isEqualTo('?');
+      echo(tls);
       Thread.sleep(silentMillis);
+      if (readAhead) {
+        echo(tls);
+      }
       tls.getOutputStream().write('*');
       Thread.sleep(patienceMillis);
       tls.shutdownOutput();
@@ -95,7 +111,12 @@ class PresenceTest {
     }
   }
 
-  /** Echoes the first input alone. */
+  private static void echo(Socket tls) throws Exception {
+    tls.getOutputStream().write('?');
+    assertThat(tls.getInputStream().read()).isEqualTo('?');
+  }
+
+  /** Echoes question marks alone. */
   private void install(Channel channel) {
     var presence = new Presence(channel, pulse);
     channel
@@ -106,14 +127,11 @@ class PresenceTest {
     channel
         .pipeline()
         .addLast(
-            new SimpleChannelInboundHandler<Object>() {
-              private boolean echoed;
-
+            new SimpleChannelInboundHandler<ByteBuf>() {
               @Override
-              protected void channelRead0(ChannelHandlerContext handler, Object bytes) {
+              protected void channelRead0(ChannelHandlerContext handler, ByteBuf bytes) {
                 presence.onInput();
-                if (!echoed) {
-                  echoed = true;
+                if (bytes.getByte(bytes.readerIndex()) == '?') {
                   var _ = handler.writeAndFlush(handler.alloc().buffer().writeByte('?'));
                 }
               }
