@@ -1,27 +1,29 @@
-# A flood took a node past its stated memory
+# A flood takes a node past its stated memory
 
-**Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allowed it 900 MiB and its index.
-In release 0.2.0, 150 pipelines of `GET`s of 4 MB took such a node's heap to 766 MiB, and the process to 955.
+**Open.** No cure has been released.
 
-**Cause.** The stated heap was only ZGC's *soft* limit, and the launcher's hard one was 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall.
-The manual also left out what the JVM needs beside its heap, about 120 MiB.
+**Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allows it 900 MiB and its index.
 
-**Fix.** The launcher sets the hard limit from the number of shards (`Shards.heapLimitMib`). A node ends when it is out of memory, so the limit was chosen with a margin over one that floods survive.
+**Cause.** The stated heap is only ZGC's *soft* limit, and the launcher's hard one is 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall.
+`FloodTest` sets a hard limit of its own, so it shows only that the *live* data fits. The manual also leaves out what the JVM needs beside its heap, about 120 MiB at rest.
 
-Each row is one run on one node of three, which shared three cores with the load. It had six floods of about 6 s in turn: 150 to 180 pipelines of `GET`s, unread `GET`s, `SET`s and `SET NX GET`s of 2 to 4 MiB,
-and 3,000 of small `SET`s. Forty Java clients wrote and read 2 MiB values meanwhile. Values just over 2 MiB are the worst, since ZGC gives each 4 MiB. No process ended.
+These are of one node of three, in release 0.2.0, on four busy cores. Each flood lasted about 20 s, and ran once.
 
-| Shards | Hard limit, MiB | Peak resident, MiB | The manual's allowance, without the JVM's own share |
-|---|---|---|---|
-| 1 | 418, to test the margin | 648 | |
-| 1 | **580** | 826 | 924 |
-| 2 | 680, to test the margin | 874 | |
-| 2 | **836** | 1,164 | 1,180 |
+| Load | Heap, MiB | Resident, MiB |
+|---|---|---|
+| None | 480 | 600 |
+| Twelve Java clients with 4,000 puts of 1 KB each | 480 | 667 |
+| 300 pipelines of `SET`s of 1 KB | 480 | 743 |
+| 180 pipelines of `SET`s of 1 MB | 574 | 802 |
+| 150 pipelines of `GET`s of 4 MB | 766 | **955** at the peak |
+| The same with `-Xmx580m` | 480 | 657 at the peak, and no process ended |
 
-The run at 580 did not reach its limit. The other three did, and had allocation stalls.
+The last run had no flood before it, so its cache and code were colder. The tester's 1.1 GiB was not reached.
 
-**Test.** `HeapLimitIT` checks the limit that a node's JVM is given, since the growth itself depends on timing. `FloodTest` shows that the live data fits.
+**A hard limit was tried, and undone** (24aac2f). The launcher gave one shard 580 MiB, and more shards 100 plus 368 each. Floods of large values then peaked at 826 MiB resident, within the allowance.
+But an independent tester (a model) of that fix ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions. With 4 GiB it lives, at 918 MiB of heap.
 
-**Cost.** At the limit, a loop that allocates waits for the collector. With over ten shards the limit is above the old 4 GiB, which such a node's full queues might not have fitted.
+So not all live data is counted. A connection that sheds its input turns it into `Call.Answered` objects, which are larger, and merge only with equal neighbours. They are charged in its next turn, so one pass over all sockets can do that many times over.
+A queued `ChangeCall` also takes about three times its charge. Those must be counted before a limit is safe. Until then `STEADYTAIL_JAVA_OPTS=-Xmx...` sets one.
 
-**Not covered.** More than two shards were not flooded. Buffers off the heap are bounded by the loops' budgets, not by the JVM. A gateway's hard limit is still 4 GiB, and so is that of a node whose operator sets the size alone.
+**Test,** expected to fail: `HeapLimitIT.aNodesHeapCannotGrowPastItsAllowance`. It checks the limit that a node's JVM is given, since the growth itself depends on timing.
