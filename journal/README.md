@@ -152,7 +152,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bug-half-closed-client-refused.md)
 - [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
-- [A flood took a node past its stated memory](bug-heap-passes-its-allowance.md)
+- [A flood takes a node past its stated memory](bug-heap-passes-its-allowance.md)
 - [A long line of conditional writes overflowed the stack](bug-hot-key-line.md)
 - [A get or put of a hot key outlived its timeout](bug-hot-key-timeout.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bug-hot-set-leaks.md)

@@ -15,6 +15,7 @@ The tester also read that `Peer.send` sends before it uses up the request's id, 
 - An `Error` on a loop abandons all of the client's loops. From then on they send nothing and no outcome of theirs is believed, which also closes the gap in `Peer.send`.
 - `Keeper`, a thread of the client, starts new loops from the last map. It knows every open call, and ends those of the old loops: writes as uncertain, the rest as refused. Calls made on a lane's own coordinator end once its thread has.
 - Netty swallows some errors, so a call that is still open a second after its deadline counts as one.
+  An independent tester (a model) of this fix showed that slow callbacks then restarted a healthy client. An outcome is now recorded on the loop, before its callback waits for a thread, and it outlasts a restart.
 - A call first checks that its caller's stack has room: 2 KiB to be queued, and 16 KiB to run there. An overflow thus fails only its own caller.
 - The gateway stops with status 70, as a node does, since its connections live on the loops.
 
@@ -32,5 +33,5 @@ A restart fails every call in progress, and may leak the old connections' direct
 
 ## Tests
 
-In `SteadytailClientTest`: `anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed`, `aCallEndsAlthoughItsLoopIsStuckOrGone` and `aCallersStackOverflowFailsNobodyElse`.
+In `SteadytailClientTest`: `anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed`, `aCallEndsAlthoughItsLoopIsStuckOrGone`, `anOutcomeThatWaitsBehindOtherCallbacksRestartsNothingAndOutlastsARestart` and `aCallersStackOverflowFailsNobodyElse`.
 The tester's two scripts pass on real processes. A real gateway that was given too little direct memory stopped with status 70, which no test in `bin/test` covers.

@@ -3,8 +3,10 @@ package io.steadytail.client;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.StackRoom;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,9 +115,9 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
     StackRoom.require(STACK_KIB);
     Lanes lanes = lanes();
     Lane lane = key == null ? lanes.next(deadlineNanos) : lanes.of(key);
-    OpenCall<T> call = keeper.newCall(lanes, writes, blocks, deadlineNanos, outcome);
     // A blocking call's outcome only wakes its thread, so it can be heard at any point.
-    Outcome<T> heard = blocks ? call : new Later<>(lane.loop(), call);
+    Executor teller = blocks ? Runnable::run : telling -> tellLater(lane.loop(), telling);
+    OpenCall<T> call = keeper.newCall(lanes, writes, blocks, deadlineNanos, teller, outcome);
     call.submit(
         lane.intake(),
         new Intake.Call(
@@ -125,7 +127,19 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
             blocks,
             System.nanoTime(),
             deadlineNanos,
-            heard,
-            () -> start.accept(lane.coordinator(background), heard)));
+            call,
+            () -> start.accept(lane.coordinator(background), call)));
+  }
+
+  /**
+   * Runs an application's callback at a point where the loop can do without it. A call that is
+   * refused at once is still on its caller's thread.
+   */
+  private static void tellLater(NettyLoop loop, Runnable telling) {
+    if (loop.inLoop()) {
+      loop.callBack(telling);
+    } else {
+      telling.run();
+    }
   }
 }

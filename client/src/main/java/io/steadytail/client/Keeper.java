@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -57,8 +58,13 @@ final class Keeper {
   }
 
   <T extends @Nullable Object> OpenCall<T> newCall(
-      Lanes on, boolean writes, boolean blocks, long deadlineNanos, Outcome<T> outcome) {
-    return new OpenCall<>(open, on, writes, blocks, deadlineNanos, outcome);
+      Lanes on,
+      boolean writes,
+      boolean blocks,
+      long deadlineNanos,
+      Executor teller,
+      Outcome<T> outcome) {
+    return new OpenCall<>(open, on, writes, blocks, deadlineNanos, teller, outcome);
   }
 
   void onRestart(Consumer<Throwable> listener) {
@@ -141,7 +147,7 @@ final class Keeper {
 
   private void lookAt(OpenCall<?> call, long now) {
     if (!call.lanes.isAbandoned()) {
-      if (now - call.deadlineNanos > 0 && ++call.lateLooks > MOST_LATE_LOOKS) {
+      if (!call.isDecided() && now - call.deadlineNanos > 0 && ++call.lateLooks > MOST_LATE_LOOKS) {
         call.lanes.abandon(new TimeoutException("a loop did not end a call at its deadline"));
       }
     } else if (call.blocks) {

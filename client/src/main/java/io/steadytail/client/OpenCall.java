@@ -3,6 +3,7 @@ package io.steadytail.client;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,9 +33,13 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
 
   private final Set<OpenCall<?>> open;
   private final boolean writes;
+  private final Executor teller;
   private final Outcome<T> caller;
   private final AtomicBoolean claimed = new AtomicBoolean();
   private volatile boolean ended;
+
+  /** Tells the outcome that its lanes gave. That may wait long behind other callbacks. */
+  private volatile @Nullable Runnable decided;
 
   OpenCall(
       Set<OpenCall<?>> open,
@@ -42,12 +47,14 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
       boolean writes,
       boolean blocks,
       long deadlineNanos,
+      Executor teller,
       Outcome<T> caller) {
     this.open = open;
     this.lanes = lanes;
     this.writes = writes;
     this.blocks = blocks;
     this.deadlineNanos = deadlineNanos;
+    this.teller = teller;
     this.caller = caller;
   }
 
@@ -73,21 +80,21 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
 
   @Override
   public void succeeded(T result) {
-    if (!lanes.isAbandoned()) {
-      tell(() -> caller.succeeded(result));
-    }
+    decide(() -> caller.succeeded(result));
   }
 
   @Override
   public void failed(Failure failure, String reason) {
-    if (!lanes.isAbandoned()) {
-      tell(() -> caller.failed(failure, reason));
-    }
+    decide(() -> caller.failed(failure, reason));
   }
 
   @Override
   public boolean isAwaited() {
     return !lanes.isAbandoned() && caller.isAwaited();
+  }
+
+  boolean isDecided() {
+    return decided != null;
   }
 
   /** Whether its caller has heard, or is hearing. */
@@ -101,7 +108,19 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
 
   /** Ends it without its lanes, which alone knew whether a write was sent. */
   void abandon() {
-    abandon(writes ? Failure.UNCERTAIN : Failure.REFUSED);
+    Runnable known = decided;
+    if (known == null) {
+      abandon(writes ? Failure.UNCERTAIN : Failure.REFUSED);
+    } else {
+      tell(known);
+    }
+  }
+
+  private void decide(Runnable telling) {
+    if (!lanes.isAbandoned()) {
+      decided = telling;
+      teller.execute(() -> tell(telling));
+    }
   }
 
   private void abandon(Failure failure) {

@@ -510,6 +510,40 @@ class SteadytailClientTest {
   }
 
   @Test
+  void anOutcomeThatWaitsBehindOtherCallbacksRestartsNothingAndOutlastsARestart() throws Exception {
+    Lanes lanes = Lanes.connect(settings);
+    Keeper keeper = Keeper.of(lanes);
+    var heard = new CompletableFuture<Boolean>();
+    var caller =
+        new Operations.Outcome<Boolean>() {
+          @Override
+          public void succeeded(Boolean existed) {
+            heard.complete(true);
+          }
+
+          @Override
+          public void failed(Operations.Failure failure, String reason) {
+            heard.complete(false);
+          }
+        };
+    long now = System.nanoTime();
+    OpenCall<Boolean> call = keeper.newCall(lanes, true, false, now, _ -> {}, caller);
+    call.succeeded(false);
+    call.submit(
+        lanes.of(KEY).intake(),
+        new Intake.Call(KEY, 0, 0, false, now, now + PATIENCE.toNanos(), call, () -> {}));
+    try {
+      Thread.sleep(2000);
+      assertThat(lanes.fault()).isNull();
+      lanes.abandon(new OutOfMemoryError("of a test"));
+
+      assertThat(heard).succeedsWithin(PATIENCE).isEqualTo(true);
+    } finally {
+      keeper.close();
+    }
+  }
+
+  @Test
   void aCallersStackOverflowFailsNobodyElse() throws InterruptedException {
     List<Lane> before = client.lanes();
     client.increment(KEY, 1);
