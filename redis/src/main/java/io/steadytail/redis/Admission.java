@@ -68,6 +68,7 @@ final class Admission {
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
   private long asideServed;
+  private long asideFailures;
 
   /** Whether the last command to give back what it had set aside was refused or uncertain. */
   private boolean asideFailed;
@@ -128,6 +129,9 @@ final class Admission {
     /** What {@code asideServed} was when its patience last ran out with none served, or -1. */
     private long stalledAt = -1;
 
+    /** What {@code asideFailures} was when it began to wait. Older ones say nothing of its wait. */
+    private long failuresBefore;
+
     private Ticket(Holder holder) {
       this.holder = holder;
       buffered = buffers.open(() -> holder.evict("buffers are full, and it has stalled longest"));
@@ -159,6 +163,7 @@ final class Admission {
     @Override
     public void endAside(int bytes, boolean served) {
       asideServed += served ? 1 : 0;
+      asideFailures += served ? 0 : 1;
       asideFailed = !served;
       holdAside(-bytes);
     }
@@ -251,6 +256,7 @@ final class Admission {
       wantedBytes = bytes;
       stoppedThisTurn = true;
       if (patience == null) {
+        failuresBefore = asideFailures;
         long shares = next == memory ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES) : 1;
         bePatient(PATIENCE_NANOS * Math.clamp(shares, 1, 64), next == aside ? MAX_EXTENSIONS : 0);
       }
@@ -274,7 +280,7 @@ final class Admission {
 
     /** Until one fails, those ahead may only be stalled, and then all are served a little late. */
     private boolean waitedForFailures() {
-      return asideFailed && stalledAt == asideServed;
+      return asideFailed && asideFailures > failuresBefore && stalledAt == asideServed;
     }
 
     private void served(long bytes) {

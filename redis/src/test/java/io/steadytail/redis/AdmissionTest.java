@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.testkit.SimWorld;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest {
   private static final int MIB = 1 << 20;
 
-  private final Admission admission = new Admission(new SimWorld(1).newLoop());
+  private final SimWorld world = new SimWorld(1);
+  private final Admission admission = new Admission(world.newLoop());
   private final SequencedSet<Writer> woken = new LinkedHashSet<>();
   private final List<Writer> admitted = new ArrayList<>();
   private final Admission.Ticket others = new Writer(0).ticket;
@@ -47,6 +49,41 @@ class AdmissionTest {
     takeTurns();
 
     assertThat(admitted).containsAll(behindMemory).containsAll(behindReads);
+  }
+
+  @Test
+  void aFailureBeforeItsWaitRefusesNoWriteThatReturnsAValue() {
+    others.setAside(MIB);
+    others.endAside(MIB, false);
+    Admission.Ticket waiter = waitingThroughAStall();
+
+    others.endAside(MIB, true);
+
+    assertThat(waiter.maySetAside()).isTrue();
+  }
+
+  @Test
+  void theFirstFailureDuringItsWaitRefusesItAtOnce() {
+    Admission.Ticket waiter = waitingThroughAStall();
+    woken.clear();
+
+    others.endAside(MIB, false);
+
+    assertThat(woken).hasSize(1);
+    assertThat(waiter.maySetAside()).isFalse();
+    assertThat(waiter.endTurn()).as("refused").isTrue();
+  }
+
+  /** For a second, the others hold all that may be set aside. */
+  private Admission.Ticket waitingThroughAStall() {
+    others.setAside(20 * MIB);
+    Admission.Ticket waiter = new Writer(0).ticket;
+    for (int turn = 0; turn < 10; turn++) {
+      assertThat(waiter.maySetAside()).isFalse();
+      assertThat(waiter.endTurn()).as("refused in a stall").isFalse();
+      world.runFor(Duration.ofMillis(100));
+    }
+    return waiter;
   }
 
   private List<Writer> arrive(int count, int bytes) {

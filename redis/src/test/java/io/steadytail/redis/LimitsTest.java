@@ -237,11 +237,12 @@ class LimitsTest {
     for (int i = 0; i < 60; i++) {
       server.store.failures.put("slow" + i, Failure.REFUSED);
     }
-    server.loop.execute(() -> server.loop.schedule(900_000_000, () -> server.store.hold(false)));
+    // The loop runs its timers in order, so those in line have lost patience by then.
+    server.loop.execute(() -> server.loop.schedule(500_000_000, () -> server.store.hold(false)));
     for (TestServer.Client session : sessions) {
       assertThat(session.reply()).startsWith("-REFUSED");
     }
-    assertThat(sessions.size() + 100).as("some untried").isGreaterThan(server.store.started.get());
+    assertThat(server.store.started).as("none is tried after the first failure").hasValue(20 + 100);
 
     for (int i = 0; i < 60; i++) {
       assertThat(client.call("GETEX", "k", "EX", "100")).isEqualTo("$-1");
@@ -265,7 +266,10 @@ class LimitsTest {
     List<TestServer.Client> sessions = new ArrayList<>();
     for (int i = 0; i < 60; i++) {
       sessions.add(server.connect());
-      sessions.getLast().send("GETEX slow" + i + " EX 100\r\n");
+      sessions.getLast().send("PING\r\nGETEX slow" + i + " EX 100\r\n");
+    }
+    for (TestServer.Client session : sessions) {
+      assertThat(session.reply()).as("the sign that its write has been read").isEqualTo("+PONG");
     }
     eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(20));
     return sessions;
