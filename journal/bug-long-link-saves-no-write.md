@@ -1,5 +1,7 @@
 # Behind a link of 280 ms, an idle cluster saved no write
 
+**Fixed** for a link that is long from the start, or grows in one step. **Open** for one that wavers as it grows.
+
 **Found by** an independent tester (a model) of [the fix for overload](bug-crowd-swamps-replicas.md), which made it worse.
 
 **How it showed.** A Java client with the default timeout of a second had every put refused as overloaded. Before that fix 64% were saved. At 150 ms all were.
@@ -14,3 +16,8 @@ A write is refused if less time is left than the quicker of its first two steps 
 **Tests.** `CrowdTest.norIsOneThatAWriteOnlyJustCrossesInTime`, `norIsOneThatGrowsThatLong` and `aWriteThatCannotCrossALinkInTimeIsRefusedAndNotLeftUncertain`.
 
 **Cost.** A client needs about two seconds to learn such a distance, and meanwhile refuses about half of its writes. One that starts during a steady overload may take the queue for distance, until it sees a quicker reply.
+
+**Still open.** Another independent tester (a model) let a short link waver between 200 and 350 ms for two seconds, and then stay at 280. Nearly every write was refused for a further 8 to 15 s, and none was lost.
+A client that has once seen a quick reply has one chance to take a delay for distance: the round after its first cut. `Window.endRound` misses it if those two rounds differ by a sixteenth.
+No fix was tried. Taking any steady delay for distance is unsafe, since a crowd's standing queue is steady too. Left to try: a further trial cut whenever the delay has long been steady.
+`CrowdTest.norIsOneThatWaversAsItGrows` is expected to fail.

@@ -7,6 +7,7 @@ import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Many coordinators, on replicas that serve 4,000 requests a second each and never say "busy". */
@@ -43,10 +44,15 @@ final class Crowd {
 
   /** Every request takes this much longer to arrive. */
   void moveAway(int millis) {
+    moveAway(() -> millis);
+  }
+
+  /** The same, for a link whose length changes. */
+  void moveAway(IntSupplier millis) {
     rig.network.addFilter(
         (_, _, message, release) -> {
           if (message instanceof Request) {
-            rig.world.schedule(millis * Rig.MILLI, release);
+            rig.world.schedule(millis.getAsInt() * Rig.MILLI, release);
           }
           return !(message instanceof Request);
         });

@@ -5,8 +5,11 @@ import static io.steadytail.client.Crowd.WRITES_A_SECOND;
 import static io.steadytail.client.Rig.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Overload by many clients, none of which has a long queue of its own. */
@@ -137,6 +140,26 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
+  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
+  @Test
+  void norIsOneThatWaversAsItGrows() throws Exception {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    long grewNanos = crowd.rig.world.nowNanos();
+    crowd.moveAway(
+        () -> {
+          long quarters = (crowd.rig.world.nowNanos() - grewNanos) / (250 * MILLI);
+          return quarters >= 8 ? 280 : quarters % 2 == 0 ? 230 : 350;
+        });
+    crowd.offer(200, 5, () -> crowd.put(_ -> {}));
+    crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+    assertThat(crowd.uncertain).isZero();
+
+    KnownBug.expectFailure(
+        "refused on a steady link",
+        () -> assertThat(crowd.refused).as("refused on a steady link").isZero());
+  }
+
   @Test
   void aWriteThatCannotCrossALinkInTimeIsRefusedAndNotLeftUncertain() {
     Crowd crowd = new Crowd(1);
@@ -187,6 +210,33 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
+  /** An open bug: see journal/bug-refused-though-there-was-time.md. */
+  @Test
+  void aNewClientsDeepPipelineIsServedIfItFitsItsTime() throws Exception {
+    assertThat(pipelined(10_000))
+        .allMatch(put -> put.failure == null && put.tookNanos < 1_000 * MILLI);
+
+    var puts = pipelined(1_000);
+    assertThat(puts).allMatch(put -> put.failure == null || put.failure == Failure.REFUSED);
+    long refused = puts.stream().filter(put -> put.failure != null).count();
+    KnownBug.expectFailure(
+        "refused writes", () -> assertThat(refused).as("refused writes").isZero());
+  }
+
+  /** An open bug: see journal/bug-refused-though-there-was-time.md. */
+  @Test
+  void aShortStallAtHalfLoadRefusesNothing() throws Exception {
+    Crowd crowd = new Crowd(12);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    assertThat(crowd.refused).isZero();
+
+    crowd.stall(400);
+    crowd.offer(WRITES_A_SECOND / 2, 2, () -> crowd.put(_ -> {}));
+    assertThat(crowd.uncertain).isZero();
+    KnownBug.expectFailure(
+        "refused writes", () -> assertThat(crowd.refused).as("refused writes").isZero());
+  }
+
   @Test
   void writesAreTakenAgainSoonAfterASpellOfSlowSyncs() {
     for (int spellMillis = 1200; spellMillis < 2400; spellMillis += 100) {
@@ -235,6 +285,20 @@ class CrowdTest {
     crowd.offer(2 * WRITES_A_SECOND, 2, put);
     crowd.offer(WRITES_A_SECOND / 2, 4, put);
     crowd.offer(WRITES_A_SECOND / 2, 1, put);
+  }
+
+  /** A new client starts as many writes at once as the replicas can save in 0.8 s. */
+  private static List<Rig.Heard<Boolean>> pipelined(int timeoutMillis) {
+    Rig rig = new Crowd(0).rig;
+    long deadline = rig.world.nowNanos() + timeoutMillis * MILLI;
+    List<Rig.Heard<Boolean>> puts = new ArrayList<>();
+    for (int i = 0; i < WRITES_A_SECOND * 4 / 5; i++) {
+      puts.add(rig.new Heard<>());
+      rig.coordinator.put(
+          Rig.bytes("key" + i), new byte[1], Expiry.NEVER, deadline, puts.getLast());
+    }
+    puts.forEach(put -> rig.world.await(() -> put.ended));
+    return puts;
   }
 
   private static void putUntilSaved(Crowd crowd) {

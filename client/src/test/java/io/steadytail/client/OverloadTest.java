@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
+import io.steadytail.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,14 +95,20 @@ class OverloadTest {
         .isLessThan(250 * MILLI);
   }
 
-  /** Its window needs seven syncs to grow once the stall is over. */
+  /**
+   * Its window needs seven syncs to grow once the stall is over. That is an open bug: see
+   * journal/bug-crowd-swamps-replicas.md.
+   */
   @Test
-  void norAreANewClients() {
+  void norAreANewClients() throws Exception {
     var puts = putsThroughAStall();
 
     assertThat(puts.stream().filter(put -> put.failure != null).count()).isZero();
-    assertThat(puts.stream().mapToLong(put -> put.tookNanos).max().orElseThrow())
-        .isLessThan(400 * MILLI);
+    long slowestNanos = puts.stream().mapToLong(put -> put.tookNanos).max().orElseThrow();
+    assertThat(slowestNanos).isLessThan(400 * MILLI);
+    KnownBug.expectFailure(
+        "the slowest write",
+        () -> assertThat(slowestNanos).as("the slowest write").isLessThan(250 * MILLI));
   }
 
   private List<Rig.Heard<Boolean>> putsThroughAStall() {
