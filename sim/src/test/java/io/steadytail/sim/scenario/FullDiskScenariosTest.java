@@ -53,6 +53,22 @@ class FullDiskScenariosTest extends RoundScene {
     delete(KEY);
   }
 
+  @Scenario
+  void aRoundThatWasChosenIsCommittedOnFullDisks() {
+    Gate lost = stop(VOTED);
+    Write append = startAppend(a);
+    lost.awaitCatch();
+    append.client().crash();
+    Gate rounds = stop(PREPARE);
+    fillEveryDisk();
+    assertThat(valueOn(c, KEY)).isNull();
+    lost.lift();
+    rounds.lift();
+    pass(10_000);
+
+    assertThat(lengthRead(b, c)).isEqualTo(append.bytes());
+  }
+
   /** So are disks that the store itself has filled. */
   @Scenario
   void aReadWritesBackALargeValueToDisksThatAreTooFullToLogIt() {

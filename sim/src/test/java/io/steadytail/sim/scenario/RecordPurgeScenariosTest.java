@@ -109,6 +109,24 @@ class RecordPurgeScenariosTest extends RoundScene {
     assertThat(recordOn(c)).isNull();
   }
 
+  /** No floor rises with such a purge, so only its era tells that the proposal is old. */
+  @Scenario
+  void soIsOneThatArrivesAfterItsRecordAloneIsPurged() {
+    put(KEY);
+    delete("settles a floor");
+    awaitPurge("settles a floor");
+    append(a);
+    awaitNoRecords();
+    Gate late = stop(PROPOSAL).to(c);
+    append(a);
+    late.lift();
+    awaitNoRecords();
+    late.deliver();
+    pass(20);
+
+    assertThat(recordOn(c)).isNull();
+  }
+
   @Scenario("model: purge,no_proposal_era")
   void aCommitThatArrivesAfterThePurgeIsRefused() {
     Gate late = stop(COMMIT).to(c);
