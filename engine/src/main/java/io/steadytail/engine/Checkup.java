@@ -16,6 +16,7 @@ final class Checkup {
   private Trouble trouble = Trouble.NONE;
   private long lastWrites;
   private long errorsBeforeStall;
+  private long errorsBeforeRecovery;
   private int stalledTicks;
   private int wellTicks;
   private boolean writeOwed;
@@ -38,13 +39,29 @@ final class Checkup {
       errorsBeforeStall = parts.device.counters.diskErrors;
     }
     Trouble now = troubleNow();
-    wellTicks = now == trouble || (trouble.stopsLog() && stalledTicks > 0) ? 0 : wellTicks + 1;
+    countWellTick(now);
     if (trouble == Trouble.NONE || now.stopsLog() || wellTicks >= LASTING_TICKS) {
       trouble = now;
       wellTicks = 0;
     }
     lastWrites = log.finishedWrites();
     probe();
+  }
+
+  /**
+   * A sync may outlast a tick, so a short stall without errors neither proves nor refutes recovery.
+   */
+  private void countWellTick(Trouble now) {
+    long errors = parts.device.counters.diskErrors;
+    if (wellTicks == 0) {
+      errorsBeforeRecovery = errors;
+    }
+    boolean stalled = trouble.stopsLog() && stalledTicks > 0;
+    if (now == trouble || (stalled && errors > errorsBeforeRecovery)) {
+      wellTicks = 0;
+    } else if (!stalled) {
+      wellTicks++;
+    }
   }
 
   private Trouble troubleNow() {

@@ -8,11 +8,13 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.testkit.SimDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R12: a store knows when it can't store, and when it can again. */
 class TroubleTest {
@@ -86,6 +88,57 @@ class TroubleTest {
     }
 
     assertThat(rig.store.trouble()).isEqualTo(Trouble.NONE);
+  }
+
+  /** A commit is a write and a sync, so it takes twice as long: more than a tick. */
+  @ParameterizedTest
+  @ValueSource(ints = {275, 350, 475})
+  void aSlowDiskThatCountedAsWellDoesSoAgainAfterAHang(int millis) {
+    slowDown(millis);
+    assertStays(Trouble.NONE);
+    rig.disk.hang(true);
+    rig.rest(5);
+    assertStays(Trouble.DISK_HUNG);
+
+    rig.disk.hang(false);
+    rig.rest(15);
+    assertStays(Trouble.NONE);
+  }
+
+  @Test
+  void aDiskThatAnswersOnlyBetweenHangsStaysOut() {
+    slowDown(1);
+    rig.disk.hang(true);
+    rig.rest(5);
+    for (int i = 0; i < 10; i++) {
+      rig.disk.hang(false);
+      rig.world.runFor(Duration.ofMillis(100));
+      rig.disk.hang(true);
+      assertStays(Trouble.DISK_HUNG);
+    }
+  }
+
+  @Test
+  void aDiskThatWorksOnlyBetweenErrorsStaysOut() {
+    slowDown(1);
+    rig.disk.failReads(1);
+    rig.rest(5);
+    for (int i = 0; i < 40; i++) {
+      rig.disk.failReads(i % 2);
+      rig.world.runFor(Duration.ofMillis(500));
+      assertThat(rig.store.trouble()).isEqualTo(Trouble.DISK_FAILING);
+    }
+  }
+
+  private void slowDown(int millis) {
+    rig.settings = EngineSettings.defaults(0, 1 << 20);
+    rig.open().rest(5);
+    rig.disk.latency(millis * 1_000_000L, millis * 1_000_000L + 1);
+  }
+
+  private void assertStays(Trouble trouble) {
+    rig.world.runUntil(() -> rig.store.trouble() != trouble, Duration.ofSeconds(10));
+    assertThat(rig.store.trouble()).isEqualTo(trouble);
   }
 
   @Test
