@@ -1,0 +1,84 @@
+package io.steadytail.engine;
+
+import static io.steadytail.engine.StoreRig.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Store.Put;
+import io.steadytail.testkit.KnownBug;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A full store gives a quarter of its partitions away, and meanwhile catches up on the rest. */
+class DroppingTest {
+  private static final int PARTITIONS = 64;
+  private static final int DROPPED = PARTITIONS / 4;
+
+  private StoreRig rig;
+  private int keys;
+
+  @AfterEach
+  void freeMemory() {
+    rig.kill();
+  }
+
+  /** An open bug: the reserve counts blank files, and the freed space is in a few large ones. */
+  @Test
+  void theFreedSpaceEndsTheShortage() throws Exception {
+    KnownBug.expectFailure(
+        "full with a tenth less data",
+        () -> {
+          // It depends on the files' sizes, so only some seeds show it.
+          for (int seed = 11; seed < 100; seed++) {
+            fillAndDrop(seed);
+          }
+        });
+  }
+
+  private void fillAndDrop(int seed) {
+    fill(seed);
+    long whenFull = rig.store.stats().values();
+    for (int partition = 0; partition < DROPPED; partition++) {
+      rig.store.replication().drop(partition);
+      rig.rest(1);
+      for (int i = 0; i < whenFull / 100 && takesValues(); i++) {
+        put(DROPPED + keys % (PARTITIONS - DROPPED), Work.REPAIR);
+      }
+    }
+    rig.rest(120);
+
+    EngineStats stats = rig.store.stats();
+    assertThat(stats.diskFull() && stats.values() < whenFull * 0.9)
+        .as("seed %d is full with a tenth less data: %s", seed, stats)
+        .isFalse();
+    rig.kill();
+  }
+
+  private void fill(int seed) {
+    keys = 0;
+    rig = new StoreRig(seed);
+    rig.settings = EngineSettings.defaults(1 << 20, 64 << 20);
+    rig.disk.capacity(64 << 20);
+    rig.open();
+    for (int round = 0; round < 3; round++) {
+      while (takesValues()) {
+        put(keys % PARTITIONS, Work.FOREGROUND);
+        if (keys % 50 == 0) {
+          rig.sync();
+          rig.world.runFor(Duration.ofMillis(38));
+        }
+      }
+      rig.rest(10);
+    }
+  }
+
+  private boolean takesValues() {
+    return rig.store.room(true, false) == Put.ACCEPTED;
+  }
+
+  private void put(int partition, Work work) {
+    rig.store.put(partition, rig.item("key" + keys, value(keys, 4000)), work);
+    keys++;
+  }
+}
