@@ -16,6 +16,7 @@ The tester also read that `Peer.send` sends before it uses up the request's id, 
 - `Keeper`, a thread of the client, starts new loops from the last map. It knows every open call, and ends those of the old loops: writes as uncertain, the rest as refused. Calls made on a lane's own coordinator end once its thread has.
 - Netty swallows some errors, so a call that is still open a second after its deadline counts as one.
   An independent tester (a model) of this fix showed that slow callbacks then restarted a healthy client. An outcome is now recorded on the loop, before its callback waits for a thread, and it outlasts a restart.
+- The thread that stands in for a blocked loop reports an error too, and always gives the loop back (`StandInTest`). The same tester showed that its death kept an abandoned loop from ending.
 - A call first checks that its caller's stack has room: 2 KiB to be queued, and 16 KiB to run there. An overflow thus fails only its own caller.
 - The gateway stops with status 70, as a node does, since its connections live on the loops.
 

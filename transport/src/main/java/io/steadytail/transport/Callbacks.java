@@ -146,6 +146,8 @@ final class Callbacks {
   }
 
   private void watch(Thread own) {
+    // Made now, since the heap may be full by the time that it is needed.
+    Runnable standingIn = () -> standInFor(own);
     for (int idleLooks = 0; !ended; ) {
       long seen = batches.get();
       long start = System.nanoTime();
@@ -156,7 +158,12 @@ final class Callbacks {
         if (System.nanoTime() - start >= lookNanos
             && !wantedBack
             && holder.compareAndSet(NOBODY, STAND_IN)) {
-          standInFor(own);
+          try {
+            loop.guarded(standingIn);
+          } finally {
+            holder.set(NOBODY);
+            LockSupport.unpark(own);
+          }
         }
       } else if (++idleLooks >= IDLE_LOOKS) {
         idleLooks = 0;
@@ -178,8 +185,6 @@ final class Callbacks {
         ended = true;
       }
     }
-    holder.set(NOBODY);
-    LockSupport.unpark(own);
   }
 
   private static void warn(Thread own) {
