@@ -176,6 +176,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
 - [An old copy beside a wiped disk went unnoticed](bug-old-copy-unnoticed.md)
 - [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
+- [One node added to three full ones leaves some full (open)](bug-one-new-node-leaves-cluster-full.md)
 - [A node that connects in one direction only stopped every key](bug-one-way-node.md)
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
@@ -200,6 +201,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)
 - [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)
+- [A node with slow syncs never rejoined](bug-slow-syncs-never-rejoin.md)
 - [Stale seeds kept a sound member from restarting](bug-stale-seeds-lock-out-a-member.md)
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
