@@ -347,7 +347,11 @@ final class DialledLink implements Link {
     /** Links that are backed up wait first, so that a frozen peer leaves room for the others. */
     @Override
     boolean holdsBackLarge(long unsentBytes) {
-      return loop.buffers().heldBytes() >= (unsentBytes > 0 ? BACKED_UP_ROOM_BYTES : ROOM_BYTES);
+      if (loop.buffers().heldBytes() < (unsentBytes > 0 ? BACKED_UP_ROOM_BYTES : ROOM_BYTES)) {
+        return false;
+      }
+      loop.valueRoom().onHeldBack();
+      return true;
     }
 
     @Override

@@ -25,6 +25,7 @@ final class ValueRoom {
   private final Line dialled = new Line();
   private final Line accepted = new Line();
   private boolean tickDue;
+  private boolean heldBackSinceTick;
 
   /** A connection. */
   interface Taker {
@@ -55,8 +56,13 @@ final class ValueRoom {
     return new Place(taker, isDialled ? dialled : accepted);
   }
 
+  /** An outgoing value found no room. It stands in no line, but waits for the same memory. */
+  void onHeldBack() {
+    heldBackSinceTick = true;
+  }
+
   private boolean isWanted() {
-    return !dialled.waiting.isEmpty() || !accepted.waiting.isEmpty();
+    return heldBackSinceTick || !dialled.waiting.isEmpty() || !accepted.waiting.isEmpty();
   }
 
   private void admit() {
@@ -86,6 +92,7 @@ final class ValueRoom {
       }
       List.copyOf(line.waiting).forEach(place -> place.taker.onKeptWaiting());
     }
+    heldBackSinceTick = false;
     tickDue = false;
     keepTicking();
   }

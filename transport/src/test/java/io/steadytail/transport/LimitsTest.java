@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.testkit.KnownBug;
@@ -26,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,6 +168,55 @@ class LimitsTest {
       socket.close();
     }
     assertThat(bystander.echo(new Note(-1, new byte[4 << 20])).body()).hasSize(4 << 20);
+  }
+
+  /** Ten are enough to hold a value back, and too few for an incoming one to wait. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void unfinishedValuesGiveWayToOneThatIsHeldBackFromGoingOut(int number) throws Exception {
+    try (var replica = new Rig()) {
+      Link link = dialFromTheNode(replica);
+      beginTheLargestValueOn(10, 1);
+      var large = new Note(number, new byte[600_000]);
+      assertThat(Rig.on(rig.nodeLoop, () -> link.send(large))).isFalse();
+      assertThat(succeedsWithin(300, () -> link.send(large))).as("the value is sent").isTrue();
+    }
+  }
+
+  @Test
+  void unreadRepliesGiveWayToAValueThatIsHeldBackFromGoingOut() throws Exception {
+    List<Link> readers = new ArrayList<>();
+    var asked = new Semaphore(0);
+    rig.serve(
+        (link, note) -> {
+          if (((Note) note).number() == 7) {
+            readers.add(link);
+            asked.release();
+          }
+          link.send(note);
+        });
+    ByteBuf request = Unpooled.buffer();
+    new Codecs(List.of(Note.CODEC)).writeFrame(new Note(7, new byte[0]), request);
+    for (int i = 0; i < 20; i++) {
+      send(welcomed(), request);
+    }
+    assertThat(asked.tryAcquire(20, 30, TimeUnit.SECONDS)).isTrue();
+    try (var replica = new Rig()) {
+      Link link = dialFromTheNode(replica);
+      boolean sent =
+          succeedsWithin(
+              40,
+              () -> {
+                // Makes up for whatever the kernel's buffers have taken.
+                for (Link reader : readers) {
+                  if (rig.nodeLoop.buffers().heldBytes() < 36 << 20) {
+                    reader.send(new Note(-7, LARGEST));
+                  }
+                }
+                return link.send(new Note(-1, new byte[600_000]));
+              });
+      KnownBug.expectFailure("is sent", () -> assertThat(sent).as("the value is sent").isTrue());
+    }
   }
 
   @Test
@@ -322,6 +373,26 @@ class LimitsTest {
     for (Socket socket : sockets) {
       assertThat(socket.getInputStream().readNBytes(6)).endsWith(Frames.PONG);
     }
+  }
+
+  private Link dialFromTheNode(Rig replica) throws InterruptedException {
+    var to = new Endpoint("127.0.0.1", replica.listener.port(), 0);
+    Link link = Rig.on(rig.nodeLoop, () -> rig.node.stream(to, (_, _) -> {}));
+    assertThat(succeedsWithin(300, link::isUp)).isTrue();
+    return link;
+  }
+
+  /** Counts the node's own ticks, so that a slow machine gets no fewer of them. */
+  private boolean succeedsWithin(int ticks, Supplier<Boolean> offer) throws InterruptedException {
+    var ticked = new Semaphore(0);
+    for (int i = 0; i < ticks; i++) {
+      if (Rig.on(rig.nodeLoop, offer)) {
+        return true;
+      }
+      Rig.on(rig.nodeLoop, () -> rig.nodeLoop.schedule(DialledLink.TICK_NANOS, ticked::release));
+      ticked.acquire();
+    }
+    return false;
   }
 
   private Socket open() throws IOException {
