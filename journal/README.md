@@ -139,6 +139,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A client kept a partition's old voters after a fork of the map](bug-forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
 - [Spring and Django hide refusals (open)](bug-frameworks-hide-refusals.md)
+- [An application that froze while it uploaded stopped a node's large writes](bug-frozen-uploader-blocks-large-writes.md)
 - [Adding nodes to a full cluster moved nothing](bug-full-cluster-ignores-new-nodes.md)
 - [More ways in which a full disk jammed](bug-full-disk-jams-again.md)
 - [After a start on a full disk, a restored folder went unnoticed](bug-full-disk-leaves-origin-stale.md)
