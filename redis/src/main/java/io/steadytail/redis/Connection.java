@@ -141,7 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (refusal == null) {
       refusal = waitsForReader() ? UNREAD : OVERLOADED;
     }
-    refuseInput(refusal);
+    refuseBetweenTurns(refusal);
     wake();
   }
 
@@ -153,6 +153,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } catch (RuntimeException bug) {
       closeFor(bug);
     }
+  }
+
+  /** Every other socket may be read before its next turn, so the answers count at once. */
+  private void refuseBetweenTurns(String error) {
+    refuseInput(error);
+    countMemory();
+  }
+
+  private void countMemory() {
+    ticket.setAwaitsClient(awaitsClient() || pipeline.isOverfull());
+    ticket.hold(intake.grantedBytes(), pipeline.heldBytes() + unsentBytes);
   }
 
   /** Whatever a client's bytes provoke may cost its connection, but never the process. */
@@ -180,7 +191,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       hold.onInput();
       reads++;
       if (refusal != null) {
-        refuseInput(refusal);
+        refuseBetweenTurns(refusal);
       } else {
         ticket.queue(intake.queuedBytes(), !waitsForReader());
         if (intake.queuedBytes() >= Admission.SMALL_BYTES && ticket.othersWaitForMemory()) {
@@ -271,7 +282,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private boolean sendReplies() {
-    long roomBytes = refusesBatch() ? 0 : MAX_UNSENT_BYTES - unsentBytes;
+    long roomBytes = refusesBatch() || awaitsSocket() ? 0 : MAX_UNSENT_BYTES - unsentBytes;
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
     if (replies == null) {
       return false;
@@ -333,8 +344,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } else if (!intake.hasRequests()) {
       refusal = null;
     }
-    ticket.setAwaitsClient(awaitsClient() || pipeline.isOverfull());
-    ticket.hold(intake.grantedBytes(), pipeline.heldBytes() + unsentBytes);
+    countMemory();
     if (refusal == null && !closed) {
       ticket.queue(intake.queuedBytes(), !waitsForReader());
     }
@@ -403,7 +413,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     boolean canAdmit = intake.hasRequests() && pipeline.hasRoom() && !ticket.mustRepay();
     return !isStuck()
         && !refusesBatch()
-        && (pipeline.hasReplies() || (!ticket.isWaiting() && (canAdmit || pipeline.headWaits())));
+        && ((pipeline.hasReplies() && !awaitsSocket())
+            || (!ticket.isWaiting() && (canAdmit || pipeline.headWaits())));
   }
 
   /** While it waits for a turn it reads ahead, so that what has waited too long is at hand. */
@@ -421,6 +432,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private boolean awaitsClient() {
     return unsentBytes > 0 || (intake.grantedBytes() > 0 && !intake.hasRequests());
+  }
+
+  /** Packed replies would take far more memory in the socket's queue. */
+  private boolean awaitsSocket() {
+    return unsentBytes > 0 && pipeline.hasLongRunNext();
   }
 
   private boolean isStuck() {

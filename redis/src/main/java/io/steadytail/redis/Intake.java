@@ -19,6 +19,9 @@ final class Intake {
   /** Refusing more at once would hold up the loop's other clients. */
   private static final int REFUSED_AT_ONCE_BYTES = 512 << 10;
 
+  /** Most of it is the call, which is dropped as its reply is packed. */
+  private static final int SHORT_ANSWER_BYTES = 512;
+
   /** A half-read command that is longer, and so is no {@code MULTI}, is refused unread. */
   private static final int SKIPPABLE_BYTES = 2 << 10;
 
@@ -96,8 +99,8 @@ final class Intake {
       }
       Call call = next == null ? parse() : next;
       if (call != null) {
-        // Building a large reply takes time, even if it is dropped.
-        until += call.isAnswered() && !needsNoRoom(call) ? call.heldBytes() : 0;
+        // A reply can be far larger than its command, and takes time even if it is dropped.
+        until += call.isAnswered() && call.heldBytes() > SHORT_ANSWER_BYTES ? call.heldBytes() : 0;
         enter(call.isAnswered() && needsNoRoom(call) ? call : Call.answered(call.worded(refusal)));
       } else {
         skipIfLong(error);

@@ -95,6 +95,32 @@ class OverloadTest {
         .startsWith("-LOADING REFUSED not applied: this server");
   }
 
+  /** The first reply is held up, so all the others pile up behind it. */
+  @Test
+  void clientsWhoseTransactionsAreRefusedStayOpenAndHearEveryReply() throws Exception {
+    String rounds = lines(1500, i -> "MULTI\nINCR slow" + i + "\nEXEC\nECHO " + i);
+    List<Client> crowd = flood(150, "GET slow\r\n" + rounds);
+    awaitRefusal("DEL other");
+    assertThat(server.onLoop(server.front::heldBytes)).isLessThan(48 << 20);
+
+    server.onLoop(() -> server.store.hold(false));
+    int applied = 0;
+    for (Client each : crowd) {
+      each.reply();
+      for (int i = 0; i < 1500; i++) {
+        List<String> replies = each.replies(4);
+        applied += replies.remove(2).startsWith("-REFUSED") ? 0 : 1;
+        assertThat(replies).isEqualTo(List.of("+OK", "+QUEUED", Integer.toString(i)));
+      }
+    }
+    assertThat(
+            server.store.values.values().stream()
+                .map(String::new)
+                .mapToInt(Integer::parseInt)
+                .sum())
+        .isEqualTo(applied);
+  }
+
   @Test
   void clientsThatVanishGiveBackTheirRoom() throws Exception {
     List<Client> crowd = flood(20, lines(250, i -> "SET slow" + i % 50 + " v\r\nGET slow" + i));

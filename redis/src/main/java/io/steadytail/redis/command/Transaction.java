@@ -30,6 +30,7 @@ final class Transaction {
   private byte @Nullable [] key;
   private int weight;
   private int valuesShown;
+  private long commandBytes;
   private int heldBytes;
   private @Nullable Resp abortedBy;
 
@@ -63,8 +64,11 @@ final class Transaction {
     if (abortedBy == null) {
       weight += atom.command().weight();
       valuesShown += atom.showsValue() ? 1 : 0;
+      commandBytes += atom.command().bytes();
       heldBytes += call.heldBytes();
-      if (weight > Commands.MAX_WEIGHT || valuesShown > MAX_VALUES_SHOWN || heldBytes > MAX_BYTES) {
+      if (weight > Commands.MAX_WEIGHT
+          || valuesShown > MAX_VALUES_SHOWN
+          || commandBytes > MAX_BYTES) {
         throw Rejected.unlikeRedis(
             "ERR a transaction takes at most 2 MiB and 1,024 commands, of which 8 return a value"
                 + " and an APPEND counts as 32");

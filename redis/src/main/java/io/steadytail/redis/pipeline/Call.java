@@ -16,7 +16,7 @@ public abstract sealed class Call
   private static final int[] NO_SLOTS = {};
 
   /** The objects of a command, and those of each word. */
-  private static final int CALL_BYTES = 128;
+  private static final int CALL_BYTES = 320;
 
   private static final int WORD_BYTES = 32;
 
@@ -30,8 +30,8 @@ public abstract sealed class Call
   /** What it counts for among the loop's work, while it runs. */
   int workBytes;
 
-  /** How many later commands have the same reply, and nothing else to them. */
-  long repeats;
+  /** The replies to the commands just before it, if there is nothing else to those. */
+  @Nullable PackedReplies earlier;
 
   /** Room for values that have yet to come. Once it starts, this is part of {@link #heldBytes}. */
   int reservedBytes;
@@ -201,7 +201,7 @@ public abstract sealed class Call
   }
 
   static final class Answered extends Call {
-    final Resp answer;
+    Resp answer;
 
     Answered(Resp answer) {
       super(NO_KEYS, false);

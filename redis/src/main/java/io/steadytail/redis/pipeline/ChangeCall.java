@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeCall extends Call {
   private static final int MAX_RIDING_BYTES = 64 << 10;
 
+  /** The objects of its lists, and those of each atom. */
+  private static final int LIST_BYTES = 256;
+
+  private static final int ATOM_BYTES = 192;
+
   private final List<Atom> atoms;
   private final Function<List<Resp>, Resp> join;
   private final int values;
@@ -42,7 +47,7 @@ public final class ChangeCall extends Call {
     commands = new ArrayList<>(commandsOf(atoms));
     commandWeight = Commands.weight(commands);
     commandBytes = Commands.bytes(commands);
-    heldBytes += (int) commandBytes;
+    heldBytes += LIST_BYTES + ATOM_BYTES * atoms.size() + (int) commandBytes;
   }
 
   public static Call of(byte[] key, Atom atom) {

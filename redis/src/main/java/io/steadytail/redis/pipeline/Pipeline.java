@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pipeline {
   private static final int SLICE_BYTES = 128 << 10;
+  private static final int RUN_SLICE_BYTES = 16 << 10;
+  private static final int MAX_ANSWERED_BYTES = 128 << 10;
 
   private static final int MAX_KEYS = 512;
   private static final int MAX_HELD_BYTES = 8 << 20;
@@ -68,6 +70,7 @@ public final class Pipeline {
   private final SlotOrder order = new SlotOrder();
   private long keys;
   private long heldBytes;
+  private long answeredBytes;
   private int recentValueBytes;
   private int aloneCalls;
   private Hold hold = Hold.NONE;
@@ -115,9 +118,9 @@ public final class Pipeline {
     return window.peekLast() instanceof Call.Deferred last && last.reply == null;
   }
 
-  /** Whether answers that need no room, during a refusal, have piled up beyond the window. */
+  /** Whether answers that need no room, as during a refusal, have piled up. */
   public boolean isOverfull() {
-    return window.size() > MAX_KEYS;
+    return answeredBytes > MAX_ANSWERED_BYTES;
   }
 
   public boolean isEmpty() {
@@ -139,13 +142,9 @@ public final class Pipeline {
 
   public void add(Call call) {
     call.resp3 = resp3.getAsBoolean();
-    // So any number of refusals take no memory.
     if (call instanceof Call.Answered next
         && window.peekLast() instanceof Call.Answered last
-        && last.answer.equals(next.answer)
-        && last.resp3 == next.resp3) {
-      last.repeats++;
-      keys++;
+        && pack(last, next)) {
       return;
     }
     call.arrivedNanos = inputNanos;
@@ -159,12 +158,38 @@ public final class Pipeline {
     call.reservedBytes = call.bytesToCome(this);
     call.heldBytes += call.reservedBytes;
     heldBytes += call.heldBytes;
+    answeredBytes += isShortAnswer(call) ? call.heldBytes : 0;
     if (call.asideBytes() > 0) {
       room.setAside(call.asideBytes());
     }
     if (!call.waitsForHead && order.enter(call)) {
       makeReady(call);
     }
+  }
+
+  /** Lets the last call stand for the next one too, if their replies are short. */
+  private boolean pack(Call.Answered last, Call.Answered next) {
+    if (!isShortAnswer(last)
+        || !isShortAnswer(next)
+        || (last.earlier != null && last.earlier.isFull())) {
+      return false;
+    }
+    PackedReplies earlier = last.earlier == null ? new PackedReplies() : last.earlier;
+    earlier.add(last.answer, last.resp3);
+    last.earlier = earlier;
+    last.answer = next.answer;
+    last.resp3 = next.resp3;
+    last.reply = last.reply == null ? null : next.answer;
+    keys++;
+    int moreBytes = next.heldBytes + earlier.heldBytes() - last.heldBytes;
+    count(last, moreBytes);
+    answeredBytes += moreBytes;
+    return true;
+  }
+
+  private static boolean isShortAnswer(Call call) {
+    return call instanceof Call.Answered answered
+        && answered.answer.maxBytes() <= PackedReplies.MAX_REPLY_BYTES;
   }
 
   private void makeReady(Call call) {
@@ -269,17 +294,18 @@ public final class Pipeline {
         && window.element().reply instanceof Resp.Bulk bulk
         && isLarge(bulk)) {
       return takeSlice(allocator, bulk);
-    } else if (roomBytes > 0 && hasReplies() && window.element().repeats > 0) {
-      return takeRepeats(allocator, window.element());
+    } else if (roomBytes > 0 && hasLongRunNext()) {
+      PackedReplies run = Objects.requireNonNull(window.element().earlier);
+      return unpack(run, allocator.ioBuffer(RUN_SLICE_BYTES));
     }
     int count = 0;
     int bytes = 0;
     for (Call call : window) {
-      if (call.reply == null || bytes >= roomBytes || isLarge(call.reply) || call.repeats > 0) {
+      if (call.reply == null || bytes >= roomBytes || isLarge(call.reply) || endsLongRun(call)) {
         break;
       }
       count++;
-      bytes += call.reply.maxBytes();
+      bytes += call.reply.maxBytes() + (call.earlier == null ? 0 : call.earlier.maxBytes());
     }
     if (count == 0) {
       return null;
@@ -287,6 +313,9 @@ public final class Pipeline {
     ByteBuf out = allocator.ioBuffer(bytes);
     for (; count > 0; count--) {
       Call call = removeFirst();
+      if (call.earlier != null) {
+        unpack(call.earlier, out);
+      }
       Objects.requireNonNull(call.reply).write(out, call.resp3);
     }
     return out;
@@ -305,16 +334,20 @@ public final class Pipeline {
     return out;
   }
 
-  private ByteBuf takeRepeats(ByteBufAllocator allocator, Call call) {
-    Resp reply = Objects.requireNonNull(call.reply);
-    int count = Math.clamp(SLICE_BYTES / reply.maxBytes(), 1, (int) Math.min(call.repeats, 4096));
-    ByteBuf out = allocator.ioBuffer(count * reply.maxBytes());
-    for (int i = 0; i < count; i++) {
-      reply.write(out, call.resp3);
-    }
-    call.repeats -= count;
-    keys -= count;
+  private ByteBuf unpack(PackedReplies packed, ByteBuf out) {
+    keys -= packed.count();
+    packed.moveTo(out);
+    keys += packed.count();
     return out;
+  }
+
+  /** Whether the next replies are so many that they should leave only as the socket takes them. */
+  public boolean hasLongRunNext() {
+    return hasReplies() && endsLongRun(window.element());
+  }
+
+  private static boolean endsLongRun(Call call) {
+    return call.earlier != null && call.earlier.maxBytes() > RUN_SLICE_BYTES;
   }
 
   private static boolean isLarge(Resp reply) {
@@ -326,6 +359,7 @@ public final class Pipeline {
     keys -= call.weight();
     aloneCalls -= call.alone ? 1 : 0;
     heldBytes -= call.heldBytes;
+    answeredBytes -= isShortAnswer(call) ? call.heldBytes : 0;
     long now = loop.nowNanos();
     if (now - call.arrivedNanos >= SlowLog.SLOW_NANOS && call.needsReplicas()) {
       onSlow.accept(new SlowLog.Command(call, now));
