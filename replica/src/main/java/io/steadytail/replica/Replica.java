@@ -43,7 +43,7 @@ final class Replica {
     this.partition = partition;
     this.state = partition.state;
     this.mayHoldOldItems = hasItems();
-    this.catchUp = new CatchUp(partition);
+    this.catchUp = new CatchUp(partition, lastShown);
     this.seal = new Seal(partition, lastShown);
     this.sealPull = new SealPull(partition, seal);
     this.repair = new Repair(partition, lastShown);

@@ -22,7 +22,9 @@ import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.partition.Turns;
 import io.steadytail.replica.peer.Fitness;
+import io.steadytail.replica.peer.Standing;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,6 +44,7 @@ public final class CatchUp {
   private final MissingKeys missing;
   private final Round round;
   private final Salvage salvage;
+  private final Map<Integer, Standing> lastShown;
 
   private Progress progress;
 
@@ -53,7 +56,8 @@ public final class CatchUp {
   private boolean diskChecked;
   private int unsavedRebuilds;
 
-  public CatchUp(Partition partition) {
+  public CatchUp(Partition partition, Map<Integer, Standing> lastShown) {
+    this.lastShown = lastShown;
     this.partition = partition;
     this.state = partition.state;
     this.shard = partition.shard;
@@ -129,7 +133,7 @@ public final class CatchUp {
           case Unfenced(Waiting waiting) -> waiting;
           case Sifting(Fenced plan) -> new Waiting(Stage.LISTING_VERSIONS, plan.sources());
           case Listing(Fenced plan) ->
-              new Waiting(Stage.LISTING_VERSIONS, round.remaining(plan.sources()));
+              new Waiting(Stage.LISTING_VERSIONS, round.remaining(needed(plan)));
           case Fetching(Fenced plan, _) -> whileFetching(plan);
         };
     Store.PartitionSize size = shard.store().size(partition.id);
@@ -155,7 +159,7 @@ public final class CatchUp {
   }
 
   private Waiting whileFetching(Fenced plan) {
-    List<Integer> left = round.remaining(plan.sources());
+    List<Integer> left = round.remaining(needed(plan));
     return left.isEmpty()
             && salvage.remaining(plan, round.pulled()).stream().anyMatch(salvage::isSilent)
         ? new Waiting(Stage.WAITING_FOR_OPERATOR, coverage.lostDisks(round.pulled()))
@@ -293,16 +297,21 @@ public final class CatchUp {
     BooleanSupplier wanted = thisAttempt();
     new Sift(
             partition,
-            plan.sources(),
-            answered -> coverage.stillHolds(plan, answered),
-            answered -> plan.throughSeal() || coverage.isComplete(answered),
+            needed(plan),
+            answered -> stillHolds(plan, answered),
+            answered ->
+                plan.throughSeal()
+                    || coverage.isComplete(answered)
+                    || plan.trustees().areAmong(answered),
             coverage.isAccepted(shard.self()),
             wanted,
             clean -> {
               if (clean) {
                 enter(new Fetching(plan, false));
               } else if (wanted.getAsBoolean()) {
-                restart();
+                if (!mayUseTrustee(plan)) {
+                  restart();
+                }
                 backOff();
               }
               over.run();
@@ -339,21 +348,45 @@ public final class CatchUp {
 
   private void pull(UnderFence step, Runnable over) {
     Fenced plan = step.plan();
-    if (round.remaining(plan.sources()).stream().anyMatch(shard.peers()::isRemoved)) {
+    List<Integer> sources = needed(plan);
+    if (round.remaining(sources).stream().anyMatch(shard.peers()::isRemoved)) {
       restart();
       over.run();
       return;
     }
     List<Integer> keepers = salvage.remaining(plan, round.pulled());
-    if (!keepers.isEmpty() && round.remaining(plan.sources()).isEmpty()) {
+    if (!keepers.isEmpty() && round.remaining(sources).isEmpty()) {
       salvageFrom(keepers.getFirst(), over);
       return;
     }
     MissingKeys listOnly = step instanceof Listing ? missing : null;
     pullNext(
-        new Round.Order(plan.sources(), Work.REPAIR, listOnly, plan.rank()),
+        new Round.Order(sources, Work.REPAIR, listOnly, plan.rank()),
         () -> onAllPulled(step),
         over);
+  }
+
+  /** With a trustee, a source that is out of reach is not waited for. */
+  private List<Integer> needed(Fenced plan) {
+    return mayUseTrustee(plan)
+        ? plan.sources().stream().filter(partition::reaches).toList()
+        : plan.sources();
+  }
+
+  /** Starting over would throw the trustee away, since the seal that made it one has ended. */
+  private boolean mayUseTrustee(Fenced plan) {
+    return plan.trustees().areAmong(round.pulled())
+        || round.remaining(plan.sources()).stream()
+            .filter(partition::reaches)
+            .anyMatch(
+                node ->
+                    lastShown.get(node) instanceof Standing shown
+                        && plan.trustees().includes(node, shown));
+  }
+
+  private boolean stillHolds(Fenced plan, Map<Integer, Standing> answered) {
+    return plan.trustees().areAmong(answered)
+        || (answered.keySet().containsAll(plan.sources()) && coverage.stillHolds(plan, answered));
   }
 
   private void salvageFrom(int keeper, Runnable over) {
@@ -396,7 +429,10 @@ public final class CatchUp {
       enter(new Fetching(plan, false));
       return;
     }
-    if (hasFenced() && !progress.knowsEveryVersion() && !partition.reaches(source)) {
+    if (progress instanceof UnderFence step
+        && !step.knowsEveryVersion()
+        && !partition.reaches(source)
+        && !mayUseTrustee(step.plan())) {
       // The others may have sealed since, and status should name whom we wait for.
       restart();
     }
@@ -405,7 +441,7 @@ public final class CatchUp {
 
   private void onAllPulled(UnderFence step) {
     Fenced plan = step.plan();
-    if (!coverage.stillHolds(plan, round.pulled())) {
+    if (!stillHolds(plan, round.pulled())) {
       restart();
       backOff();
       return;

@@ -37,7 +37,12 @@ final class Fencing {
    *
    * @param setAside those whose copies are, and for whom this fence counts too
    */
-  record Fenced(List<Integer> sources, long rank, boolean throughSeal, List<Integer> setAside)
+  record Fenced(
+      List<Integer> sources,
+      long rank,
+      boolean throughSeal,
+      List<Integer> setAside,
+      Trustees trustees)
       implements Outcome {}
 
   record Waiting(Stage stage, List<Integer> nodes) implements Outcome {}
@@ -87,7 +92,7 @@ final class Fencing {
         partition.state.onlyCopied = false; // It is about to catch up as a bad disk.
         Fence fence = partition.state.fence.restarted();
         partition.adopt(fence);
-        succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true, List.of()));
+        succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true, List.of(), Trustees.NONE));
         return;
       }
     }
@@ -97,7 +102,7 @@ final class Fencing {
     }
     if (allCanFence) {
       partition.incarnation.establish();
-      reserveAt(List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
+      reserveAt(answered, fenceForThoseSetAside(answered));
       return;
     }
     if (needsOperator) {
@@ -178,9 +183,12 @@ final class Fencing {
     return nodes;
   }
 
-  private void reserveAt(List<Integer> others, List<Integer> setAside) {
+  private void reserveAt(Map<Integer, Standing> greeted, List<Integer> setAside) {
+    List<Integer> others = List.copyOf(greeted.keySet());
     // Their answers have already raised our own reservation to the highest of theirs.
     int term = partition.state.reserved + 1;
+    Fence fence = Fence.opening(term);
+    Trustees trustees = Trustees.of(partition, coverage, greeted, fence.rank());
     partition.state.reserve(term);
     partition.save();
     greet(
@@ -193,7 +201,6 @@ final class Fencing {
                     others.stream().filter(node -> !answered.containsKey(node)).toList()));
             return;
           }
-          Fence fence = Fence.opening(term);
           if (partition.state.fence.yieldsTo(fence)) {
             partition.adopt(fence);
           }
@@ -202,7 +209,8 @@ final class Fencing {
                   others.stream().filter(partition.sources()::contains).toList(),
                   fence.rank(),
                   false,
-                  setAside));
+                  setAside,
+                  trustees));
         });
   }
 

@@ -62,7 +62,10 @@ final class Salvage {
 
   /** Whether the catch-up goes on after a loss, given the last answers of the plan's sources. */
   boolean isCalledFor(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    return partition.state.bad && !plan.throughSeal() && coverage.lostDisks(pulled).size() >= 2;
+    return partition.state.bad
+        && !plan.throughSeal()
+        && !plan.trustees().areAmong(pulled)
+        && coverage.lostDisks(pulled).size() >= 2;
   }
 
   /** Ends such a catch-up, and records which copies it has taken in. */

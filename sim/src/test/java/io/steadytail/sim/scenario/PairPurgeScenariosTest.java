@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -158,7 +156,7 @@ class PairPurgeScenariosTest extends Scene {
   }
 
   @Scenario
-  void ifOneOfThePairIsLostAsTheThirdReturnsAcceptingTheLossCostsNothing() throws Exception {
+  void ifOneOfThePairIsLostAsTheThirdReturnsTheOtherIsEnough() {
     put(KEY);
     c.crash();
     String kept = put("kept");
@@ -169,11 +167,7 @@ class PairPurgeScenariosTest extends Scene {
     sifting.awaitCatch();
     wipe(b);
     sifting.lift();
-    await(() -> b.behind().stream().anyMatch(each -> each.stage() == Stage.WAITING_FOR_OPERATOR));
-    pass(10_000);
-    // An open bug: only one disk was lost, and A holds every write.
-    KnownBug.expectFailure("WAITING_FOR_OPERATOR", () -> assertThat(b.behind()).isEmpty());
-    cluster.operator().acceptLoss(List.of(b, c));
+    awaitWhole(b, c);
 
     assertEveryPairReads(KEY, null);
     assertEveryPairReads("kept", kept);

@@ -1,0 +1,117 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.testkit.SimDisk.Snapshot;
+
+/** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
+class TrusteeScenariosTest extends Scene {
+  @Scenario
+  void theThirdComesBackThoughOneOfThePairDiesAsItLists() {
+    String before = putMissing(a, "before");
+    c.crash();
+    awaitSeal(a, b);
+    String value = put(KEY);
+
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    listings.lift();
+
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+    assertThat(read(a, c, "before")).isEqualTo(before);
+    awaitSeal(a, c);
+    String newer = put(KEY);
+    wipe(a);
+    assertThat(read(a, c, KEY)).isEqualTo(newer);
+  }
+
+  @Scenario
+  void soDoesOneWithAnEmptyDisk() {
+    String value = putMissing(a, KEY);
+    c.crash();
+    dataOf(c).wipe();
+    awaitSeal(a, b);
+
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    listings.lift();
+
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void oneWithAnOldDiskStillDropsAFailedWriteThatTheOthersNeverSaw() {
+    String value = put(KEY);
+    Gate repair = stopRepair();
+    putOnlyOn(c, KEY);
+    Snapshot withTheFailedWrite = dataOf(c).snapshot();
+    wipe(c);
+    awaitWhole(c);
+    repair.lift();
+    c.crash();
+    dataOf(c).rollBack(withTheFailedWrite);
+    awaitSeal(a, b);
+
+    Gate sifting = stop(Gate.body(Body.ListVersions.class));
+    c.start();
+    sifting.awaitCatch();
+    b.crash();
+    sifting.lift();
+    awaitWhole(c);
+
+    assertThat(valueOn(c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void aPeerThatHadNotPulledItsPartnerIsNotEnough() {
+    Gate pullsOfA = stop(Gate.body(Body.ListChanges.class)).from(a);
+    Snapshot old = dataOf(c).snapshot();
+    String value = putMissing(a, KEY);
+    Gate repair = stop(Gate.body(Body.ListChanges.class)).from(b).to(c);
+    c.crash();
+    dataOf(c).rollBack(old);
+    await(b::isSealed);
+
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    listings.lift();
+    repair.lift();
+
+    assertCWaitsForB();
+    pullsOfA.lift();
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void norIsOneThatHasStartedSince() {
+    c.crash();
+    awaitSeal(a, b);
+    Snapshot sealedA = dataOf(a).snapshot();
+    String value = put(KEY);
+
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    rollBack(a, sealedA);
+    listings.lift();
+
+    assertCWaitsForB();
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  private Gate startCUpToItsListing() {
+    Gate listings = stop(Gate.body(Body.ListChanges.class)).from(c);
+    c.start();
+    return listings.awaitCatch();
+  }
+
+  /** Then it starts B. */
+  private void assertCWaitsForB() {
+    pass(3000);
+    assertRefused(tryRead(a, c, KEY));
+    assertThat(c.behind().getFirst().stage()).isEqualTo(Stage.WAITING_FOR_PEERS);
+    assertThat(c.behind().getFirst().nodes()).containsExactly(b.id());
+    b.start();
+  }
+}
