@@ -5,6 +5,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.partition.ReservedVersions.Reserved;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Watermarks;
@@ -24,7 +25,7 @@ public final class Reservations {
   /** Raising the ceiling holds back votes for a sync, and each start skips up to this many. */
   private static final long COUNTERS_AHEAD = 1 << 20;
 
-  private static final int MOST_SAVED_BYTES = 2 << 10;
+  private static final int MOST_SAVED_BYTES = KeyFilter.BYTES;
   private static final int MOST_LISTED_BYTES = 256 << 10;
 
   private final Partition partition;

@@ -2,6 +2,7 @@ package io.steadytail.replica.partition;
 
 import io.steadytail.core.Version;
 import io.steadytail.replica.partition.Reservations.Budget;
+import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.replica.peer.Stranded;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The highest reserved version of each of some keys. Those that find no room are merged into one
- * that applies to every key, so it can only overstate.
+ * that applies to more keys than theirs, so it can only overstate.
  */
 final class ReservedVersions {
   private static final int HEAP_BYTES_PER_KEY = 200;
@@ -23,6 +24,7 @@ final class ReservedVersions {
   private final Budget budget;
   private final Map<ByteBuffer, Reserved> byKey = new LinkedHashMap<>();
   private @Nullable Reserved rest;
+  private KeyFilter restKeys = KeyFilter.NONE;
 
   /** By {@code dueNanos}, its coordinator has given up. */
   record Reserved(Version version, long dueNanos) {
@@ -43,7 +45,7 @@ final class ReservedVersions {
     ByteBuffer name = ByteBuffer.wrap(key);
     Reserved before = byKey.get(name);
     if (before == null && budget.bytesLeft < bytesOf(name)) {
-      rest = reserved.with(rest);
+      addToRest(reserved, KeyFilter.ALL);
     } else {
       budget.bytesLeft -= before == null ? bytesOf(name) : 0;
       byKey.put(name, reserved.with(before));
@@ -53,14 +55,14 @@ final class ReservedVersions {
   void addAll(Stranded stranded, long dueNanos) {
     stranded.writes().forEach(write -> add(write.key(), new Reserved(write.version(), dueNanos)));
     if (!stranded.rest().equals(Version.ABSENT)) {
-      rest = new Reserved(stranded.rest(), dueNanos).with(rest);
+      addToRest(new Reserved(stranded.rest(), dueNanos), stranded.restKeys());
     }
   }
 
   Version of(byte[] key) {
     Reserved own = byKey.isEmpty() ? null : byKey.get(ByteBuffer.wrap(key));
-    Version ofAll = rest == null ? Version.ABSENT : rest.version;
-    return own == null ? ofAll : own.version.orNewer(ofAll);
+    Version ofRest = rest == null || !restKeys.mayHold(key) ? Version.ABSENT : rest.version;
+    return own == null ? ofRest : own.version.orNewer(ofRest);
   }
 
   boolean isEmpty() {
@@ -103,20 +105,36 @@ final class ReservedVersions {
     removeUpTo(Long.MAX_VALUE);
   }
 
-  /** Names as many keys as about that many bytes hold. */
+  /** Fits in about that many bytes, which must have room for a {@link KeyFilter}. */
   Stranded list(int mostBytes) {
     List<Stranded.Write> writes = new ArrayList<>();
     Version others = rest == null ? Version.ABSENT : rest.version;
-    long bytes = 0;
+    List<byte[]> unnamed = new ArrayList<>();
+    long allBytes = byKey.keySet().stream().mapToLong(ReservedVersions::encodedBytesOf).sum();
+    long bytes = rest == null && allBytes <= mostBytes ? 0 : KeyFilter.BYTES;
     for (var entry : byKey.entrySet()) {
-      bytes += ENCODED_BYTES_PER_KEY + entry.getKey().capacity();
+      bytes += encodedBytesOf(entry.getKey());
       if (bytes <= mostBytes) {
         writes.add(new Stranded.Write(keyOf(entry.getKey()), entry.getValue().version));
       } else {
         others = others.orNewer(entry.getValue().version);
+        unnamed.add(keyOf(entry.getKey()));
       }
     }
-    return new Stranded(writes, others);
+    return new Stranded(writes, others, withRestKeys(KeyFilter.of(unnamed)));
+  }
+
+  private void addToRest(Reserved reserved, KeyFilter keys) {
+    restKeys = withRestKeys(keys);
+    rest = reserved.with(rest);
+  }
+
+  private KeyFilter withRestKeys(KeyFilter keys) {
+    return rest == null ? keys : keys.union(restKeys);
+  }
+
+  private static int encodedBytesOf(ByteBuffer name) {
+    return ENCODED_BYTES_PER_KEY + name.capacity();
   }
 
   @SuppressWarnings("ByteBufferBackingArray")

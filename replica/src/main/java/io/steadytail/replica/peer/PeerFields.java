@@ -70,12 +70,14 @@ public final class PeerFields {
           Wire.writeVersion(to, write.version());
         });
     Wire.writeVersion(out, stranded.rest());
+    Wire.writeValue(out, stranded.restKeys().encode());
   }
 
   public static Stranded readStranded(ByteBuf in) {
     return new Stranded(
         Wire.readList(in, from -> new Stranded.Write(Wire.readKey(from), Wire.readVersion(from))),
-        Wire.readVersion(in));
+        Wire.readVersion(in),
+        KeyFilter.decode(Wire.readValue(in)));
   }
 
   public static void writeCursor(ByteBuf out, Cursor cursor) {

@@ -6,10 +6,16 @@ import java.util.List;
 /**
  * Reserved versions that only a member which is sealed out may hold (R1).
  *
- * @param rest stands for those that did not fit, and so applies to every key
+ * @param rest stands for those that did not fit
+ * @param restKeys the keys that {@code rest} applies to
  */
-public record Stranded(List<Write> writes, Version rest) {
+public record Stranded(List<Write> writes, Version rest, KeyFilter restKeys) {
   public static final Stranded NONE = new Stranded(List.of(), Version.ABSENT);
+
+  /** With a rest that applies to every key. */
+  public Stranded(List<Write> writes, Version rest) {
+    this(writes, rest, KeyFilter.ALL);
+  }
 
   /** Any version of any key, up to this counter. */
   public static Stranded upTo(long counter) {

@@ -1,5 +1,6 @@
 package io.steadytail.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
@@ -8,6 +9,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
@@ -265,16 +267,32 @@ class FailedWriteScenariosTest extends Scene {
 
     assertRefused(finish(client.change("key199", TAKE, SECOND, NOTHING)));
     saved(take(SECOND));
+    saved(client.change(lookalikeOfManyKeys(), TAKE, SECOND, NOTHING));
   }
 
   @Scenario
-  void norThroughARestartOfBothAtOnce() throws Exception {
+  void norThroughARestartOfBothAtOnce() {
     strandManyKeys();
     restart(b);
     restart(c);
     awaitWhole(b, c);
 
-    KnownBug.expectFailure("may yet take effect", () -> saved(take(SECOND)));
+    for (int key = 0; key < 200; key += 33) {
+      assertRefused(finish(client.change("key" + key, TAKE, SECOND, NOTHING)));
+      saved(client.change("other" + key, TAKE, SECOND, NOTHING));
+    }
+  }
+
+  /** An open bug: what a replica saves of them is of bounded size, and so not exact. */
+  @Scenario
+  void notEvenAKeyThatTheirSavedFilterMistakesForOne() throws Exception {
+    strandManyKeys();
+    restart(b);
+    restart(c);
+    awaitWhole(b, c);
+    Operation take = client.change(lookalikeOfManyKeys(), TAKE, SECOND, NOTHING);
+
+    KnownBug.expectFailure("may yet take effect", () -> saved(take));
   }
 
   @Scenario
@@ -360,6 +378,17 @@ class FailedWriteScenariosTest extends Scene {
     unlucky.forEach(SimClient::crash);
     a.crash();
     awaitSeal(b, c);
+  }
+
+  /** About one key in 200,000 is such. */
+  private static String lookalikeOfManyKeys() {
+    KeyFilter many =
+        KeyFilter.of(IntStream.range(0, 200).mapToObj(i -> ("key" + i).getBytes(UTF_8)).toList());
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> "other" + i)
+        .filter(key -> many.mayHold(key.getBytes(UTF_8)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the gate that holds a failed put's values. */
