@@ -139,7 +139,7 @@ final class Replica {
     }
     if (!isOut && state.fence.yieldsTo(theirs)) {
       Escrow escrow = peer.escrow();
-      partition.adopt(theirs, escrow == null ? null : escrow.withPulled(false));
+      partition.adopt(theirs, escrow == null ? null : escrow.forPartner());
     }
     cleanAlongWith(peer);
   }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields that peer messages share with a partition's saved state. */
 public final class PeerFields {
+  private static final int PULLED = 1;
+  private static final int WAIVED = 2;
+
   private PeerFields() {}
 
   public static void writeFence(ByteBuf out, Fence fence) {
@@ -92,12 +95,19 @@ public final class PeerFields {
   public static void writeEscrow(ByteBuf out, @Nullable Escrow escrow) {
     out.writeBoolean(escrow != null);
     if (escrow != null) {
-      out.writeInt(escrow.witness()).writeLong(escrow.life()).writeBoolean(escrow.pulled());
+      out.writeInt(escrow.witness()).writeLong(escrow.life());
+      out.writeByte((escrow.pulled() ? PULLED : 0) | (escrow.waived() ? WAIVED : 0));
     }
   }
 
   public static @Nullable Escrow readEscrow(ByteBuf in) {
-    return in.readBoolean() ? new Escrow(in.readInt(), in.readLong(), in.readBoolean()) : null;
+    if (!in.readBoolean()) {
+      return null;
+    }
+    int witness = in.readInt();
+    long life = in.readLong();
+    int flags = in.readByte();
+    return new Escrow(witness, life, (flags & PULLED) != 0, (flags & WAIVED) != 0);
   }
 
   public static void writeIncarnations(ByteBuf out, Incarnations incarnations) {

@@ -114,10 +114,17 @@ public final class Seal {
     }
   }
 
-  /** Whether a peer that stays is about to hold every write, which is worth delaying a stop for. */
+  /**
+   * Whether a peer that stays is about to hold every write, or a waiver to be saved, which is worth
+   * delaying a stop for.
+   */
   public boolean isWorthAwaiting() {
     if (!partition.isVoter() || state.placement.phase() == Placement.Phase.SWAPPED) {
       return false;
+    }
+    Escrow escrow = state.escrow;
+    if (escrow != null && partition.isWhole() && (!escrow.waived() || partition.isSaving())) {
+      return true;
     }
     int first = partition.sources().get(0);
     int second = partition.sources().get(1);

@@ -7,6 +7,7 @@ import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.Standing;
@@ -22,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * throughout, may open a new term without the other, through which the third comes in. Or the seal
  * becomes plain, so that the survivors can restart. They can also agree on that by themselves.
  *
+ * <p>A survivor that stops in good order waives its own way first, so that its return needs no
+ * witness.
+ *
  * <p>Invariant: a replica that is whole and has pulled under an escrow has a partner that is not
- * sealed, unless the witness has made the seal plain.
+ * sealed, unless the witness has made the seal plain, or the replica has waived.
  */
 final class SealInEscrow {
   /** Two minutes, in which a restart ends. A plain seal needs no witness, and outlasts restarts. */
@@ -53,8 +57,10 @@ final class SealInEscrow {
     Standing shown = lastShown.get(partner);
     if (!partition.sources().contains(third)) {
       set(null);
+    } else if (shard.peers().ownFitness() == Fitness.LEAVING && !escrow.waived()) {
+      set(escrow.withWaiver());
     } else if (!partition.reaches(partner)) {
-      if (shard.peers().isMissed(partner) && isBack(third) && escrow.pulled()) {
+      if (shard.peers().isMissed(partner) && isBack(third) && escrow.pulled() && !escrow.waived()) {
         claim(escrow, shard.self(), () -> reopenWithout(partner));
       }
     } else if (shown != null && !shown.whole()) {
@@ -67,19 +73,32 @@ final class SealInEscrow {
   /** For when a survivor has restarted, and so needs the seal as any other. */
   void askToMakeItPlain(Escrow escrow) {
     if (escrow.pulled()) {
-      claim(
-          escrow,
-          Member.NONE,
-          () -> {
-            state.sealed = true;
-            set(null);
-          });
+      // Unless it has run throughout or waived, it may have opened a term that its disk forgot.
+      if ((partition.isWhole() || escrow.waived()) && hasPartnerWaived()) {
+        makeItPlain();
+      } else {
+        claim(escrow, Member.NONE, this::makeItPlain);
+      }
     }
   }
 
   /** Hears of a pull that reached the head of the partner's log, under our fence. */
   void onPulled(Escrow escrow, Standing partner) {
     set(differs(escrow, partner) ? null : escrow.withPulled(true));
+  }
+
+  private void makeItPlain() {
+    state.sealed = true;
+    set(null);
+  }
+
+  private boolean hasPartnerWaived() {
+    return lastShown.values().stream()
+        .anyMatch(
+            shown ->
+                shown.fence().equals(state.fence)
+                    && shown.escrow() instanceof Escrow theirs
+                    && theirs.waived());
   }
 
   private void set(@Nullable Escrow next) {

@@ -197,6 +197,54 @@ class OrderlyStopScenariosTest extends Scene {
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }
 
+  @Scenario
+  void aPeerThatStopsInOrderTooComesBackWithoutTheWitness() {
+    addWitness();
+    stopInOrder(c);
+    String value = put(KEY);
+    stopInOrder(b);
+    witness.crash();
+    b.start();
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void andSoDoBoth() {
+    addWitness();
+    stopInOrder(c);
+    String value = put(KEY);
+    List.of(b, a).forEach(this::stopInOrder);
+    witness.crash();
+    List.of(a, b).forEach(SimNode::start);
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void aWaiverIsNoWayPastATermThatTheOtherOpenedAndForgot() {
+    addWitness();
+    put(KEY);
+    stopInOrder(c);
+    stopInOrder(b);
+    takeCBackWithoutB();
+    a.crash();
+    b.start();
+    forgetAndMeetOnlyB(a, c);
+  }
+
+  @Scenario
+  void oneThatOpenedATermAndForgotItWaivesNothing() {
+    addWitness();
+    goOnWithoutBWhileItRuns();
+    c.crash();
+    rollBack(a, oldA);
+    await(a::hasStarted);
+    stopInOrder(a);
+    oldA = dataOf(a).snapshot();
+    forgetAndMeetOnlyB(a, c);
+  }
+
   private void goOnWithoutBWhileItRuns() {
     put(KEY);
     stopInOrder(c);
