@@ -17,7 +17,7 @@ its first two replies held or had reserved (`Bar`). The bar is fixed, so a strea
 - **A value may never come.** Once the coordinator's time is up, a replica raises the partition's `lapsed` counter. Every member then refuses stores up to it, and the replica forgets the reservation only after pulling from each at that mark (`Lapse`).
 - **A sealed-out member can't be pulled.** Reservations that are open at a seal are saved, and travel with listings, until it is back. Past 2 KiB of them, one saved version stands for all keys, which can only refuse too much.
   An independent tester (a model) of the fix showed that a restart then made whole partitions refuse conditional writes. A replica now takes the exact list from its sealed partner instead.
-  If both restart at once nobody has it, which is open (`norThroughARestartOfBothAtOnce`).
+  If both restart at once nobody has it, and [a filter](bug-stranded-writes-hold-every-key.md) says which keys are meant.
 
 ## What lost
 

@@ -57,6 +57,6 @@ Changes from the first plan, each as safe:
 
 ## What it costs
 
-While a member is out, its return needs both others. If one of them dies at that moment, the two that
+While a member is out, its fence needs both others. If one of them dies before that, the two that
 are up can't vote together until it is back or removed. Any seal has this cost: the dead one might
-still believe in it.
+still believe in it. [After the fence, one is enough](bug-death-as-the-third-returns.md).

@@ -40,6 +40,9 @@ Neither counts as sealed. The witness keeps one decision for each partition and 
 A witness that restarts has another number and refuses everything, so it needs no disk and no quorum. Two survivors that both run make the seal plain without it: each drops its
 escrow, and seals only after a pull that shows that the other has. They do so after two minutes, or when the witness is lost, or if they named different ones.
 
+A survivor that is itself told to stop first *waives* the first way, and saves that. Only the process that has been whole since the seal can go on alone, so a waiver stays true whichever disk shows it.
+Its partner then makes the seal plain with no witness, if it has run throughout or has waived too: neither can have opened a term, and neither ever will. One that has restarted can't waive, since it may have forgotten such a term.
+
 The new term is not reserved at B, as terms otherwise are. That is as safe as going on without a removed member. Whoever starts later hears from A or C, and nobody votes in the new term
 without having heard A's fence.
 
@@ -64,5 +67,5 @@ the newest write. `aPeerThatGaveUpItsEscrowAloneTakesInNobodyWhoHasForgotten` pl
 ## What it costs
 
 - A stop takes two or three seconds longer. A whole cluster that stops together does not wait.
-- For two minutes, a restart of a survivor needs the witness or the stopped node. If a power cut in that time takes the survivors and the witness, and the stopped node never returns, its keys wait for an operator.
-- A crash in the second or two in which C rejoins still waits, since C's reservation has ended the seal. So does a seal after a crash, which is plain from the start.
+- For two minutes, a survivor that crashes needs the witness or the stopped node to come back. If a power cut in that time takes the survivors and the witness, and the stopped node never returns, its keys wait for an operator.
+- A crash just as C reserves its term still waits, since that has ended the seal. So does a seal after a crash, which is plain from the start.

@@ -100,6 +100,21 @@ class TrusteeScenariosTest extends Scene {
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
+  @Scenario
+  void norOneThatHasLostItsDiskSince() {
+    c.crash();
+    awaitSeal(a, b);
+    String value = put(KEY);
+
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    wipe(a);
+    listings.lift();
+
+    assertCWaitsForB();
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
   private Gate startCUpToItsListing() {
     Gate listings = stop(Gate.body(Body.ListChanges.class)).from(c);
     c.start();
