@@ -376,12 +376,11 @@ public final class CatchUp {
   /** Starting over would throw the trustee away, since the seal that made it one has ended. */
   private boolean mayUseTrustee(Fenced plan) {
     return plan.trustees().areAmong(round.pulled())
-        || round.remaining(plan.sources()).stream()
-            .filter(partition::reaches)
-            .anyMatch(
-                node ->
-                    lastShown.get(node) instanceof Standing shown
-                        && plan.trustees().includes(node, shown));
+        || lastShown.entrySet().stream()
+            .filter(
+                peer ->
+                    !round.pulled().containsKey(peer.getKey()) && partition.reaches(peer.getKey()))
+            .anyMatch(peer -> plan.trustees().includes(peer.getKey(), peer.getValue()));
   }
 
   private boolean stillHolds(Fenced plan, Map<Integer, Standing> answered) {

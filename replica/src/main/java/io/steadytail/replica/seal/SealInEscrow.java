@@ -94,11 +94,9 @@ final class SealInEscrow {
 
   private boolean hasPartnerWaived() {
     return lastShown.values().stream()
-        .anyMatch(
-            shown ->
-                shown.fence().equals(state.fence)
-                    && shown.escrow() instanceof Escrow theirs
-                    && theirs.waived());
+        .filter(shown -> shown.fence().equals(state.fence))
+        .map(Standing::escrow)
+        .anyMatch(theirs -> theirs != null && theirs.waived());
   }
 
   private void set(@Nullable Escrow next) {
