@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Participant {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final long LEAD_NANOS = SECONDS.toNanos(5);
-  private static final int REMOVED_NODES_CALLED_PER_TICK = 8;
+  private static final int NODES_CALLED_PER_TICK = 8;
+
+  /** For so long after a start, or a pause as long, replicas wait to hear of a removal. */
+  private static final int TICKS_OF_DOUBT = 3;
 
   private final Site site;
   private final SeatHolder seats;
@@ -39,13 +42,17 @@ final class Participant {
   private @Nullable Leader leader;
   private boolean ended;
   private long ledUntilNanos;
+  private long tickedNanos;
+  private int ticksOfDoubt = TICKS_OF_DOUBT;
   private long callsToRemoved;
+  private long callsInDoubt;
 
   Participant(Site site, SavedFile<Identity> file, Identity identity, SeatHolder seats) {
     this.site = site;
     this.seats = seats;
     self = identity.member();
     ledUntilNanos = site.loop().nowNanos();
+    tickedNanos = ledUntilNanos;
     maps = new HeldMap(site.loop(), file, identity, this::onMap);
     condition = new Condition(site, maps, seats);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
@@ -224,20 +231,41 @@ final class Participant {
       return;
     }
     if (condition.outlook() == null) {
-      List<Endpoint> others = new ArrayList<>(site.seeds());
-      maps.current().present().stream()
-          .filter(member -> member.id() != self.id() && !member.isStandIn())
-          .forEach(member -> others.add(member.control()));
+      List<Endpoint> others = seedsAndOthers();
       if (!others.isEmpty()) {
         Endpoint asked = others.get(site.loop().random().nextInt(others.size()));
         site.links().send(asked, maps.position());
         site.links().send(asked, new Control.Claim(self));
       }
     }
+    askWhetherRemoved();
     if (seats.seat() != null) {
       callRemovedNodes();
     }
     site.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private List<Endpoint> seedsAndOthers() {
+    List<Endpoint> others = new ArrayList<>(site.seeds());
+    maps.current().present().stream()
+        .filter(member -> member.id() != self.id() && !member.isStandIn())
+        .forEach(member -> others.add(member.control()));
+    return others;
+  }
+
+  /** The members' calls may not reach it. Whoever has a newer map answers with that. */
+  private void askWhetherRemoved() {
+    long now = site.loop().nowNanos();
+    if (now - tickedNanos >= TICKS_OF_DOUBT * TICK_NANOS) {
+      ticksOfDoubt = TICKS_OF_DOUBT;
+    }
+    tickedNanos = now;
+    if (ticksOfDoubt > 0) {
+      ticksOfDoubt--;
+      List<Endpoint> others =
+          seedsAndOthers().stream().distinct().filter(at -> !at.equals(self.control())).toList();
+      callsInDoubt += showPosition(others, callsInDoubt);
+    }
   }
 
   /**
@@ -246,14 +274,23 @@ final class Participant {
    * seconds for that.
    */
   private void callRemovedNodes() {
-    List<Member> removed =
+    List<Endpoint> removed =
         maps.current().members().values().stream()
             .filter(member -> member.status() == Member.Status.REMOVED && !member.isStandIn())
+            .map(Member::control)
             .toList();
-    int calls = removed.size() < 2 ? 0 : Math.min(removed.size(), REMOVED_NODES_CALLED_PER_TICK);
-    for (int i = 0; i < calls; i++) {
-      Member next = removed.get((int) ((self.id() + callsToRemoved++) % removed.size()));
-      site.links().send(next.control(), maps.position());
+    if (removed.size() >= 2) {
+      callsToRemoved += showPosition(removed, callsToRemoved);
     }
+  }
+
+  /** Calls the next few of these nodes in turn, and says how many. */
+  private int showPosition(List<Endpoint> nodes, long callsBefore) {
+    int calls = Math.min(nodes.size(), NODES_CALLED_PER_TICK);
+    for (int i = 0; i < calls; i++) {
+      Endpoint next = nodes.get((int) ((self.id() + callsBefore + i) % nodes.size()));
+      site.links().send(next, maps.position());
+    }
+    return calls;
   }
 }

@@ -226,6 +226,7 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   private void onPeerMessage(Link link, PeerMessage message) {
+    shard.peers().noteRunning(shard.now());
     if (message instanceof PeerMessage.Ping ping && !shard.peers().isRemoved(ping.from())) {
       link.send(shard.peers().pong(ping));
     } else if (message instanceof PeerMessage.OfKeptCopy(Exchange call)

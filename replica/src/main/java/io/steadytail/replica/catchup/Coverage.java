@@ -3,6 +3,7 @@ package io.steadytail.replica.catchup;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
+import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,13 +64,20 @@ final class Coverage {
 
   /**
    * Whether the cluster may have given up on all these nodes while they were down, and has not had
-   * time to call and say so. A whole peer has had that time, and a founder was never down.
+   * time to call and say so. A whole peer has had that time, unless it was paused. A founder was
+   * never down.
    */
   boolean mayHaveBeenGivenUp(Map<Integer, Standing> answered) {
     boolean isFounder = partition.state.caughtUpRank == 0 && !partition.state.bad;
     return !isFounder
-        && answered.values().stream().noneMatch(Standing::whole)
+        && answered.entrySet().stream()
+            .noneMatch(peer -> peer.getValue().whole() && isAssured(peer.getKey()))
         && partition.shard.peers().mayYetHearFromOthersThan(answered.keySet());
+  }
+
+  private boolean isAssured(int node) {
+    Peer peer = partition.peer(node);
+    return peer != null && peer.isAssured();
   }
 
   /** Whether two of these peers have good disks, and so hold every acknowledged write. */

@@ -145,7 +145,7 @@ public final class Partition {
   }
 
   public boolean votes() {
-    return voter && knowsEveryVersion;
+    return voter && knowsEveryVersion && !shard.peers().isUnsureAfterPause();
   }
 
   /** Whether a peer may hold something newer than the local entry that we must not vote without. */

@@ -98,6 +98,11 @@ public final class Peer implements Receiver {
     return pong != null && pong.fitness() != Fitness.WELL;
   }
 
+  /** Whether its last word was that it has its {@link Assurance}. */
+  public boolean isAssured() {
+    return pong != null && pong.assured();
+  }
+
   public boolean isLeaving() {
     return pong != null && pong.fitness() == Fitness.LEAVING;
   }
@@ -215,8 +220,16 @@ public final class Peer implements Receiver {
       heldUpNanos += now - tickedNanos;
     }
     tickedNanos = now;
-    link.send(new Ping(self, loop.nowNanos()));
+    ping();
     failCalls(!isReachable());
+  }
+
+  void ping() {
+    link.send(new Ping(self, loop.nowNanos()));
+  }
+
+  boolean hasAnswered(long pingedSinceNanos) {
+    return pong != null && pong.pingSentNanos() - pingedSinceNanos >= 0;
   }
 
   void close() {

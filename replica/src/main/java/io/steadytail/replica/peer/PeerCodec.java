@@ -58,7 +58,7 @@ public final class PeerCodec implements Codec {
             out.writeByte(PONG).writeLong(pong.pingSentNanos()).writeLong(pong.wallMillis()),
             pong.silentNodes(),
             ByteBuf::writeInt);
-        out.writeByte(pong.fitness().ordinal()).writeLong(pong.life());
+        out.writeByte(pong.fitness().ordinal()).writeLong(pong.life()).writeBoolean(pong.assured());
       }
       case Claim(int heir, int partition, long call, long life, int term) ->
           out.writeByte(CLAIM)
@@ -98,7 +98,8 @@ public final class PeerCodec implements Codec {
               in.readLong(),
               Wire.readList(in, ByteBuf::readInt),
               Fitness.values()[in.readUnsignedByte()],
-              in.readLong());
+              in.readLong(),
+              in.readBoolean());
       case CLAIM ->
           new Claim(
               in.readInt(), in.readUnsignedShort(), in.readLong(), in.readLong(), in.readInt());

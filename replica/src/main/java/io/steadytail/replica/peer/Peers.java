@@ -5,6 +5,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.peer.PeerMessage.Pong;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,7 @@ public final class Peers {
   private final Long2ObjectHashMap<Peer> byShard = new Long2ObjectHashMap<>(8, 0.5f, false);
   private final WatchedClock ownClock = new WatchedClock(Long.MAX_VALUE);
   private final Witness witness;
+  private final Assurance assurance;
   private final Runnable displaced;
   private SortedMap<Integer, Member> members = new TreeMap<>();
 
@@ -58,6 +60,7 @@ public final class Peers {
     this.witness = new Witness(loop.random().nextLong());
     this.startedNanos = loop.nowNanos();
     this.storedNanos = startedNanos;
+    this.assurance = new Assurance(startedNanos, sealAfterNanos, pingNanos, this::confirmSince);
     readOwnClock(loop.nowNanos());
   }
 
@@ -135,9 +138,32 @@ public final class Peers {
 
   /** Whether this process is too new to take the silence of all but these nodes for absence. */
   public boolean mayYetHearFromOthersThan(Set<Integer> heard) {
-    return loop.nowNanos() - startedNanos < sealAfterNanos
-        && members.keySet().stream()
-            .anyMatch(node -> node != self && !heard.contains(node) && !isRemoved(node));
+    return loop.nowNanos() - startedNanos < sealAfterNanos && !areAllOthers(heard);
+  }
+
+  /** Call it with the time after each wait, before anything is answered. */
+  public void noteRunning(long nowNanos) {
+    if (assurance.noteRunning(nowNanos)) {
+      byShard.values().forEach(Peer::ping);
+    }
+  }
+
+  /** Whether this shard was paused, and has yet to learn that its node is still a member. */
+  public boolean isUnsureAfterPause() {
+    return assurance.withholdsVotes();
+  }
+
+  /** No peer answers a node that it knows to be removed, and one that is assured would know. */
+  private boolean confirmSince(long nanos) {
+    List<Peer> heard = byShard.values().stream().filter(peer -> peer.hasAnswered(nanos)).toList();
+    return !heard.isEmpty()
+        && (heard.stream().anyMatch(Peer::isAssured)
+            || areAllOthers(heard.stream().map(Peer::node).toList()));
+  }
+
+  private boolean areAllOthers(Collection<Integer> nodes) {
+    return members.keySet().stream()
+        .allMatch(node -> node == self || nodes.contains(node) || isRemoved(node));
   }
 
   /** False unless a node is removed, or at the last tick stepped aside or had long been silent. */
@@ -154,7 +180,8 @@ public final class Peers {
   }
 
   public Pong pong(PeerMessage.Ping ping) {
-    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life());
+    return new Pong(
+        ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life(), assurance.holds());
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {
@@ -173,6 +200,8 @@ public final class Peers {
 
   /** Call once every ping interval. */
   public void tick() {
+    noteRunning(loop.nowNanos());
+    assurance.tick();
     readOwnClock(loop.nowNanos());
     byShard
         .values()

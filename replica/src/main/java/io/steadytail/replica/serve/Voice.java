@@ -33,6 +33,7 @@ final class Voice {
   void readClock() {
     nowNanos = shard.now();
     load = null;
+    shard.peers().noteRunning(nowNanos);
   }
 
   long nowNanos() {

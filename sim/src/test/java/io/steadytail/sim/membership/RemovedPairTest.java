@@ -1,21 +1,36 @@
 package io.steadytail.sim.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Coordinator;
+import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Outcome;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.testkit.KnownBug;
+import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes that could serve a partition by themselves die, are given up, and start again together. */
+/** Nodes that could serve a partition by themselves go away, are given up, and return together. */
 class RemovedPairTest {
   private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
+  private static final Duration READ_EVERY = Duration.ofMillis(50);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -43,14 +58,95 @@ class RemovedPairTest {
   @ValueSource(ints = {1, 2, 3})
   void soAreAllThreeMembersOfAPartition(int seed) {
     Datacentre centre = Datacentre.of(seed, 7, SMALL);
-    List<Machine> three =
-        centre.map().placements().getFirst().members().stream()
-            .map(id -> centre.named(centre.map().member(id).name()))
-            .toList();
+    List<Machine> three = firstMembers(centre);
     three.forEach(Machine::kill);
     giveUp(centre, three);
 
     assertEndWithoutVoting(centre, three, three.stream().map(Machine::control).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodesThatNobodyCallsAskTheOneMemberThatIsUp(int seed) {
+    Datacentre centre = Datacentre.of(seed, 9, SMALL);
+    List<Machine> three = firstMembers(centre);
+    three.forEach(Machine::kill);
+    giveUp(centre, three);
+    Machine known = centre.running().getFirst();
+    centre.running().stream().skip(1).forEach(Machine::kill);
+    centre.network.addFilter(
+        (from, _, message, _) -> !(from.host().equals(known.host) && message instanceof Follow));
+
+    List<Endpoint> seeds = three.stream().map(Machine::control).toList();
+    three.forEach(machine -> machine.start(seeds, List.of()));
+    centre.world.runUntil(
+        () -> three.stream().anyMatch(RemovedPairTest::isWholeOnAny), Duration.ofSeconds(10));
+
+    assertThat(three).noneMatch(RemovedPairTest::isWholeOnAny);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aPairThatThawsAnswersNothingUntilItIsTold(int seed) {
+    Datacentre centre = Datacentre.of(seed, 3, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
+
+    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
+    pair.forEach(Machine::thaw);
+    assertThat(reader.isAnsweredWithin(Duration.ofMillis(1500))).isFalse();
+    centre.network.heal();
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
+    assertThat(pair)
+        .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
+  }
+
+  @Test
+  void norDoTwoThatStartBesideOneThatThaws() {
+    Datacentre centre = Datacentre.of(1, 7, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> three = firstMembers(centre);
+    three.getFirst().freeze();
+    three.subList(1, 3).forEach(Machine::kill);
+    giveUp(centre, three);
+
+    centre.split(three, centre.running().stream().filter(not(three::contains)).toList());
+    three.getFirst().thaw();
+    three.subList(1, 3).forEach(Machine::start);
+    centre.running().stream().filter(not(three::contains)).forEach(Machine::freeze);
+
+    assertThat(reader.isAnsweredWithin(Duration.ofMillis(2500))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2, 500", "false, 3, 500", "true, 1, 500", "true, 2, 4000"})
+  void membersThatThawServeAgain(boolean thirdIsDead, int frozen, int withinMillis) {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    if (thirdIsDead) {
+      centre.node(2).kill();
+      centre.runFor(10);
+    }
+    centre.machines.subList(0, frozen).forEach(Machine::freeze);
+    centre.runFor(10);
+    centre.machines.subList(0, frozen).forEach(Machine::thaw);
+
+    assertThat(new Reader(centre).isAnsweredWithin(Duration.ofMillis(withinMillis))).isTrue();
+  }
+
+  /** An open bug: this is just what two members see that thaw while their third is dead. */
+  @Test
+  void aThawedPairThatNoMemberReaches() throws Exception {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
+    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
+
+    pair.forEach(Machine::thaw);
+    boolean answered = reader.isAnsweredWithin(Duration.ofSeconds(10));
+
+    String reason = "an answer from removed nodes";
+    KnownBug.expectFailure(reason, () -> assertThat(answered).as(reason).isFalse());
   }
 
   /** An open bug: cut off, they can't tell this from a restart while the third is still down. */
@@ -69,13 +165,23 @@ class RemovedPairTest {
         reason, () -> assertThat(pair).as(reason).noneMatch(RemovedPairTest::isWholeOnAny));
   }
 
-  /** Leaves running only nodes that the pair never knew. */
+  private static List<Machine> firstMembers(Datacentre centre) {
+    return centre.map().placements().getFirst().members().stream()
+        .map(id -> centre.named(centre.map().member(id).name()))
+        .toList();
+  }
+
   private static List<Machine> replaceASealedPair(Datacentre centre) {
+    return replaceASealedPair(centre, Machine::kill);
+  }
+
+  /** Leaves running only nodes that the pair never knew. */
+  private static List<Machine> replaceASealedPair(Datacentre centre, Consumer<Machine> fault) {
     List<Machine> pair = List.of(centre.node(0), centre.node(1));
     Machine third = centre.node(2);
     third.kill();
     centre.runFor(10);
-    pair.forEach(Machine::kill);
+    pair.forEach(fault);
     third.start();
     giveUp(centre, pair);
     third.kill();
@@ -109,5 +215,46 @@ class RemovedPairTest {
   /** The digest covers only the replicas that are open and whole. */
   private static boolean isWholeOnAny(Machine machine) {
     return machine.started && machine.node.replicas(0).status().membersDigest() != 0;
+  }
+
+  /** A client that keeps the map of its start, and reads a key of the first partition. */
+  private static final class Reader implements Outcome<@Nullable Found> {
+    private final Datacentre centre;
+    private final SimLoop loop;
+    private final Coordinator coordinator;
+    private final byte[] key;
+    private boolean answered;
+
+    Reader(Datacentre centre) {
+      this.centre = centre;
+      loop = centre.world.newLoop();
+      LocalMap map = new LocalMap();
+      map.offer(centre.map());
+      coordinator =
+          new Coordinator(
+              loop, centre.network.attach(loop, "reader"), map, CoordinatorSettings.defaults());
+      key =
+          IntStream.range(0, 1000)
+              .mapToObj(i -> ("key" + i).getBytes(UTF_8))
+              .filter(each -> centre.map().partitionOf(each) == 0)
+              .findFirst()
+              .orElseThrow();
+    }
+
+    boolean isAnsweredWithin(Duration time) {
+      for (long at = 0; at < time.toNanos(); at += READ_EVERY.toNanos()) {
+        coordinator.read(key, true, loop.nowNanos() + Duration.ofSeconds(1).toNanos(), this);
+        centre.world.runFor(READ_EVERY);
+      }
+      return answered;
+    }
+
+    @Override
+    public void succeeded(@Nullable Found found) {
+      answered = true;
+    }
+
+    @Override
+    public void failed(Failure failure, String reason) {}
   }
 }
