@@ -1,6 +1,6 @@
-# Two removed nodes that start again serve old values (open if no member reaches them)
+# Two removed nodes that start again or thaw serve old values (open if no member reaches them)
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent tester (a model) of the operator's tools. Another, of the core, found the thawed pair.
 
 **How it showed.** A and B sealed out C, and then died together. They were removed, D and E joined, and the loss was accepted. While C was stopped, A and B started again.
 Clients of their ports read old values, and every write that they acknowledged was lost. It lasted until C was back.
@@ -17,15 +17,33 @@ A whole peer has waited already, or caught up from one that had. Founders don't 
 **Cost.** After a restart of all of a partition's running members, it serves up to 3 s later, unless they are the whole cluster. A death in those seconds [leaves the others waiting](bug-outages-with-two-good-nodes.md).
 Each seat keeps dialling removed nodes' addresses, for good. A link names its node, so another node at such an address is not affected.
 
+## A pair that thaws
+
+**How it showed.** A and B were frozen instead, given up, and thawed. They returned old values in one run of three. With the members' calls a second late, they returned 207 and lost 205 acknowledged writes.
+
+**Cause.** Only a start waited. Thawed replicas were whole, and voted at once, while the control lane had yet to take a call.
+
+**Fix.** A shard that finds a gap of 3 s in its own running casts no vote until it is assured (`Assurance`). It looks before each batch of requests and each peer's message, so no overdue timer has to run first.
+It is assured by a pong to a ping from after the gap, from a peer that is assured itself, or from every node. No node answers the ping of one that it knows to be removed.
+Failing that it waits for 3 s of its own ticks. A whole peer spares a starting replica its wait only if it is assured.
+In those seconds the node also asks up to eight of its seeds and members each second, where it asked one, and only while it had no leader. So it hears even if nobody calls it.
+
+**Tests.** `aPairThatThawsAnswersNothingUntilItIsTold`, `norDoTwoThatStartBesideOneThatThaws`, `nodesThatNobodyCallsAskTheOneMemberThatIsUp`, and a second break. `membersThatThawServeAgain` bounds the cost.
+`aThawedPairThatNoMemberReaches` is expected to fail.
+
+**Cost.** A thawed node votes a round trip later. If all of its running peers were paused with it, that is 3 s, unless they are the whole cluster. `status` doesn't show the wait. A pong is one byte longer.
+
 ## Still open
 
-They serve if no call gets through in those 3 s: across a split, while every seat is down, or perhaps once dozens of nodes have been removed. So wipe or disable a node that you give up.
+They serve if no call gets through in those 3 s, either way: across a split, or while every seat and every node that they know is down. So do two that were cut off and never paused,
+or whose pause the monotonic clock did not count, as when a machine is suspended. So wipe or disable a node that you give up.
 
 No design closes that and keeps the promise that a sealed pair serves after both restart. In one history A and B seal, lose power and start, and C is still down. They hold every write, and must serve.
 In the other they were given up meanwhile, and the calls are late. Their disks, clocks and messages are the same in both, for as long as the calls are late.
+The same holds for a pause. So the wait can end early on an answer, but can't be for an answer alone: in the first history nobody is left to give one.
 
 | What the pair could demand instead | Verdict |
 |---|---|
-| A partner that has run throughout, or else the third's word | Tried: it is one line, and the cut-off pair then serves nothing. But `aSealedPairServesAfterBothLosePower` fails, and the fault test `away` demands the same. Three removed members still serve, as would a pair that was only frozen |
+| A partner that has run throughout, or else the third's word | Tried: it is one line, and the cut-off pair then serves nothing. But `aSealedPairServesAfterBothLosePower` fails, and the fault test `away` demands the same. Three removed members still serve |
 | A seal that lapses after some time, which `accept-loss` waits out | Not built. It rests on wall clocks across a reboot, and breaks the same promise after any longer power cut |
 | The word of most of the nodes | Of three, the pair is most |
