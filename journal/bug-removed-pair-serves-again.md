@@ -24,18 +24,19 @@ Each seat keeps dialling removed nodes' addresses, for good. A link names its no
 **Cause.** Only a start waited. Thawed replicas were whole, and voted at once, while the control lane had yet to take a call.
 
 **Fix.** A shard that finds a gap of 3 s in its own running casts no vote until it is assured (`Assurance`). It looks before each batch of requests and each peer's message, so no overdue timer has to run first.
-It is assured by a pong to a ping from after the gap, from a peer that is assured itself, or from every node. No node answers the ping of one that it knows to be removed.
+It is assured by a pong to a ping from after the gap, from a peer that is assured itself, or from every node. A pong counts only once the shard has a map as new as its sender's, which would show a removal or a replacement.
 Failing that it waits for 3 s of its own ticks. A whole peer spares a starting replica its wait only if it is assured.
 In those seconds the node also asks up to eight of its seeds and members each second, where it asked one, and only while it had no leader. So it hears even if nobody calls it.
 
-**Tests.** `aPairThatThawsAnswersNothingUntilItIsTold`, `norDoTwoThatStartBesideOneThatThaws`, `nodesThatNobodyCallsAskTheOneMemberThatIsUp`, and a second break. `membersThatThawServeAgain` bounds the cost.
+**Tests.** `aPairThatThawsAnswersNothingUntilItIsTold`, the two after it, `nodesThatNobodyCallsAskTheOneMemberThatIsUp`, and a second break. `membersThatThawServeAgain` bounds the cost.
 `aThawedPairThatNoMemberReaches` is expected to fail.
 
-**Cost.** A thawed node votes a round trip later. If all of its running peers were paused with it, that is 3 s, unless they are the whole cluster. `status` doesn't show the wait. A pong is one byte longer.
+**Cost.** A thawed node votes a round trip later. If all of its running peers were paused with it, that is 3 s, unless they are the whole cluster. `status` doesn't show the wait. A pong is 9 bytes longer.
 
 ## Still open
 
-They serve if no call gets through in those 3 s, either way: across a split, or while every seat and every node that they know is down. So do two that were cut off and never paused,
+They serve if no call gets through in those 3 s, either way: across a split, or while every seat and every node that they know is down. Two that were replaced under their names get no calls, and depend on a node that they know.
+Two also serve that were cut off and never paused,
 or whose pause the monotonic clock did not count, as when a machine is suspended. So wipe or disable a node that you give up.
 
 No design closes that and keeps the promise that a sealed pair serves after both restart. In one history A and B seal, lose power and start, and C is still down. They hold every write, and must serve.

@@ -228,8 +228,11 @@ public final class Peer implements Receiver {
     link.send(new Ping(self, loop.nowNanos()));
   }
 
-  boolean hasAnswered(long pingedSinceNanos) {
-    return pong != null && pong.pingSentNanos() - pingedSinceNanos >= 0;
+  /** Whether it has answered a ping from that moment on, and had no newer map then. */
+  boolean confirms(long sinceNanos, long mapVersion) {
+    return pong != null
+        && pong.pingSentNanos() - sinceNanos >= 0
+        && pong.mapVersion() <= mapVersion;
   }
 
   void close() {

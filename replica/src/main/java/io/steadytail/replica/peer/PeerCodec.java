@@ -59,6 +59,7 @@ public final class PeerCodec implements Codec {
             pong.silentNodes(),
             ByteBuf::writeInt);
         out.writeByte(pong.fitness().ordinal()).writeLong(pong.life()).writeBoolean(pong.assured());
+        out.writeLong(pong.mapVersion());
       }
       case Claim(int heir, int partition, long call, long life, int term) ->
           out.writeByte(CLAIM)
@@ -99,7 +100,8 @@ public final class PeerCodec implements Codec {
               Wire.readList(in, ByteBuf::readInt),
               Fitness.values()[in.readUnsignedByte()],
               in.readLong(),
-              in.readBoolean());
+              in.readBoolean(),
+              in.readLong());
       case CLAIM ->
           new Claim(
               in.readInt(), in.readUnsignedShort(), in.readLong(), in.readLong(), in.readInt());

@@ -22,7 +22,8 @@ public sealed interface PeerMessage extends Message {
       List<Integer> silentNodes,
       Fitness fitness,
       long life,
-      boolean assured)
+      boolean assured,
+      long mapVersion)
       implements PeerMessage {}
 
   /**

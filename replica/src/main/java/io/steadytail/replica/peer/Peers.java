@@ -40,6 +40,7 @@ public final class Peers {
   private List<Integer> silentNodes = List.of();
   private Fitness ownFitness = Fitness.WELL;
   private long storedNanos;
+  private long mapVersion;
 
   /**
    * @param displaced runs when a peer has found another process at this node's address
@@ -80,6 +81,7 @@ public final class Peers {
   }
 
   public void onMap(ClusterMap map) {
+    mapVersion = map.version();
     if (!members.equals(map.members())) {
       members = map.members();
       byId.clear();
@@ -153,9 +155,10 @@ public final class Peers {
     return assurance.withholdsVotes();
   }
 
-  /** No peer answers a node that it knows to be removed, and one that is assured would know. */
+  /** An assured peer's map would show that this node was removed, or replaced under its name. */
   private boolean confirmSince(long nanos) {
-    List<Peer> heard = byShard.values().stream().filter(peer -> peer.hasAnswered(nanos)).toList();
+    List<Peer> heard =
+        byShard.values().stream().filter(peer -> peer.confirms(nanos, mapVersion)).toList();
     return !heard.isEmpty()
         && (heard.stream().anyMatch(Peer::isAssured)
             || areAllOthers(heard.stream().map(Peer::node).toList()));
@@ -181,7 +184,13 @@ public final class Peers {
 
   public Pong pong(PeerMessage.Ping ping) {
     return new Pong(
-        ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life(), assurance.holds());
+        ping.sentNanos(),
+        loop.wallMillis(),
+        silentNodes,
+        ownFitness,
+        life(),
+        assurance.holds(),
+        mapVersion);
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {

@@ -14,10 +14,13 @@ import io.steadytail.cluster.join.Doorman;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -100,6 +103,39 @@ class RemovedPairTest {
     assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
     assertThat(pair)
         .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
+  }
+
+  /** The members answer their pings, as their ids live on, but are slow to say any more. */
+  @Test
+  void norDoesOneThatWasReplacedUnderItsNames() {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = firstMembers(centre).subList(0, 2);
+    Set<String> oldHosts = Set.of(pair.getFirst().host, pair.getLast().host);
+    SimNetwork.Filter onlyPongs =
+        (from, to, message, _) ->
+            !oldHosts.contains(to.host())
+                || oldHosts.contains(from.host())
+                || from.host().equals(Reader.HOST)
+                || message instanceof PeerMessage.Pong;
+    centre.network.addFilter(onlyPongs);
+    pair.forEach(Machine::freeze);
+    for (Machine old : pair) {
+      Machine successor = new Machine(centre, old.name, old.zone);
+      successor.host = "new-" + old.name;
+      centre.machines.add(successor);
+      successor.start();
+    }
+    centre.runFor(30);
+    centre.command(admin -> admin.acceptLoss(pair.stream().map(node -> node.name).toList()));
+    centre.awaitHealthy();
+
+    pair.forEach(Machine::thaw);
+    assertThat(reader.isAnsweredWithin(Duration.ofMillis(1500))).isFalse();
+    centre.network.removeFilter(onlyPongs);
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(5))).isFalse();
+    assertThat(pair).allMatch(machine -> machine.failure != null);
   }
 
   @Test
@@ -219,6 +255,8 @@ class RemovedPairTest {
 
   /** A client that keeps the map of its start, and reads a key of the first partition. */
   private static final class Reader implements Outcome<@Nullable Found> {
+    static final String HOST = "reader";
+
     private final Datacentre centre;
     private final SimLoop loop;
     private final Coordinator coordinator;
@@ -232,7 +270,7 @@ class RemovedPairTest {
       map.offer(centre.map());
       coordinator =
           new Coordinator(
-              loop, centre.network.attach(loop, "reader"), map, CoordinatorSettings.defaults());
+              loop, centre.network.attach(loop, HOST), map, CoordinatorSettings.defaults());
       key =
           IntStream.range(0, 1000)
               .mapToObj(i -> ("key" + i).getBytes(UTF_8))
