@@ -18,14 +18,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts the folders that released versions left behind when all three nodes were killed: format 1
- * from 01d2cac (0.1.0), format 2 from fa83151, and format 3 from b245f88. Their maps fix their
- * ports.
+ * from 01d2cac (0.1.0), format 2 from fa83151, format 3 from b245f88, and format 4 from 0.3.0.
+ * Their maps fix their ports.
  */
 class ReleasedDataTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @CsvSource({"format-1, 10280, 0", "format-2, 10290, 0", "format-3, 27650, 41"})
+  @CsvSource({
+    "format-1, 10280, 0",
+    "format-2, 10290, 0",
+    "format-3, 27650, 41",
+    "format-4, 27660, 41"
+  })
   void aReleasedClusterStartsWholeAndRebuildsANode(String release, int port, long rides)
       throws Exception {
     unpack(Path.of("releases", release + ".zip"));

@@ -41,7 +41,7 @@ class FormatTest {
   private final StoreRig rig = new StoreRig(5);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void aCheckedInFolderOpensWithEverythingInItAndKeepsItInUse(int format) throws IOException {
     rig.disk.rollBack(new SimDisk.Snapshot(read(format)));
     rig.open();
