@@ -40,10 +40,16 @@ public final class Reloaded<T> {
   private volatile @Nullable String problem;
 
   public Reloaded(List<Path> files, Reader<T> reader) throws IOException {
-    this.files = files.stream().distinct().toList();
+    this.files =
+        files.stream().anyMatch(Reloaded::isPipe) ? List.of() : files.stream().distinct().toList();
     this.reader = reader;
     tried = contents();
     value = reader.read();
+  }
+
+  /** What it said is gone once read, so the first reading must stand. */
+  private static boolean isPipe(Path file) {
+    return Files.exists(file) && !Files.isRegularFile(file);
   }
 
   public T get() {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,5 +44,18 @@ class ReloadedTest {
     Files.writeString(file, "sec");
     assertThat(text.refresh()).isEqualTo("first");
     assertThat(text.refresh()).isEqualTo("second");
+  }
+
+  @Test
+  void aPipeIsReadOnceAndWhatItSaidStands() throws Exception {
+    Path pipe = dir.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var said =
+        new FutureTask<>(
+            () -> new Reloaded<>(List.of(pipe), () -> Files.readString(pipe)).refresh());
+    Thread.ofPlatform().daemon().start(said);
+    Files.writeString(pipe, "secret");
+
+    assertThat(said).succeedsWithin(Duration.ofSeconds(20)).isEqualTo("secret");
   }
 }
