@@ -36,7 +36,10 @@ final class Callbacks {
 
   /** What the stand-in needs of the loop. */
   interface Turning {
-    /** Waits for input or a timer, and handles it. Returns false if the loop is ending. */
+    /**
+     * Waits for input or a timer, and handles it. Returns false if the loop is ending, and owes no
+     * task or callback.
+     */
     boolean turn();
 
     void wake();

@@ -297,7 +297,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
       } catch (Error cause) {
         fail(cause);
       }
-      return !isShuttingDown();
+      return !isShuttingDown() || hasTasks();
     }
 
     /** Netty would end the thread unnoticed, and with a full heap leave its sockets open. */
