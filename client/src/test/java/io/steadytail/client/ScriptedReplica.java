@@ -20,6 +20,7 @@ import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.ScanMark;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import java.util.ArrayList;
@@ -267,13 +268,16 @@ final class ScriptedReplica implements Receiver {
                         placeOf(item.key()),
                         item.version(),
                         item.value() != null ? State.LIVE : State.GONE))
-            .filter(listed -> listed.place() >= scan.fromPlace())
+            .filter(listed -> !listed.mark().isBefore(scan.from()))
             .sorted(Comparator.comparingLong(Reply.Listed::place))
             .toList();
     return all.size() <= scan.limit()
-        ? new Reply.Keys(scan.id(), stamp, all, Reply.Keys.END)
+        ? new Reply.Keys(scan.id(), stamp, all, ScanMark.startOf(Reply.Keys.END))
         : new Reply.Keys(
-            scan.id(), stamp, all.subList(0, scan.limit()), all.get(scan.limit()).place());
+            scan.id(),
+            stamp,
+            all.subList(0, scan.limit()),
+            ScanMark.startOf(all.get(scan.limit()).place()));
   }
 
   private static long placeOf(byte[] key) {

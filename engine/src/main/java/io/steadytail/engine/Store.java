@@ -80,7 +80,10 @@ public interface Store {
   /** A read waits for the changes made so far, so they are worth a commit of their own. */
   void hurry();
 
-  /** About {@code limit} entries, in the order of {@link KeyOrder}, from one place onward. */
+  /**
+   * About {@code limit} entries, in the order of {@link KeyOrder}, from one place onward. Keys that
+   * share a hash come together, however many they are.
+   */
   Page scan(int partition, long fromPlace, int limit);
 
   /** Up to {@code limit} entries that have expired. Cheap when there are none. */

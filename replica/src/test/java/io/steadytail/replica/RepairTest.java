@@ -1,7 +1,6 @@
 package io.steadytail.replica;
 
 import static io.steadytail.replica.Rig.item;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Item;
@@ -9,8 +8,7 @@ import io.steadytail.core.Version;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
+import io.steadytail.testkit.CraftedKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,14 +76,7 @@ class RepairTest {
     }
   }
 
-  /** The key's first half cancels komihash's state, so the second is multiplied by zero. */
-  private static Item craftedItem(long ignored) {
-    long first = 0x243F6A8885A308D3L;
-    long fifth = 0x452821E638D01377L;
-    long low = BigInteger.valueOf(first).multiply(BigInteger.valueOf(fifth)).longValue();
-    long state = low ^ (fifth + Math.unsignedMultiplyHigh(first, fifth));
-    byte[] key =
-        ByteBuffer.allocate(16).order(LITTLE_ENDIAN).putLong(state).putLong(ignored).array();
-    return new Item(key, new Version(1, 7, 0), Item.NEVER, new byte[1]);
+  private static Item craftedItem(long number) {
+    return new Item(CraftedKeys.of(number), new Version(1, 7, 0), Item.NEVER, new byte[1]);
   }
 }

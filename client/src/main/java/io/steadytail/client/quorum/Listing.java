@@ -11,6 +11,7 @@ import io.steadytail.protocol.quorum.Reply.Keys;
 import io.steadytail.protocol.quorum.Reply.Listed;
 import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.ScanMark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,22 +21,22 @@ import java.util.Map;
 /** Merges two voters' pages of one partition's keys. */
 final class Listing extends Operation<Listing.Page> {
   /**
-   * The keys before {@code nextPlace}.
+   * The keys before {@code next}.
    *
    * @param live those that both voters hold alive, at one version
    * @param disputed those on which they differ or are unsure, which a read must settle
    */
-  record Page(List<byte[]> live, List<byte[]> disputed, long nextPlace) {}
+  record Page(List<byte[]> live, List<byte[]> disputed, ScanMark next) {}
 
   private final int partition;
-  private final long fromPlace;
+  private final ScanMark from;
   private final int limit;
   private final Votes<Keys> pages = new Votes<>();
 
   Listing(
       Context context,
       int partition,
-      long fromPlace,
+      ScanMark from,
       int limit,
       boolean background,
       long deadlineNanos,
@@ -47,7 +48,7 @@ final class Listing extends Operation<Listing.Page> {
         deadlineNanos,
         outcome);
     this.partition = partition;
-    this.fromPlace = fromPlace;
+    this.from = from;
     this.limit = limit;
   }
 
@@ -78,7 +79,7 @@ final class Listing extends Operation<Listing.Page> {
 
   @Override
   Request voteRequest(long id, boolean hedge, long now) {
-    return new Request.Scan(id, partition, fromPlace, limit);
+    return new Request.Scan(id, partition, from, limit);
   }
 
   @Override
@@ -100,11 +101,13 @@ final class Listing extends Operation<Listing.Page> {
   private static Page merge(Keys one, Keys other) {
     Page page =
         new Page(
-            new ArrayList<>(), new ArrayList<>(), Math.min(one.nextPlace(), other.nextPlace()));
+            new ArrayList<>(),
+            new ArrayList<>(),
+            one.next().isBefore(other.next()) ? one.next() : other.next());
     Map<ByteBuffer, Listed> unmatched = new LinkedHashMap<>();
     for (Keys keys : List.of(one, other)) {
       for (Listed listed : keys.keys()) {
-        if (listed.place() < page.nextPlace()) {
+        if (listed.mark().isBefore(page.next())) {
           ByteBuffer key = ByteBuffer.wrap(listed.key());
           Listed match = unmatched.remove(key);
           if (match == null) {

@@ -6,6 +6,7 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.protocol.quorum.Reply.Keys;
+import io.steadytail.protocol.quorum.ScanMark;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public final class Scan implements Outcome<Listing.Page> {
   private final long deadlineNanos;
   private final Outcome<ScanPage> outcome;
   private final List<byte[]> keys = new ArrayList<>();
+
+  /**
+   * The keys past {@link #position}, where so many share a hash that a listing ended among them.
+   */
+  private final List<byte[]> unfinished = new ArrayList<>();
 
   private long position;
   private int listings;
@@ -66,15 +72,26 @@ public final class Scan implements Outcome<Listing.Page> {
     } else if (position != 0 && (keys.size() >= wanted || listings >= MOST_LISTINGS)) {
       outcome.succeeded(new ScanPage(keys, ScanCursor.at(position)));
     } else {
-      new Listing(
-              context,
-              (int) partition,
-              position % Keys.END,
-              wanted - keys.size(),
-              background,
-              deadlineNanos,
-              this)
-          .start(context.loop.nowNanos());
+      list(ScanMark.startOf(position % Keys.END));
+    }
+  }
+
+  private void list(ScanMark from) {
+    int partition = (int) Long.divideUnsigned(position, Keys.END);
+    new Listing(context, partition, from, wanted - keys.size(), background, deadlineNanos, this)
+        .start(context.loop.nowNanos());
+  }
+
+  private void moveOn(Listing.Page page) {
+    unfinished.addAll(page.live());
+    if (ScanCursor.canName(page.next())) {
+      keys.addAll(unfinished);
+      unfinished.clear();
+      position += page.next().place() - position % Keys.END;
+      listings++;
+      next();
+    } else {
+      list(page.next());
     }
   }
 
@@ -136,10 +153,7 @@ public final class Scan implements Outcome<Listing.Page> {
 
     private void settled() {
       if (--unsettled == 0) {
-        keys.addAll(page.live());
-        position += page.nextPlace() - position % Keys.END;
-        listings++;
-        next();
+        moveOn(page);
       }
     }
   }

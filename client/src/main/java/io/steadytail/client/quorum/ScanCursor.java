@@ -1,13 +1,14 @@
 package io.steadytail.client.quorum;
 
 import io.steadytail.protocol.quorum.Reply.Keys;
+import io.steadytail.protocol.quorum.ScanMark;
 
 /**
  * A scan's position, {@code partition * Keys.END + place}, in 46 bits. Some clients hold a cursor
  * in a double, and would skip keys if it were rounded.
  *
- * <p>Replicas end a page at a place whose low 17 bits are zero. A cursor drops 16 of them and sets
- * the last. Any other number stands for itself, so a whole position is a cursor too.
+ * <p>A page ends at the start of a place whose low 17 bits are zero. A cursor drops 16 of them and
+ * sets the last. Any other number stands for itself, so a whole position is a cursor too.
  */
 public final class ScanCursor {
   private static final int DROPPED_BITS = 16;
@@ -22,6 +23,10 @@ public final class ScanCursor {
 
   public static int partitionOf(long cursor) {
     return (int) (positionOf(cursor) / Keys.END);
+  }
+
+  static boolean canName(ScanMark mark) {
+    return mark.key().length == 0 && mark.place() % (2L << DROPPED_BITS) == 0;
   }
 
   static long at(long position) {

@@ -107,12 +107,13 @@ public final class QuorumCodec implements Codec {
           out.writeByte(CONFIRM).writeLong(confirm.ticket()).writeInt(confirm.question());
       case Scan scan -> {
         out.writeByte(SCAN).writeLong(scan.id()).writeInt(scan.partition());
-        out.writeLong(scan.fromPlace()).writeInt(scan.limit());
+        writeMark(out, scan.from());
+        out.writeInt(scan.limit());
       }
       case Keys keys -> {
         writeStamp(out.writeByte(KEYS).writeLong(keys.id()), keys.stamp());
         Wire.writeList(out, keys.keys(), QuorumCodec::writeListed);
-        out.writeLong(keys.nextPlace());
+        writeMark(out, keys.next());
       }
       case Declined declined ->
           out.writeByte(DECLINED).writeLong(declined.id()).writeByte(declined.reason().ordinal());
@@ -150,7 +151,7 @@ public final class QuorumCodec implements Codec {
               in.readLong(),
               readStamp(in),
               Wire.readList(in, QuorumCodec::readListed),
-              readPlace(in));
+              readMark(in));
       case DECLINED -> readDeclined(in);
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
@@ -212,7 +213,7 @@ public final class QuorumCodec implements Codec {
     return new Scan(
         in.readLong(),
         notNegative(in.readInt(), "partition"),
-        readPlace(in),
+        readMark(in),
         notNegative(in.readInt(), "limit"));
   }
 
@@ -284,6 +285,14 @@ public final class QuorumCodec implements Codec {
   private static Listed readListed(ByteBuf in) {
     return new Listed(
         Wire.readKey(in), readPlace(in), Wire.readVersion(in), STATES[in.readUnsignedByte()]);
+  }
+
+  private static void writeMark(ByteBuf out, ScanMark mark) {
+    Wire.writeKey(out.writeLong(mark.place()), mark.key());
+  }
+
+  private static ScanMark readMark(ByteBuf in) {
+    return new ScanMark(readPlace(in), Wire.readKey(in));
   }
 
   private static long readPlace(ByteBuf in) {

@@ -103,13 +103,17 @@ public sealed interface Reply extends Message {
     }
   }
 
-  /** Every key, tombstones included, from the place asked for up to {@code nextPlace}. */
-  record Keys(long id, Stamp stamp, List<Listed> keys, long nextPlace) implements Reply, Stamped {
+  /** Every key, tombstones included, from the mark asked for up to {@code next}. */
+  record Keys(long id, Stamp stamp, List<Listed> keys, ScanMark next) implements Reply, Stamped {
     public static final long END = 1L << 48;
   }
 
   /** One key of a scan. */
   record Listed(byte[] key, long place, Version version, State state) {
+    public ScanMark mark() {
+      return new ScanMark(place, key);
+    }
+
     /** What the replica can say of the key. */
     public enum State {
       GONE,

@@ -131,8 +131,8 @@ public sealed interface Request extends Message {
     public static final int WITHDRAWN = 0;
   }
 
-  /** Answered by {@link Reply.Keys}. Places run from 0 to {@link Reply.Keys#END}. */
-  record Scan(long id, int partition, long fromPlace, int limit) implements Request {}
+  /** Answered by {@link Reply.Keys}. */
+  record Scan(long id, int partition, ScanMark from, int limit) implements Request {}
 
   /** A high percentile of what the coordinator lately waited for this shard. Not answered. */
   record Latency(int micros) implements Request {}

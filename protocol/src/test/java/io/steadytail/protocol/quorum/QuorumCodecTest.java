@@ -64,7 +64,7 @@ class QuorumCodecTest {
                 new Request.Write(4, Item.tombstone(KEY, VERSION), 3, 4, true),
                 new Request.Reserve(4, KEY, VERSION, 5),
                 new Reply.Reserved(4, STAMP),
-                new Request.Scan(5, 2047, 12, 100),
+                new Request.Scan(5, 2047, new ScanMark(12, KEY), 100),
                 new Request.Latency(1234),
                 new Request.Change(1, KEY, -2, 3, VERSION, 4, COMMANDS, 5),
                 new Reply.Changed(1, new Seen(Content.of(KEY, 2), 3, false, null)),
@@ -91,7 +91,7 @@ class QuorumCodecTest {
                     9,
                     STAMP,
                     List.of(new Reply.Listed(KEY, 17, VERSION, Reply.Listed.State.UNSURE)),
-                    Reply.Keys.END)));
+                    ScanMark.startOf(Reply.Keys.END))));
     for (Request.Want want : Request.Want.values()) {
       messages.add(new Request.Read(10, KEY, want, true, false, 500));
       messages.add(new Request.Read(11, KEY, want, false, true, 500));

@@ -50,12 +50,13 @@ final class Sift {
    *
    * @param doubtful those that may be deleted
    * @param unshared those that may be failed writes
+   * @param rest what the store gave beyond one message's worth, and where it goes on
    */
   private record Page(
       Map<ByteBuffer, Entry> doubtful,
       Map<ByteBuffer, Entry> unshared,
       Map<Integer, Standing> answered,
-      long next) {
+      Store.Page rest) {
     List<byte[]> keysInQuestion() {
       return Stream.concat(doubtful.values().stream(), unshared.values().stream())
           .distinct()
@@ -95,27 +96,31 @@ final class Sift {
     partition.save();
     // One may propose a value that has since been deleted. Peers hold those that count (C7).
     partition.records.dropAll();
-    nextPage(0);
+    nextPage(new Store.Page(List.of(), 0));
   }
 
   /** Waiting for the disk bounds the removals in flight, and lets earlier writes be seen. */
-  private void nextPage(long place) {
+  private void nextPage(Store.Page rest) {
     store.whenDurable(
         () -> {
           partition.shard.debt().note(Work.REPAIR, false, false);
-          partition.shard.pacer().submit(Work.REPAIR, Cost.CPU_ONLY, () -> scan(place));
+          partition.shard.pacer().submit(Work.REPAIR, Cost.CPU_ONLY, () -> scan(rest));
         });
   }
 
-  private void scan(long place) {
+  private void scan(Store.Page rest) {
     if (!wanted.getAsBoolean()) {
       done.accept(false);
       return;
     }
-    Store.Page found = store.scan(partition.id, place, partition.shard.settings().pageEntries());
-    Page page =
-        new Page(new LinkedHashMap<>(), new LinkedHashMap<>(), new TreeMap<>(), found.nextPlace());
-    for (Entry entry : found.entries()) {
+    int most = partition.shard.settings().pageEntries();
+    Store.Page found =
+        rest.entries().isEmpty() ? store.scan(partition.id, rest.nextPlace(), most) : rest;
+    List<Entry> entries = found.entries();
+    int cut = Math.min(most, entries.size());
+    var left = new Store.Page(entries.subList(cut, entries.size()), found.nextPlace());
+    Page page = new Page(new LinkedHashMap<>(), new LinkedHashMap<>(), new TreeMap<>(), left);
+    for (Entry entry : entries.subList(0, cut)) {
       if (entry.version().counter() <= doubtfulUpTo(missed)) {
         page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
       }
@@ -198,8 +203,8 @@ final class Sift {
         || doubtfulUpTo(now) != doubtfulUpTo(missed)) {
       // Earlier pages were judged without knowing of this.
       done.accept(false);
-    } else if (page.next() != KeyOrder.END) {
-      nextPage(page.next());
+    } else if (!page.rest().entries().isEmpty() || page.rest().nextPlace() != KeyOrder.END) {
+      nextPage(page.rest());
     } else {
       partition.state.eras = now.withClean(now.purged());
       partition.save();

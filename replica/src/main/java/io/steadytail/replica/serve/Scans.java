@@ -8,12 +8,17 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.ScanMark;
 import io.steadytail.replica.partition.Partition;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Lists a whole replica's keys for a coordinator. */
 final class Scans {
   private static final int MAX_SCAN_KEYS = 1000;
+
+  /** The store never parts keys that share a hash, and all of them may not fit a message. */
+  private static final int MAX_REPLY_KEYS = 2 * MAX_SCAN_KEYS;
 
   private final Store store;
   private final Holdups holdups;
@@ -32,24 +37,31 @@ final class Scans {
     } else if (partition.isSaving()) {
       holdups.await(link, scan.id(), partition::whenSaved, () -> scan(link, partition, scan));
     } else if (holdups.admitRead(link, scan.id(), false, false)) {
-      Store.Page page =
-          store.scan(
-              partition.id,
-              Math.clamp(scan.fromPlace(), 0, KeyOrder.END - 1),
-              Math.clamp(scan.limit(), 1, MAX_SCAN_KEYS));
-      long nowMillis = partition.time.shown().millis();
-      List<Reply.Listed> keys =
-          page.entries().stream()
-              .map(
-                  entry ->
-                      new Reply.Listed(
-                          entry.key(),
-                          KeyOrder.place(KeyOrder.hash(entry.key())),
-                          entry.version(),
-                          stateOf(partition, entry, nowMillis)))
-              .toList();
-      link.send(new Reply.Keys(scan.id(), partition.stamp(), keys, page.nextPlace()));
+      link.send(list(partition, scan));
     }
+  }
+
+  private Reply.Keys list(Partition partition, Request.Scan scan) {
+    Store.Page page =
+        store.scan(
+            partition.id,
+            Math.min(scan.from().place(), KeyOrder.END - 1),
+            Math.clamp(scan.limit(), 1, MAX_SCAN_KEYS));
+    long nowMillis = partition.time.shown().millis();
+    ScanMark next = ScanMark.startOf(page.nextPlace());
+    List<Reply.Listed> keys = new ArrayList<>();
+    for (Entry entry : page.entries()) {
+      var mark = new ScanMark(KeyOrder.place(KeyOrder.hash(entry.key())), entry.key());
+      if (keys.size() == MAX_REPLY_KEYS) {
+        next = mark;
+        break;
+      }
+      if (!mark.isBefore(scan.from())) {
+        State state = stateOf(partition, entry, nowMillis);
+        keys.add(new Reply.Listed(entry.key(), mark.place(), entry.version(), state));
+      }
+    }
+    return new Reply.Keys(scan.id(), partition.stamp(), keys, next);
   }
 
   /** Only a read may say that a key has expired, since it first makes that final (R7, C8). */

@@ -11,7 +11,6 @@ import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.testkit.Weather;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,7 +168,7 @@ final class Aftermath {
 
   /** Whether its partition waits for an operator, or may do so before the command arrives. */
   private boolean mayBeLost(String key) {
-    int partition = cluster.map().partitionOf(key.getBytes(StandardCharsets.UTF_8));
+    int partition = cluster.map().partitionOf(Values.encode(key));
     long whole =
         cluster.members().stream()
             .filter(node -> cluster.map().placements().get(partition).members().contains(node.id()))

@@ -1,6 +1,6 @@
 package io.steadytail.sim.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.client.Operations.Found;
 import io.steadytail.protocol.change.Command;
@@ -110,11 +110,11 @@ final class Values {
   }
 
   static byte[] encode(String key) {
-    return key.getBytes(UTF_8);
+    return key.getBytes(ISO_8859_1);
   }
 
   static String decode(byte[] key) {
-    return new String(key, UTF_8);
+    return new String(key, ISO_8859_1);
   }
 
   private static byte[] bytes(String key, int length) {

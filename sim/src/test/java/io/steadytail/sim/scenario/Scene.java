@@ -211,7 +211,7 @@ abstract class Scene {
   }
 
   Entry entryOn(SimNode node, String key) {
-    return node.storeOf(0).get(0, key.getBytes(StandardCharsets.UTF_8));
+    return node.storeOf(0).get(0, key.getBytes(StandardCharsets.ISO_8859_1));
   }
 
   String valueOn(SimNode node, String key) {

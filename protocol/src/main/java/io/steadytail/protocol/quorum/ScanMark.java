@@ -1,0 +1,22 @@
+package io.steadytail.protocol.quorum;
+
+import java.util.Arrays;
+
+/**
+ * A point in the order of a partition's keys, just before this key. Places are hashes, which any
+ * number of keys can share, so a page may have to end within one.
+ *
+ * @param place from 0 to {@link Reply.Keys#END}
+ */
+public record ScanMark(long place, byte[] key) {
+  private static final byte[] LEAST_KEY = {};
+
+  /** Before every key at a place. */
+  public static ScanMark startOf(long place) {
+    return new ScanMark(place, LEAST_KEY);
+  }
+
+  public boolean isBefore(ScanMark other) {
+    return place == other.place ? Arrays.compareUnsigned(key, other.key) < 0 : place < other.place;
+  }
+}
