@@ -107,10 +107,7 @@ class AcceptLossScenariosTest extends Scene {
 
   @Scenario
   void aConditionalWriteIsKeptAlthoughOnlyTheGoodCopyKnewOfASettledFloor() {
-    Gate untold =
-        stop(Gate.exchange(call -> call.standing().eras().settled() > 0)).from(c).to(a, b);
-    createOnceCHasDiedInAPurge(untold::awaitCatch);
-    untold.lift();
+    createAfterAFloorThatOnlyCKnowsOf();
 
     assertADamagedDiskGivesWhatWasCreated();
   }
@@ -140,6 +137,28 @@ class AcceptLossScenariosTest extends Scene {
 
     assertThat(read(b, c, KEY)).isNotNull();
     assertThat(read(b, c, "never held")).isNotNull();
+  }
+
+  @Scenario
+  void soIsOneThatOnlyANewcomerWithAnOldCopyStillHolds() {
+    SimNode n = cluster.addNode();
+    awaitWhole(n);
+    createAfterAFloorThatOnlyCKnowsOf();
+    Placement copying = placement().copying(c.id(), n.id());
+    showToAll(copying, n);
+    await(() -> valueOn(n, "never held") != null);
+    pass(500);
+    List.of(a, b).forEach(this::emptyData);
+    c.start();
+    awaitOperator(a, b);
+
+    showToAll(copying.aborted().copying(c.id(), n.id()), n);
+    pass(2000);
+    cluster.operator().acceptLoss(List.of(a, b));
+    await(() -> a.behind().isEmpty());
+
+    assertThat(read(a, c, "never held")).isNotNull();
+    List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
   }
 
   @Scenario
@@ -458,6 +477,13 @@ class AcceptLossScenariosTest extends Scene {
     var cost = cluster.operator().admin().costOfLoss(Stream.of(nodes).map(SimNode::name).toList());
     await(cost::isDone);
     return cost.join();
+  }
+
+  private void createAfterAFloorThatOnlyCKnowsOf() {
+    Gate untold =
+        stop(Gate.exchange(call -> call.standing().eras().settled() > 0)).from(c).to(a, b);
+    createOnceCHasDiedInAPurge(untold::awaitCatch);
+    untold.lift();
   }
 
   /** Only C purges, since A and B can't finish their proofs without pulling from each other. */
