@@ -10,4 +10,15 @@
 
 **Tests.** In `TroubleTest`, `aSlowDiskThatCountedAsWellDoesSoAgainAfterAHang` failed without the fix. `aDiskThatAnswersOnlyBetweenHangsStaysOut` and `aDiskThatWorksOnlyBetweenErrorsStaysOut` guard the other side. The tester's case and its control pass on real processes.
 
-**Cost.** By reasoning, a disk whose syncs take just over 2 s, the limit itself, can now go out and in, where it used to stay out.
+## It went out and in
+
+A developer (a model) predicted two cases from reading, and the engine's rig showed both: up to 76 changes in ten minutes.
+
+| Cause | Fix |
+|---|---|
+| A read and a write had to end in the same tick. With reads of 450 to 750 ms they seldom did, or never | Each counts until the other has ended too |
+| With commits of about 2 s, the limit itself, chance decided | A tick that ends the longest stall allowed counts an eighth towards recovery |
+
+**Test.** `TroubleTest.aSlowDiskDoesNotKeepGoingOutAndIn`. It was not tried on real processes.
+
+**Cost.** A disk whose commits take 1.5 to 2 s rejoins after about 50 s, where it took 8. One that is right at the limit still changes now and then: 7 times in ten minutes, where it did 40 times.

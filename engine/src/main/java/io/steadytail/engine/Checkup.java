@@ -11,6 +11,12 @@ final class Checkup {
   /** How long a stall must last to be trouble, and how long trouble must be over to have ended. */
   private static final int LASTING_TICKS = 4;
 
+  /**
+   * A disk that only just keeps within the limit must do so this many times as long before it is
+   * well again. It would otherwise go out and in all the time.
+   */
+  private static final int NARROW_PASSES = 8;
+
   private final Parts parts;
   private final LogWriter log;
   private Trouble trouble = Trouble.NONE;
@@ -19,9 +25,12 @@ final class Checkup {
   private long errorsBeforeRecovery;
   private int stalledTicks;
   private int wellTicks;
+  private int narrowPasses;
   private boolean writeOwed;
   private boolean reading;
+  // Since the last tick by which both had happened. On a slow disk they end in different ticks.
   private boolean hasRead = true;
+  private boolean hasWritten;
 
   Checkup(Parts parts) {
     this.parts = parts;
@@ -33,16 +42,20 @@ final class Checkup {
   }
 
   void tick() {
-    boolean hasWritten = !writeOwed || log.finishedWrites() > lastWrites;
+    hasWritten |= !writeOwed || log.finishedWrites() > lastWrites;
+    boolean isNarrow = stalledTicks == LASTING_TICKS - 1;
     stalledTicks = hasWritten && hasRead ? 0 : stalledTicks + 1;
     if (stalledTicks == 0) {
       errorsBeforeStall = parts.device.counters.diskErrors;
+      hasWritten = false;
+      hasRead = false;
     }
     Trouble now = troubleNow();
-    countWellTick(now);
+    countWellTick(now, isNarrow);
     if (trouble == Trouble.NONE || now.stopsLog() || wellTicks >= LASTING_TICKS) {
       trouble = now;
       wellTicks = 0;
+      narrowPasses = 0;
     }
     lastWrites = log.finishedWrites();
     probe();
@@ -51,15 +64,17 @@ final class Checkup {
   /**
    * A sync may outlast a tick, so a short stall without errors neither proves nor refutes recovery.
    */
-  private void countWellTick(Trouble now) {
+  private void countWellTick(Trouble now, boolean isNarrow) {
     long errors = parts.device.counters.diskErrors;
-    if (wellTicks == 0) {
+    if (wellTicks == 0 && narrowPasses == 0) {
       errorsBeforeRecovery = errors;
     }
     boolean stalled = trouble.stopsLog() && stalledTicks > 0;
     if (now == trouble || (stalled && errors > errorsBeforeRecovery)) {
       wellTicks = 0;
-    } else if (!stalled) {
+      narrowPasses = 0;
+    } else if (!stalled && (!isNarrow || ++narrowPasses == NARROW_PASSES)) {
+      narrowPasses = 0;
       wellTicks++;
     }
   }
@@ -82,7 +97,6 @@ final class Checkup {
   /** An idle store must know too, or a second node would be called safe to stop. */
   private void probe() {
     writeOwed = log.probeWriting();
-    hasRead = false;
     if (!reading) {
       reading = true;
       log.probeReading(

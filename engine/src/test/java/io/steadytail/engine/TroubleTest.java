@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -103,6 +104,28 @@ class TroubleTest {
     rig.disk.hang(false);
     rig.rest(15);
     assertStays(Trouble.NONE);
+  }
+
+  /**
+   * Reads that outlast a tick come first, and then commits that take about as long as the limit.
+   */
+  @ParameterizedTest
+  @CsvSource({"500, 501, 1", "750, 751, 1", "450, 540, 1", "700, 840, 1", "850, 1020, 9"})
+  void aSlowDiskDoesNotKeepGoingOutAndIn(long leastMillis, long mostMillis, int mostChanges) {
+    slowDown(1);
+    rig.disk.latency(leastMillis * 1_000_000, mostMillis * 1_000_000);
+    rig.disk.hang(true);
+    rig.rest(5);
+    rig.disk.hang(false);
+
+    int changes = 0;
+    for (int tick = 0; tick < 1200; tick++) {
+      Trouble before = rig.store.trouble();
+      rig.world.runFor(Duration.ofMillis(500));
+      changes += rig.store.trouble() == before ? 0 : 1;
+    }
+
+    assertThat(changes).isBetween(1, mostChanges);
   }
 
   @Test
