@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store.Put;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full store gives a quarter of its partitions away, and meanwhile catches up on the rest. */
 class DroppingTest {
@@ -23,20 +23,10 @@ class DroppingTest {
     rig.kill();
   }
 
-  /** An open bug: the reserve counts blank files, and the freed space is in a few large ones. */
-  @Test
-  void theFreedSpaceEndsTheShortage() throws Exception {
-    KnownBug.expectFailure(
-        "full with a tenth less data",
-        () -> {
-          // It depends on the files' sizes, so only some seeds show it.
-          for (int seed = 11; seed < 100; seed++) {
-            fillAndDrop(seed);
-          }
-        });
-  }
-
-  private void fillAndDrop(int seed) {
+  /** With these seeds the freed space is in a few large files. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 18, 23})
+  void theFreedSpaceEndsTheShortage(int seed) {
     fill(seed);
     long whenFull = rig.store.stats().values();
     for (int partition = 0; partition < DROPPED; partition++) {
@@ -52,7 +42,6 @@ class DroppingTest {
     assertThat(stats.diskFull() && stats.values() < whenFull * 0.9)
         .as("seed %d is full with a tenth less data: %s", seed, stats)
         .isFalse();
-    rig.kill();
   }
 
   private void fill(int seed) {

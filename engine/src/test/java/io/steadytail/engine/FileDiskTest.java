@@ -47,6 +47,19 @@ class FileDiskTest {
 
   @ParameterizedTest
   @EnumSource
+  void truncatingKeepsTheStartOfAFile(Mode mode) throws IOException {
+    byte[] bytes = StoreRig.value(1, 16_384);
+    Path path = Files.write(folder.resolve("long"), bytes);
+    try (var disk = disk(mode, folder)) {
+      DiskFile file = loop.await(done -> disk.open("long", done));
+      boolean _ = loop.await(done -> file.truncate(4096, Work.COMPACTION, done));
+      assertThat(file.sizeBytes()).isEqualTo(4096);
+      assertThat(path).hasBinaryContent(Arrays.copyOf(bytes, 4096));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void readsStopAtTheEndOfAFileOfAnyLength(Mode mode) throws IOException {
     Files.write(folder.resolve("short"), StoreRig.value(1, 5000));
     try (var disk = disk(mode, folder)) {

@@ -57,6 +57,11 @@ final class MeteredFile implements DiskFile {
   }
 
   @Override
+  public void truncate(long bytes, Work work, Completion<Boolean> done) {
+    file.truncate(bytes, work, done);
+  }
+
+  @Override
   public void close() {
     closing = true;
     if (transfers == 0) {

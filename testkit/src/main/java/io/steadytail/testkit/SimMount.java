@@ -214,6 +214,15 @@ final class SimMount implements Disk {
     }
 
     @Override
+    public void truncate(long bytes, Work work, Completion<Boolean> done) {
+      later(
+          () -> {
+            file.truncate((int) Math.min(bytes, file.size()));
+            sync(work, done);
+          });
+    }
+
+    @Override
     public void close() {
       closed = true;
     }

@@ -5,7 +5,7 @@ import java.lang.foreign.MemorySegment;
 
 /** An open file. A buffer belongs to the disk until its operation completes. */
 public interface DiskFile {
-  /** The length at opening, grown by finished writes. */
+  /** The length at opening, as changed by finished operations. */
   long sizeBytes();
 
   /** Offsets and lengths of reads need only be multiples of this, if the alignment is coarser. */
@@ -21,6 +21,9 @@ public interface DiskFile {
 
   /** Makes finished writes durable. If it fails, they may be lost although reads return them. */
   void sync(Work work, Completion<Boolean> done);
+
+  /** Durably gives up all past this length. Nothing else may be under way in the file. */
+  void truncate(long bytes, Work work, Completion<Boolean> done);
 
   /** Closes the file once its operations have ended. */
   void close();

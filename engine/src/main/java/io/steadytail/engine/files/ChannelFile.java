@@ -123,6 +123,19 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
+  public void truncate(long bytes, Work work, Completion<Boolean> done) {
+    sizeBytes = Math.min(sizeBytes, bytes);
+    writing.use(channel, idle);
+    threads.write(
+        work,
+        () -> {
+          channel.get().truncate(bytes);
+          return force();
+        },
+        tracked(0, done));
+  }
+
+  @Override
   public void close() {
     closing = true;
     if (inFlight == 0) {

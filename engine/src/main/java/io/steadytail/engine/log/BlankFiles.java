@@ -1,6 +1,7 @@
 package io.steadytail.engine.log;
 
 import io.steadytail.core.disk.DiskFile;
+import io.steadytail.core.pace.Work;
 import io.steadytail.engine.format.Catalog;
 import io.steadytail.engine.format.Label;
 import io.steadytail.engine.format.Manifest;
@@ -128,6 +129,53 @@ final class BlankFiles {
         delete(blank);
       }
     }
+  }
+
+  /**
+   * The reserve needs a number of files. If its bytes are ample but lie in too few, this gives back
+   * the end of a large one, so that more can be made.
+   *
+   * @param movedBytes what cleaning must still be able to move at once
+   */
+  void shortenIfTooFew(long movedBytes, Runnable then) {
+    long cut = space.lackingBytes + space.leastBytes();
+    if (space.lackingBytes == 0
+        || space.hasRoomFor(space.lackingBytes)
+        || making
+        || isAdopting()
+        || space.blankBytes - cut < space.keptBlankBytes(1)
+        || reserve(0).spareBytes() - cut < movedBytes) {
+      return;
+    }
+    // Those that an image needs are the largest, and stay as they are.
+    blanks.stream()
+        .sorted(Comparator.comparingInt(Blank::sizeBytes))
+        .limit(Math.max(0, reserve(space.imageFileBytes(), _ -> true).spareFiles()))
+        .max(Comparator.comparingInt(Blank::sizeBytes))
+        .filter(blank -> blank.sizeBytes - cut >= space.leastBytes())
+        .ifPresent(blank -> shorten(blank, Space.wholeBlocks((int) (blank.sizeBytes - cut)), then));
+  }
+
+  private void shorten(Blank blank, int sizeBytes, Runnable then) {
+    remove(blank);
+    adopting++;
+    Runnable end =
+        () -> {
+          adopting--;
+          then.run();
+        };
+    blank.file.truncate(
+        sizeBytes,
+        Work.COMPACTION,
+        device.then(
+            _ -> {
+              add(new Blank(blank.fileId, blank.file, sizeBytes));
+              space.measure(end);
+            },
+            _ -> {
+              device.close(blank.file);
+              adopt(blank.name(), space.minSegmentBytes(), end);
+            }));
   }
 
   /** Takes over a file of any contents without giving its space away, by writing it out again. */

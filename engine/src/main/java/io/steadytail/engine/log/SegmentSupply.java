@@ -288,6 +288,10 @@ public final class SegmentSupply {
     if (stuck && space.isTight() && (blanks.count() > 1 || hotWaiter != null)) {
       addSpare(blanks.takeAny(hotNeedBytes));
     }
+    if (space.isFull()) {
+      long largest = segments.all().stream().mapToLong(Segment::liveBytes).max().orElse(0);
+      blanks.shortenIfTooFew(largest, this::replenish);
+    }
   }
 
   public boolean isUnfit(Segment segment) {

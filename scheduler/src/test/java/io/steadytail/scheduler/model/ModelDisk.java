@@ -46,6 +46,11 @@ record ModelDisk(Loop loop, Device device) implements Disk, DiskFile {
   public void close() {}
 
   @Override
+  public void truncate(long bytes, Work work, Completion<Boolean> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void list(Completion<List<String>> done) {
     throw new UnsupportedOperationException();
   }
