@@ -11,3 +11,5 @@
 **Tests.** `AdviceTest.itAsksAgainEvenIfItMissedThemAll` and `runningNodesWhoseReportsAreAllLateAreNotCalledDown`. The cause was found by reading and shown in the simulator, not on a starved machine.
 
 **Cost.** In that case `status` takes four seconds, and exits with 1.
+
+If no seed gave its map within five seconds, `status` also said that the cluster is not running. Silence can't show that, so the message now names load and the network too. Only the words changed.

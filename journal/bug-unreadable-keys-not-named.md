@@ -10,6 +10,8 @@
 
 **Test.** `HealthScenariosTest.keysThatNoNodeCanReadAreNamedAndDeletingJustThoseIsEnough`. Read errors on all three have no test.
 
+A `"` in a key was printed as it is, inside the quotes. It is now `\x22`, for hot keys too (`FiguresTest`).
+
 **Cost.** None in speed or format.
 
 **What is left.** From reading: a conditional write's record that is lost on all three nodes while its round is open is not named, and no round can close it.

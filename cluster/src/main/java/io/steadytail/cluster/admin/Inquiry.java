@@ -29,7 +29,8 @@ final class Inquiry {
   private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(10);
   private static final Duration SEED_PATIENCE = Duration.ofSeconds(5);
   private static final String NO_NODE =
-      "no node answers: the cluster is not running, or 'init' has not created it";
+      "no node answers: the cluster may be stopped, out of reach or too busy to answer in time,"
+          + " or 'init' has not created it";
 
   private final Loop loop;
   private final Network network;

@@ -61,10 +61,11 @@ public record Figures(
             .toList());
   }
 
-  private static String printable(byte[] key) {
+  /** As `redis-cli` reads it between double quotes. */
+  static String printable(byte[] key) {
     StringBuilder text = new StringBuilder();
     for (byte b : key) {
-      if (b >= ' ' && b <= '~' && b != '\\') {
+      if (b >= ' ' && b <= '~' && b != '\\' && b != '"') {
         text.append((char) b);
       } else {
         text.append("\\x").append(HexFormat.of().toHexDigits(b));
