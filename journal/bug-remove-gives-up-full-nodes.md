@@ -12,3 +12,13 @@ An independent tester (a model) of that fix showed that a node which had been gi
 **Tests.** `twoFullNodesThatAreRemovedHandTheirKeysOver` and `aFullNodeIsNotGivenUpWhileAnEarlierLossIsNotMadeGood` in `FullClusterTest`.
 
 **Cost.** Such a removal needs three other nodes, as that of any running node does.
+
+## Three gaps in that fix
+
+| How it showed | Found by | Fix | Test in `FullClusterTest` |
+|---|---|---|---|
+| A node that was too full even for deletes was given up unchecked, though its data was sound | An independent tester (a model), from reading | It counts as a full one. It hands over once it has a little space | `norIsOneThatIsTooFullEvenForDeletes` |
+| A node whose disk had just hung, or that was opening its stores, counted as whole, since it listed nothing as behind | A developer (a model), from reading | Every other node must be in service | `aFullNodeIsNotGivenUpBesideOneWhoseDiskHasJustHung` |
+| `status` said that a removed node's copies come back by themselves, while they waited for a full node | The same tester | It names the nodes that they wait for | `statusSaysThatALostCopyWaitsForAFullNode` |
+
+A node whose disk hangs or returns errors is still given up at once, as a dead one is.

@@ -26,6 +26,11 @@ public enum Trouble {
     };
   }
 
+  /** Whether room is all that it lacks. What it holds is then sound. */
+  public boolean isShortage() {
+    return this == DISK_JAMMED || this == DISK_FULL || this == INDEX_FULL;
+  }
+
   /** Whether nothing can be counted on to become durable, not even a state. */
   public boolean stopsLog() {
     return this == DISK_FAILING || this == DISK_HUNG || this == DISK_JAMMED;

@@ -121,20 +121,36 @@ final class Census {
   }
 
   /**
-   * Whether a removal has it hand its data over. One that is too full to serve still can, and is
-   * given up only where that costs no partition its second copy.
+   * Whether a removal has it hand its data over. One that only lacks room is given up only where
+   * that costs no partition its second copy.
    */
   boolean handsOver(int node) {
     Report report = reports.get(node);
     return report != null
-        && (!report.outOfService() || (!report.sickness().stopsLog() && !areAllWholeBut(node)));
+        && (!report.outOfService() || (report.sickness().isShortage() && !areAllWholeBut(node)));
+  }
+
+  /** The other members of its partitions, be they removed. */
+  List<Integer> partnersOf(int node) {
+    return map.placements().stream()
+        .map(Placement::members)
+        .filter(members -> members.contains(node))
+        .flatMap(List::stream)
+        .filter(other -> other != node)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Whether a node that was given up has yet to be replaced in a partition of this one's. */
   boolean sharesWithRemoved(int node) {
-    return map.placements().stream()
-        .map(Placement::members)
-        .anyMatch(members -> members.contains(node) && members.stream().anyMatch(map::isRemoved));
+    return partnersOf(node).stream().anyMatch(map::isRemoved);
+  }
+
+  /** One that is opening or has just fallen sick may not yet say that it is behind. */
+  boolean isInService(int node) {
+    Report report = reports.get(node);
+    return report != null && report.started() && !report.outOfService();
   }
 
   private boolean areAllWholeBut(int node) {
@@ -145,6 +161,7 @@ final class Census {
             .allMatch(
                 report ->
                     report != null
+                        && isInService(report.node())
                         && report.behind().stream().allMatch(copy -> copy.stage().takesNoVote()));
   }
 

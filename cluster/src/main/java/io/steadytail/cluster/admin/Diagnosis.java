@@ -143,7 +143,7 @@ final class Diagnosis {
     Report report = census.reports.get(node.id());
     if (node.status() == Member.Status.REMOVED) {
       if (held > 0) {
-        String remedy = hasSpareNode() ? BY_ITSELF : ADD_A_NODE;
+        String remedy = hasSpareNode() ? restoring(node.id()) : ADD_A_NODE;
         problems.add(new Problem("a copy was lost with " + node.name(), held, null, remedy));
       }
     } else if (report == null) {
@@ -165,6 +165,19 @@ final class Diagnosis {
     } else {
       examineReplicas(node, report);
     }
+  }
+
+  /** A newcomer needs both of the members that are left. */
+  private String restoring(int removed) {
+    List<Integer> awaited =
+        census.partnersOf(removed).stream()
+            .filter(node -> !census.map.isRemoved(node) && !census.isInService(node))
+            .filter(node -> census.isServing(node) || !census.reports.containsKey(node))
+            .toList();
+    return awaited.isEmpty()
+        ? BY_ITSELF
+        : "some can't be restored until the trouble of %s is put right"
+            .formatted(census.names(awaited, " and "));
   }
 
   private String cure(int sick) {
