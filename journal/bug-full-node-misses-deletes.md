@@ -1,4 +1,4 @@
-# A full node that missed deletes stayed full for good (open for overwrites)
+# A full node that missed deletes stayed full for good
 
 **Found by** an independent tester (a model) of the disks.
 
@@ -13,5 +13,12 @@ A replica that stays aside does the same without a fence (`Relief`). If the pair
 
 **Cost.** A full node asks for one more listing of each partition every few seconds.
 
-**Open.** An independent tester (a model) of this fix showed the same with values that were overwritten by small ones, since a full store takes no value. Dropping the old value on a peer's word is unsafe: the newer one may be a failed write.
-Not yet tried: fetching a replacement that is far smaller, into the reserve. `FullClusterTest.soDoSmallValuesInPlaceOfLargeOnes` is expected to fail.
+## Values that were overwritten with smaller ones
+
+An independent tester (a model) of this fix showed the same with overwrites, since a full store took no value. Dropping the old value on a peer's word is unsafe: the newer one may be a failed write.
+
+**Fix.** `Relief` also fetches each value that is at least a quarter smaller than the one held, and stores it as a write-back is stored, in the files that deletes and cleaning can spare. Only a replica that is left out does so, since no read needs its reserve.
+
+**Test.** `FullClusterTest.soDoSmallValuesInPlaceOfLargeOnes`. On real processes, with 4,000 bytes overwritten by 1 and by 1,500, the node was whole within 12 s.
+
+**Limit.** Cleaning gives nothing back until a segment is 15% garbage. From reading, if values shrink only a little, the spare files can run out first, and the node still needs space.

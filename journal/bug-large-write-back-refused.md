@@ -16,7 +16,12 @@
 
 If no spare file and no free space can hold the value, the read fails until the third replica answers or there is room. `aReadOfALargeValueThatOneFullDiskAloneHoldsIsAnswered` is expected to fail.
 
-No answer is safe there. The older value may have been overwritten on two disks, and the newer one may be on one disk only.
+No fix is possible. A holds the newer value, B the older, and C is out of reach. A and B can't tell these two cases apart:
+
+1. C has the newer value too, and the write was acknowledged. The older value is then a wrong answer.
+2. A alone has it. If the read returns it and A's disk is then lost, as one disk may be, later reads go back to the older value or fail for good.
+
+So the value must be on a second disk before the read ends, and B has no room for it.
 
 | Cure | Why not |
 |---|---|

@@ -52,6 +52,7 @@ final class Pull {
 
   private boolean rescanning;
   private boolean onlyDeletes;
+  private boolean alsoSmaller;
   private List<Integer> lenders = List.of();
 
   /** If the source is no member: which of its entries may be taken. */
@@ -121,10 +122,19 @@ final class Pull {
    * For want of room, takes only the deletes of values that are held here, which make some. The
    * cursor stays, and the pass counts as failed.
    */
-  void takeDeletes() {
+  private void takeDeletes() {
     onlyDeletes = true;
     list(
         partition.deletesTaken.getOrDefault(source, partition.state.cursorInto(source).position()));
+  }
+
+  /**
+   * The same, and values that replace larger ones. Those draw on the reserve, so this is only for a
+   * replica that is left out, whose reserve no read needs.
+   */
+  void takeWhatMakesRoom() {
+    alsoSmaller = true;
+    takeDeletes();
   }
 
   boolean hasSkipped() {
@@ -168,7 +178,7 @@ final class Pull {
       }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (onlyDeletes) {
-        storeAll(deletesIn(listing), page.standing(), () -> endPageOfDeletes(listing));
+        storeAll(deletesIn(listing), page.standing(), () -> fetchSmaller(page));
       } else if (listOnly == null) {
         fetchNext(page);
       } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)
@@ -187,8 +197,64 @@ final class Pull {
         .toList();
   }
 
+  /** What is not taken now is left for a later pass, and holds up no delete. */
+  private void fetchSmaller(Page page) {
+    List<byte[]> keys = new ArrayList<>();
+    long bytes = 0;
+    while (!skipped
+        && !page.left().isEmpty()
+        && keys.size() < Body.Fetch.MAX_KEYS
+        && bytes < FETCH_BYTES) {
+      Entry entry = page.left().remove();
+      if (!entry.isTombstone() && lacks(entry) && makesRoom(entry.key(), entry.valueBytes())) {
+        keys.add(entry.key());
+        bytes += entry.key().length + entry.valueBytes();
+        skipped = !alsoSmaller;
+      }
+    }
+    if (skipped || keys.isEmpty()) {
+      endPageOfDeletes(page.listing());
+      return;
+    }
+    Runnable fetch = () -> call(new Body.Fetch(keys, work), answer -> storeSmaller(answer, page));
+    shard.pacer().submit(work, new Cost(0, 0, bytes, bytes), fetch);
+  }
+
+  private void storeSmaller(@Nullable Exchange answer, Page page) {
+    if (answer == null || !(answer.body() instanceof Body.Items fetched)) {
+      done.accept(null);
+      return;
+    }
+    count(fetched.items());
+    skipped = !fetched.complete();
+    List<Item> items =
+        fetched.items().stream()
+            .filter(item -> item.value() != null && makesRoom(item.key(), item.value().length))
+            .toList();
+    Runnable put =
+        () -> {
+          for (Item item : items) {
+            skipped |=
+                !wanted.getAsBoolean()
+                    || !store.drawingOnReserve(() -> partition.take(item, answer.standing(), work));
+          }
+          store.whenDurable(() -> fetchSmaller(page));
+        };
+    if (!store.drawingOnReserve(() -> store.writeAhead(items, work, put))) {
+      put.run();
+    }
+  }
+
+  /** With less of a gain, cleaning would never give back what the value takes. */
+  private boolean makesRoom(byte[] key, int valueBytes) {
+    Entry held = store.get(partition.id, key);
+    return held != null && 4L * (key.length + valueBytes) <= 3L * held.valueBytes();
+  }
+
   private void endPageOfDeletes(Body.Listing listing) {
-    partition.deletesTaken.put(source, listing.next());
+    if (!skipped) {
+      partition.deletesTaken.put(source, listing.next());
+    }
     if (listing.last()) {
       done.accept(null);
     } else {

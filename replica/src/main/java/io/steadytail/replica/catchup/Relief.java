@@ -9,8 +9,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
- * Lets a full replica that the others have left out give up what they have deleted, without ending
- * their seal (R12). Otherwise it would wait for room that only catching up can make.
+ * Lets a full replica that the others have left out give up what they have deleted or made smaller,
+ * without ending their seal (R12). Otherwise it would wait for room that only catching up can make.
  */
 final class Relief {
   private Relief() {}
@@ -27,7 +27,8 @@ final class Relief {
       new Sift(partition, pair, suffice, suffice, false, wanted, _ -> done.run()).start();
     } else {
       int source = pair.get(partition.id % pair.size());
-      new Pull(partition, source, Work.REPAIR, null, false, wanted, _ -> done.run()).takeDeletes();
+      new Pull(partition, source, Work.REPAIR, null, false, wanted, _ -> done.run())
+          .takeWhatMakesRoom();
     }
   }
 }

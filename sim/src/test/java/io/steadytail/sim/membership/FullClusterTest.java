@@ -10,20 +10,22 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks fill one after another, so the first is behind by the time that the others are full. */
 class FullClusterTest {
   private static final long DISK_BYTES = 2 << 20;
-  private static final byte[] VALUE = new byte[2000];
 
   private final Datacentre centre =
       Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(16));
+  private final byte[] value = new byte[2000];
   private int keys;
   private int saved;
 
@@ -65,6 +67,53 @@ class FullClusterTest {
   }
 
   @Test
+  void norIsOneThatIsTooFullEvenForDeletes() {
+    centre.grow(2);
+    Machine jammed = centre.node(2);
+    Machine down = centre.node(1);
+    writeForASecond();
+    jam(jammed);
+    down.kill();
+
+    centre.remove(jammed);
+
+    assertThat(centre.status().node(jammed.name).state()).isEqualTo(Member.Status.LEAVING);
+    jammed.shardDisk.heal();
+    down.start();
+    assertHoldsEverything(centre.awaitBalanced());
+  }
+
+  @Test
+  void aFullNodeIsNotGivenUpBesideOneWhoseDiskHasJustHung() {
+    centre.grow(2);
+    Machine full = centre.node(2);
+    leaveBehind(full);
+    centre.node(1).shardDisk.hang(true);
+    centre.await(status -> says(status, "disk doesn't answer"));
+
+    centre.remove(full);
+
+    assertThat(centre.status().node(full.name).state()).isEqualTo(Member.Status.LEAVING);
+  }
+
+  @Test
+  void statusSaysThatALostCopyWaitsForAFullNode() {
+    centre.grow(2);
+    Machine full = centre.node(2);
+    Machine dead = centre.node(1);
+    leaveBehind(full);
+    dead.kill();
+    centre.remove(dead);
+    centre.runFor(20);
+
+    assertThat(centre.status().problems())
+        .filteredOn(problem -> problem.what().startsWith("a copy was lost"))
+        .singleElement()
+        .matches(Problem::needsOperator)
+        .matches(problem -> problem.remedy().contains(full.name));
+  }
+
+  @Test
   void aFullNodeThatRestartedWhileItWasLeftOutHandsOver() {
     Machine full = centre.node(2);
     leaveBehind(full);
@@ -92,9 +141,9 @@ class FullClusterTest {
     centre.awaitHealthy();
   }
 
-  /** An open bug: a full store takes no value, not even one that replaces a larger one. */
-  @Test
-  void soDoSmallValuesInPlaceOfLargeOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400})
+  void soDoSmallValuesInPlaceOfLargeOnes(int bytes) {
     centre.node(2).shardDisk.capacity(DISK_BYTES / 2);
     for (int second = 0; second < 15; second++) {
       writeForASecond();
@@ -103,11 +152,10 @@ class FullClusterTest {
       int first = next;
       forASecond(
           (writer, i, deadline, count) ->
-              writer.put(key(first + i), new byte[1], Expiry.NEVER, deadline, count));
+              writer.put(key(first + i), new byte[bytes], Expiry.NEVER, deadline, count));
     }
-    centre.runFor(30);
 
-    KnownBug.expectFailure("disk is full", () -> assertThat(centre.status().problems()).isEmpty());
+    centre.awaitHealthy();
   }
 
   private void assertHoldsEverything(ClusterStatus cured) {
@@ -128,6 +176,19 @@ class FullClusterTest {
     centre.runFor(10);
   }
 
+  /** A store that has never had room has no reserve of files. */
+  private void jam(Machine node) {
+    node.kill();
+    node.shardDisk.wipe();
+    node.shardDisk.capacity(24 << 10);
+    node.start();
+    centre.await(status -> says(status, "too full even for deletes"));
+  }
+
+  private static boolean says(ClusterStatus status, String what) {
+    return status.problems().stream().anyMatch(problem -> problem.what().contains(what));
+  }
+
   private void fill() {
     centre.node(0).shardDisk.capacity(DISK_BYTES);
     centre.node(1).shardDisk.capacity(DISK_BYTES);
@@ -140,7 +201,7 @@ class FullClusterTest {
   private int writeForASecond() {
     return forASecond(
         (writer, _, deadline, count) ->
-            writer.put(key(keys++), VALUE, Expiry.NEVER, deadline, count));
+            writer.put(key(keys++), value, Expiry.NEVER, deadline, count));
   }
 
   private static byte[] key(int number) {
