@@ -7,9 +7,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
+import io.steadytail.redis.pipeline.OutageWatch;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.Presence;
@@ -80,6 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       Channel channel,
       Loop loop,
       Operations operations,
+      MapSource maps,
       Session session,
       Admission admission,
       Pulse pulse) {
@@ -101,7 +104,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             this::wake,
             slow -> session.logSlow(slow, client));
     this.hold = new WriteHold(loop, presence, new Silence(channel), pipeline, this::wake);
-    this.intake = new Intake(session, pipeline, ticket);
+    this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
   }
 
   /**

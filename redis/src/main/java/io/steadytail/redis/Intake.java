@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.OutageWatch;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
@@ -28,6 +29,7 @@ final class Intake {
   private final Session session;
   private final Pipeline pipeline;
   private final Admission.Ticket ticket;
+  private final OutageWatch outages;
   private final RequestParser parser = new RequestParser();
   private final Unparsed backlog = new Unparsed();
 
@@ -37,14 +39,16 @@ final class Intake {
   /** The memory that was granted for a large command, which is being read or is {@link #next}. */
   private long grantedBytes;
 
-  Intake(Session session, Pipeline pipeline, Admission.Ticket ticket) {
+  Intake(Session session, Pipeline pipeline, Admission.Ticket ticket, OutageWatch outages) {
     this.session = session;
     this.pipeline = pipeline;
     this.ticket = ticket;
+    this.outages = outages;
   }
 
   void add(ByteBuf bytes) {
     backlog.add(bytes);
+    outages.onInput();
   }
 
   boolean hasRequests() {
@@ -67,6 +71,7 @@ final class Intake {
 
   /** Adds commands while the pipeline and the loop have room for them. */
   void admit() {
+    outages.look();
     while (hasRequests() && pipeline.hasRoom() && !session.hasEnded() && !ticket.mustRepay()) {
       if (next == null) {
         if (!reserve()) {
@@ -149,6 +154,7 @@ final class Intake {
     next = null;
     grantedBytes = 0;
     pipeline.add(call);
+    outages.onEntered(call);
   }
 
   private @Nullable Call parse() {
@@ -167,7 +173,7 @@ final class Intake {
 
   private Call plan(Request request) {
     return switch (request) {
-      case Request.Words(byte[][] words) -> session.plan(words);
+      case Request.Words(byte[][] words) -> outages.screen(session.plan(words));
       case Request.TooLarge(String error) -> session.reject(Resp.error(error));
       case Request.Malformed(String error) -> {
         session.end();

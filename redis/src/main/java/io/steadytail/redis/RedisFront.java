@@ -96,7 +96,8 @@ public final class RedisFront {
     var session =
         new Session(
             host, ++lastId, (InetSocketAddress) channel.localAddress(), Visitor.of(channel));
-    var connection = new Connection(channel, loop, operations, session, admission, pulse);
+    var connection =
+        new Connection(channel, loop, operations, host.maps(), session, admission, pulse);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     channel.pipeline().addLast(connection);

@@ -44,6 +44,9 @@ final class MemoryOperations implements Operations {
   /** Whether a write is refused once its caller has gone, as a coordinator does. */
   volatile boolean asksForCallers;
 
+  /** Whether scans count as slow. */
+  volatile boolean holdsScans;
+
   private final Loop loop;
   private int running;
 
@@ -168,7 +171,7 @@ final class MemoryOperations implements Operations {
             outcome.failed(late, "injected");
           }
         };
-    if (held != null && key.startsWith("slow")) {
+    if (held != null && (key.startsWith("slow") || (holdsScans && key.equals(SCANS)))) {
       held.add(
           () -> {
             outcome.waited("the test held it");
