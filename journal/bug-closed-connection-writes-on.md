@@ -57,4 +57,5 @@ A write that follows a silence takes longer. The median of a lone `SET` went fro
 If the client goes on sending, the wait can reach 22 ms on a local network. Later writes of a busy connection cost nothing more, nor do reads unless they are behind such a write.
 
 The writes of a client that ends its output may wait once for an acknowledgement, some 40 ms. If a write fails after its first byte has gone ahead, the reply is left unfinished and the connection closes.
-`SET NX`, `GETSET` and the like are refused if they arrive with the close after 200 ms of silence, unless a reply is due before their own. A client that closes without reading loses every write but its first.
+`SET NX`, `GETSET` and the like are refused if they arrive with the close after 200 ms of silence, unless a reply is due before their own. A client that closes without reading loses every write but its first (50 of 50 on real nodes), where 0.2.0 applied them all.
+Starting them all on trust would not be safe. Such a client may at once write the second key on a new connection, and the old write could then undo that. The reset that the first reply draws tells the server so in time.

@@ -17,7 +17,7 @@
 A client that was already running gets `REFUSED` for that node's share of the keys until it reloads the topology.
 That part is open, and `aClientThatIsAlreadyOnACutOffNodeIsServedOrSentElsewhere` is expected to fail.
 
-**Why it stays open.** The node can't serve the keys, so the client has to move. This was worked out on paper, from [what each client does](bug-clients-resend-out-of-order.md).
+**Why it stays open.** The node can't serve the keys, so the client has to move. The table was worked out on paper, from [what each client does](bug-clients-resend-out-of-order.md).
 Whatever makes a stock client reload its topology also makes it send a command again:
 
 | Signal | What else it does |
@@ -26,5 +26,9 @@ Whatever makes a stock client reload its topology also makes it send a command a
 | The same, and every later command of the connection refused | Once the client has reloaded, its new commands take another connection, and overtake those whose redirect is still on its way |
 | A close in place of a reply | redis-py repeats its whole batch, and Lettuce dials the same node again. A plain client no longer learns that its write was not applied |
 | A close between commands | The server can't know that none is on its way, so at best it is the case above |
+
+**An attempt that failed.** The narrowest signal was built and run on real processes: one `MOVED` for each connection, for a read only, with all its other commands refused.
+It moved 30 of 32 clients of node-redis and ioredis to the majority, where none of 16 of node-redis moved without it. But each client sent `GET k` and `SET k` without waiting, and one of node-redis got a wrong answer:
+its 244th `GET` returned the value of its 377th `SET`. The client reloads the topology before it sends the read again, so newer writes can get ahead, on a connection that this node never sees. That trades an outage for a wrong answer, so it was dropped.
 
 Periodic refreshing in the client ends the outage, and [the manual](../docs/commands.md) gives the settings.

@@ -14,4 +14,17 @@ would start writes with no time to finish, and make them uncertain.
 **Commands on all keys** had the same fault, since `FLUSHDB`, `KEYS` and `DBSIZE` have no slot. One that has waited 0.4 s when the replicas fail another on its loop is now refused too
 (`KeyspaceTest.walksThatWaitedLongForOneThatFailsAreRefusedUntried`). With two nodes dead, 20 pipelined `FLUSHDB`s have their errors after 9 s, which the first takes for its three attempts.
 
-**Cost.** Those commands are refused even if the quorum has just returned.
+**Commands outside the window** had it too, as a later tester found with `SCAN`. A scan has the window to itself, and so do `CLUSTER INFO` and a long `MGET`. Each new window began a new timeout.
+Now, once a command has failed after 0.4 s, those that had arrived and were not yet parsed are refused if two nodes of one of their keys seem down. A scan is refused if a scan has failed (`OutageWatch`, `OutageWatchTest`).
+Keys that have a quorum are still tried.
+
+| With two of three nodes dead, the last error of | Before | After |
+|---|---|---|
+| 10 `SCAN`s | 15 s | 1.6 s |
+| 10 pairs of `SCAN` and `GET` | 30 s | 1.5 s |
+| 5,000 `GET`s or `SET`s, or 10 `MGET`s of 600 keys | 15 s | 1.5 to 1.8 s |
+| 100 `GETDEL`s | 20 s | 1.5 s |
+
+Keys whose nodes answer but can't vote still fail a window at a time. New input makes the next window try again.
+
+**Cost.** Those commands are refused even if the quorum has just returned, and a scan even if its cursor is in another partition than the failed one's.

@@ -11,6 +11,9 @@
 **What stays open.** The replies of `SET NX`, `GETSET` and the like can begin in two ways. If one is first, and the client is not trusted, nothing can test it, and it is refused.
 A node that stood still for 75 ms refuses every such client, since it can't date the commands. On a machine with a load of 260, that left 1 of 36 batches refused.
 
+On three real nodes, OpenBSD's `nc -N` had `SET a 1 NX` and `SET b 2` served 600 times of 600, and `redis-cli --pipe`, which never ends its output, 208 of 208.
+Both writes were refused if the commands came 0.4 s after the connection, and as the very first commands of a new process (2 of 2), whose cold code took up to 0.34 s over them. With a plain `SET` first, both cases were served.
+
 Under TLS 1.2 no reply follows a `close_notify`. That protocol has no half-close, and the JDK closes both directions.
 
 **Tests.** In `GoneClientTest`: `aBatchOfConditionalWritesIsServedThoughItsFirstReplyIsSlow`, `soIsOneWhoseServerIsOnlyALittleLate` and `butOneWhoseClientHasOnlyEndedItsOutputIs`. `evenIfItBeginsWithSetNx` is expected to fail.
