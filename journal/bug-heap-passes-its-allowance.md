@@ -1,29 +1,28 @@
-# A flood takes a node past its stated memory
+# A flood took a node past its stated memory
 
-**Open.** No cure has been released.
+**Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allowed it 900 MiB and its index.
 
-**Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allows it 900 MiB and its index.
-
-**Cause.** The stated heap is only ZGC's *soft* limit, and the launcher's hard one is 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall.
-`FloodTest` sets a hard limit of its own, so it shows only that the *live* data fits. The manual also leaves out what the JVM needs beside its heap, about 120 MiB at rest.
-
-These are of one node of three, in release 0.2.0, on four busy cores. Each flood lasted about 20 s, and ran once.
-
-| Load | Heap, MiB | Resident, MiB |
+| Cause | Fix | Test |
 |---|---|---|
-| None | 480 | 600 |
-| Twelve Java clients with 4,000 puts of 1 KB each | 480 | 667 |
-| 300 pipelines of `SET`s of 1 KB | 480 | 743 |
-| 180 pipelines of `SET`s of 1 MB | 574 | 802 |
-| 150 pipelines of `GET`s of 4 MB | 766 | **955** at the peak |
-| The same with `-Xmx580m` | 480 | 657 at the peak, and no process ended |
+| The stated heap was only ZGC's *soft* limit, and the hard one was 4 GiB. When a flood made garbage faster than a starved collector freed it, the heap grew rather than stall | The launcher sets the hard limit to the manual's allowance (`Shards.heapLimitMib`) | `HeapLimitIT` checks the JVM's flags, since the growth depends on timing |
+| Refusing input turned 95 bytes of a transaction into three calls of 170, which merged only with equal neighbours | Short replies in a row are packed, such a transaction's into 6 bytes (`PackedReplies`). They are unpacked only as the socket takes them | `OverloadTest.clientsWhoseTransactionsAreRefusedStayOpenAndHearEveryReply`, `PackedRepliesTest` |
+| They were charged in the connection's next turn, so one pass over the sockets could do that for every connection | They are charged at once | None of its own |
+| A call was charged 128 bytes, and a conditional one no more, though it takes about 800 | Calls are charged what a heap histogram showed | None of its own |
 
-The last run had no flood before it, so its cache and code were colder. The tester's 1.1 GiB was not reached.
+**A failed attempt** (24aac2f) set a limit of 580 MiB before the rest was known. An independent tester (a model) then ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions.
 
-**A hard limit was tried, and undone** (24aac2f). The launcher gave one shard 580 MiB, and more shards 100 plus 368 each. Floods of large values then peaked at 826 MiB resident, within the allowance.
-But an independent tester (a model) of that fix ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions. With 4 GiB it lives, at 918 MiB of heap.
+These are of one node of three, with one shard, on four cores that also ran the load. Each ran once, for 15 to 20 s.
 
-So not all live data is counted. A connection that sheds its input turns it into `Call.Answered` objects, which are larger, and merge only with equal neighbours. They are charged in its next turn, so one pass over all sockets can do that many times over.
-A queued `ChangeCall` also takes about three times its charge. Those must be counted before a limit is safe. Until then `STEADYTAIL_JAVA_OPTS=-Xmx...` sets one.
+| Load | Connections closed | Heap after a major collection, MiB | Peak resident, MiB |
+|---|---|---|---|
+| That flood, before | 693 | 844 | 1,317 |
+| That flood, now | 0 | 254 | 779 |
+| 3,000 connections with 1,000 transactions each | 0 | 218 | 820 |
+| 8,000 such | 0 | 316 | 796 |
+| 1,000 with 5,000 pairs of `GET` and `ECHO` | 57 | 160 | 760 |
+| 1,000 with 2,000 `INFO`s behind writes | 147 | 272 | 737 |
 
-**Test,** expected to fail: `HeapLimitIT.aNodesHeapCannotGrowPastItsAllowance`. It checks the limit that a node's JVM is given, since the growth itself depends on timing.
+**Cost.** At the limit, a loop that allocates waits for the collector. Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more.
+
+**What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows.
+Buffers off the heap are bounded by the loops' budgets, not by the JVM, so a heap at its limit and full buffers together would pass the manual's sum. A gateway's hard limit is still 4 GiB, and so is that of a node whose operator sets the size alone.
