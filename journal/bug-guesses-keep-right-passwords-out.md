@@ -30,14 +30,22 @@ With chosen passwords none of 12 did.
 
 **Cost.** Random passwords have 40 characters instead of 32. A thief of the users file needs 2^128 fast hashes for one, instead of as many slow ones. Those that 0.2.0 made have no hint until they are changed.
 
+## Ever new addresses of one network
+
+One host can have a whole IPv6 /64, and each of its guesses then tied with the client. **Fix.** Ties now go to the network with the fewest attempts: by /16 and then /24, or by /48 and then /64.
+Ranking by network first was dropped on paper, since one guesser inside a site would then hold back all of its users. **Test.** `aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses`.
+
 ## Still open, for chosen passwords
+
+That leaves a guesser at the client's own address, at many addresses of its narrowest network, or in a new network for each guess. Many addresses anywhere also beat a client whose address has a second password waiting or wrong.
 
 Suppose that a right password were answered within a time T among N guesses that differ in nothing else. Then a guesser could send N guesses, wait for T, and strike out all that were not welcomed.
 So any cure lets passwords be tried as fast as they can be sent, which is what the slow hash is there to prevent. Fair turns only make the wait N fifths of a second: 80 minutes at the limit of connections, where clients wait for seconds.
-`aChosenPasswordGoesAheadOfGuessesThatLookJustLikeIt` and `aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses` are expected to fail.
+`aChosenPasswordGoesAheadOfGuessesThatLookJustLikeIt` and `aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewNetworks` are expected to fail.
 
 | What else could tell them apart | Verdict |
 |---|---|
 | Addresses that have signed in before | Must outlive a restart, and doesn't help against the same address |
+| Turns by connection | A connection has one attempt at a time already, and new ones are free |
 | That a client sends the same pair again | So can a guesser |
 | A puzzle, or a token from an earlier sign-in | Redis clients can't answer with either |

@@ -3,6 +3,8 @@ package io.steadytail.server.security;
 import static java.util.Comparator.comparing;
 
 import io.steadytail.transport.Visitor;
+import java.math.BigInteger;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Passwords that {@link PasswordHash#hintsAt seem right} come first. Names that no user has come
  * last, and before them visitors who have hung up. The others go first the fewer attempts their
  * address has made, then the fewer it has made for their user, and then the fewer all addresses
- * have made for that user. Attempts count if they wait, or have proved wrong since the queue was
- * last empty.
+ * have made for that user. Last, since one host can have any number of addresses, the fewer have
+ * come from their {@link Network networks}. Attempts count if they wait, or have proved wrong since
+ * the queue was last empty.
  */
 final class HashQueue<T> {
   static final int MAX_WAITING = 256;
@@ -33,14 +36,38 @@ final class HashQueue<T> {
    */
   record Source(@Nullable InetAddress address, @Nullable String user) {}
 
+  /** An address's first bytes: as many as a site or a link commonly shares. */
+  private record Network(boolean isIpv4, int length, long prefix) {
+    static Network wide(Source source) {
+      return of(source.address(), 2, 6);
+    }
+
+    static Network narrow(Source source) {
+      return of(source.address(), 3, 8);
+    }
+
+    private static Network of(@Nullable InetAddress address, int ipv4Bytes, int ipv6Bytes) {
+      if (address == null) {
+        return new Network(false, 0, 0);
+      }
+      boolean isIpv4 = address instanceof Inet4Address;
+      int length = isIpv4 ? ipv4Bytes : ipv6Bytes;
+      return new Network(
+          isIpv4, length, new BigInteger(address.getAddress(), 0, length).longValue());
+    }
+  }
+
   /** Counts attempts. */
   private static final class Tally {
     private final Map<Optional<InetAddress>, Integer> byAddress = new HashMap<>();
     private final Map<Source, Integer> bySource = new HashMap<>();
     private final Map<Optional<String>, Integer> byUser = new HashMap<>();
+    private final Map<Network, Integer> byNetwork = new HashMap<>();
 
     void add(Source source) {
       byAddress.merge(Optional.ofNullable(source.address()), 1, Integer::sum);
+      byNetwork.merge(Network.wide(source), 1, Integer::sum);
+      byNetwork.merge(Network.narrow(source), 1, Integer::sum);
       bySource.merge(source, 1, Integer::sum);
       byUser.merge(Optional.ofNullable(source.user()), 1, Integer::sum);
     }
@@ -51,6 +78,10 @@ final class HashQueue<T> {
 
     int ofAddress(Source source) {
       return byAddress.getOrDefault(Optional.ofNullable(source.address()), 0);
+    }
+
+    int of(Network network) {
+      return byNetwork.getOrDefault(network, 0);
     }
 
     int of(Source source) {
@@ -80,7 +111,9 @@ final class HashQueue<T> {
       boolean hasHungUp,
       int ofAddress,
       int ofSource,
-      int ofUser) {
+      int ofUser,
+      int ofWideNetwork,
+      int ofNarrowNetwork) {
     static final Comparator<Rank> BEST_FIRST =
         comparing(Rank::mayBeAGuess)
             .thenComparing(Rank::isNobody)
@@ -88,6 +121,8 @@ final class HashQueue<T> {
             .thenComparingInt(Rank::ofAddress)
             .thenComparingInt(Rank::ofSource)
             .thenComparingInt(Rank::ofUser)
+            .thenComparingInt(Rank::ofWideNetwork)
+            .thenComparingInt(Rank::ofNarrowNetwork)
             .thenComparingInt(Rank::index);
   }
 
@@ -128,6 +163,8 @@ final class HashQueue<T> {
     places.forEach(place -> waiting.add(place.source));
     var ranks = new ArrayList<Rank>();
     for (Place<T> place : places) {
+      Network wide = Network.wide(place.source);
+      Network narrow = Network.narrow(place.source);
       ranks.add(
           new Rank(
               ranks.size(),
@@ -136,7 +173,9 @@ final class HashQueue<T> {
               place.visitor.hasHungUp().getAsBoolean(),
               wrong.ofAddress(place.source) + waiting.ofAddress(place.source),
               wrong.of(place.source) + waiting.of(place.source),
-              wrong.ofUser(place.source) + waiting.ofUser(place.source)));
+              wrong.ofUser(place.source) + waiting.ofUser(place.source),
+              wrong.of(wide) + waiting.of(wide),
+              wrong.of(narrow) + waiting.of(narrow)));
     }
     return places.remove(ranks.stream().min(order).orElseThrow().index()).attempt;
   }

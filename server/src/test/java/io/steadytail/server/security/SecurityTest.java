@@ -199,11 +199,17 @@ class SecurityTest {
         () -> expectWelcomeAmidGuesses(MATCHER, "127.0.0.1", "matcher", false));
   }
 
+  @ParameterizedTest
+  @CsvSource({"fd00::%x", "fd00:0:0:%x::1", "127.0.1.%d", "10.1.%d.1"})
+  void aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses(String address) {
+    expectWelcomeAmidGuesses(MATCHER, address, "matcher", false);
+  }
+
   @Test
-  void aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewAddresses() throws Exception {
+  void aChosenPasswordGoesAheadOfGuessesForItsUserFromEverNewNetworks() throws Exception {
     KnownBug.expectFailure(
         "the right password's verdict",
-        () -> expectWelcomeAmidGuesses(MATCHER, "fd00::%x", "matcher", false));
+        () -> expectWelcomeAmidGuesses(MATCHER, "fd00:%x::1", "matcher", false));
   }
 
   private static void expectWelcomeAmidGuesses(
@@ -213,7 +219,8 @@ class SecurityTest {
         new PasswordCheck(Users.only("matcher", List.of(right.password())), null, hashes::add);
     IntConsumer guess =
         i -> {
-          var guesser = new Visitor(InetAddress.ofLiteral(address.formatted(i)), () -> hangsUp);
+          String from = address.formatted(address.contains(":") ? i : i % 256);
+          var guesser = new Visitor(InetAddress.ofLiteral(from), () -> hangsUp);
           var _ = check.authenticate(new Credentials(name.formatted(i), "" + i), guesser);
         };
 
