@@ -18,6 +18,7 @@ The tester also read that `Peer.send` sends before it uses up the request's id, 
   An independent tester (a model) of this fix showed that slow callbacks then restarted a healthy client. An outcome is now recorded on the loop, before its callback waits for a thread, and it outlasts a restart.
 - The thread that stands in for a blocked loop reports an error too, and always gives the loop back (`StandInTest`). The same tester showed that its death kept an abandoned loop from ending.
 - A call first checks that its caller's stack has room: 2 KiB to be queued, and 16 KiB to run there. An overflow thus fails only its own caller.
+- A loop is lent to callers only once its timer is registered, since Netty only logs an error there (`LoanTest`). Otherwise a borrower's timeout never came, and its call was left to `Keeper`.
 - The gateway stops with status 70, as a node does, since its connections live on the loops.
 
 ## Cost
@@ -35,4 +36,4 @@ A restart fails every call in progress, and may leak the old connections' direct
 ## Tests
 
 In `SteadytailClientTest`: `anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed`, `aCallEndsAlthoughItsLoopIsStuckOrGone`, `anOutcomeThatWaitsBehindOtherCallbacksRestartsNothingAndOutlastsARestart` and `aCallersStackOverflowFailsNobodyElse`.
-The tester's two scripts pass on real processes. A real gateway that was given too little direct memory stopped with status 70, which no test in `bin/test` covers.
+The tester's two scripts pass on real processes. `FloodTest.aGatewayThatRunsOutOfDirectMemoryStopsWithStatus70` covers the gateway.

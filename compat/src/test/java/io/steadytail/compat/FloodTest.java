@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -197,6 +198,40 @@ class FloodTest {
                 return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).join();
               }
             });
+  }
+
+  /** Its connections live on its client's loops, which an {@code Error} ends. */
+  @Test
+  void aGatewayThatRunsOutOfDirectMemoryStopsWithStatus70(@TempDir Path dir) throws Exception {
+    int port = cluster.sparePort - 1;
+    Path log = dir.resolve("gateway.log");
+    var builder =
+        Shell.builder(Shell.STEADYTAIL, "gateway", "--seeds", cluster.seed(), "--port", port);
+    builder.environment().put("STEADYTAIL_JAVA_OPTS", "-XX:MaxDirectMemorySize=16m");
+    Process starved = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    List<RawConnection> crowd = new ArrayList<>();
+    try {
+      TestCluster.awaitPort(port);
+      for (int i = 0; i < 30; i++) {
+        crowd.add(new RawConnection(port));
+        assertThat(insist(crowd.getLast(), "GET small\r\n")).isEqualTo(bulk(SMALL));
+      }
+      for (RawConnection each : crowd) {
+        try {
+          each.send("GET large:0\r\n".repeat(100));
+        } catch (IOException _) {
+          // It has stopped already.
+        }
+      }
+      assertThat(starved.waitFor(60, TimeUnit.SECONDS)).as("it has stopped").isTrue();
+      assertThat(starved.exitValue()).isEqualTo(70);
+      assertThat(log).content().contains("stopping after an unexpected failure", "OutOf");
+    } finally {
+      starved.destroyForcibly();
+      for (RawConnection each : crowd) {
+        each.close();
+      }
+    }
   }
 
   @Test

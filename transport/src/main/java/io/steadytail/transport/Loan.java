@@ -33,13 +33,19 @@ final class Loan implements EpollIoHandle {
   private long dueNanos;
   private boolean started;
 
-  /** Call it on the loop. Nothing is lent before. */
+  /**
+   * Call it on the loop. Nothing is lent until the timer is watched: Netty only logs an error here,
+   * and a borrower's timeouts would then never come.
+   */
   void start(IoEventLoop loop) {
     takeBack();
-    started = true;
     var registered = loop.register(this);
     Future<?> unused =
-        registered.addListener(ignored -> registered.getNow().submit(EpollIoOps.EPOLLIN));
+        registered.addListener(
+            ignored -> {
+              registered.getNow().submit(EpollIoOps.EPOLLIN);
+              started = true;
+            });
   }
 
   /** The loop's thread is about to wait. */

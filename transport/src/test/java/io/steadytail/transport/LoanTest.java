@@ -1,9 +1,13 @@
 package io.steadytail.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.Epoll;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,6 +51,22 @@ class LoanTest {
     assertThat(List.of(first.join(), second.join())).allMatch(name -> name.startsWith("test"));
     assertThat(ran).isEmpty();
     assertThat(loop.inLoop()).isFalse();
+  }
+
+  @Test
+  void nothingIsLentIfTheHeapWasFullAsTheTimerWasRegistered() throws Exception {
+    InvocationHandler fullHeap =
+        (_, _, _) -> {
+          throw new OutOfMemoryError("injected");
+        };
+    Class<?>[] type = {IoEventLoop.class};
+    var failing = (IoEventLoop) Proxy.newProxyInstance(getClass().getClassLoader(), type, fullHeap);
+    var loan = new Loan();
+    assertThatThrownBy(() -> loan.start(failing)).hasMessage("injected");
+    loan.offer();
+
+    assertThat(loan.tryBorrow()).isFalse();
+    loan.close();
   }
 
   @Test
