@@ -12,7 +12,17 @@
 
 **Cost.** A sender that brings less than 128 KiB in 2 s is now also closed while an outgoing value is held back, which for a backed-up link starts at 16 MiB. Large writes may still fail in the 2 s before that.
 
-## Still open, for readers
+## The same for readers
 
-Only connections that are taking in a value have a stall timer. Native clients that freeze with 36 to 64 MiB of replies unread hold back large writes in the same way, until their sockets close. By reading, so do unfinished frames.
-`unreadRepliesGiveWayToAValueThatIsHeldBackFromGoingOut` is expected to fail. The cure would be a stall timer for every account of the `BufferBudget`. It has not been tried.
+Only connections that were taking in a value had a stall timer. So twenty Java clients that froze while they read 4 MiB values made every `SET` of 600 KB `UNCERTAIN`, on all three real nodes, for the 20 s watched.
+
+**Fix.** A connection that buffers 128 KiB of output or of an unfinished frame is closed too, if nothing has moved either way for 2 s and a large value waits. A client that has stopped reading to wait for its own room sends pings meanwhile.
+
+**Test.** `unreadRepliesGiveWayToAValueThatIsHeldBackFromGoingOut`. It used to top the replies up for as long as it ran, and so made new stalls as fast as old ones were closed. It now does so for the first second.
+
+**Cost.** A node doesn't read the pings of a client that it owes over 8 MiB, so such a link can be closed while its client waits for room.
+
+## Still open, for slow clients
+
+The memory goes to whoever came first. Thirteen clients that upload 4 MiB slowly but steadily hold it all, and other clients' large writes through that shard then time out. By reading, so do slow readers.
+Room kept for outgoing values would not be enough, since the value then waits in the other replicas' lines, behind the same uploaders. `slowUploadersLeaveRoomForAValueThatGoesOut` is expected to fail.

@@ -15,10 +15,18 @@ The first replaces a test whose senders never finished their values.
 **Cost.** Small messages wait behind a value on the same link. Senders that stall within a value are closed after 2 s if others wait, where the shortage used to close them at once. So every twelve of them delay large values by 2 s.
 A waiter holds what it has read, up to 64 KiB, so some 200 waiters can still fill the budget.
 
-## Still open, for replies
+## The same for replies
 
-A shard that owes more than 15 replies of 4 MiB at once closes a link, since they are in memory already. `twentyLinksThatAreAnsweredWithTheLargestValueAtOnceAllStayOpen` is expected to fail.
-Forty clients that read such values from real processes all got them. The cure would be for the replica to decline such a read as busy before it fetches the value. That also needs a timer for readers that have stalled, which only the shortage closes today.
+**Cause.** A shard fetched a value as soon as it was asked, so owing more than 15 of 4 MiB closed a link.
+
+**Fix.** A read of a large value first asks its link for room (`Link.hasRoomFor`). Past 54 MiB it waits, holding no value, and is then looked up afresh (`ReplyLine`). Declining it as busy was dropped on paper, since clients would take the replica for overloaded.
+Sixty Java clients read 4 MiB values from three real nodes over 1 Gbit/s for 15 s. Before, they opened 529 connections and 16 of 173 reads were refused. Now they opened 178, which is their first one to each node, and 7 of 155 were.
+
+**Tests.** `LargeRepliesTest` in `replica`, and `twentyLinksThatAreAnsweredWithTheLargestValueAtOnceAllStayOpen`, whose server now asks for room as a replica does.
+
+**Cost.** While any large read waits, other large reads on that shard wait up to 1 ms. A value from the disk is dropped and read again if its room has gone meanwhile.
+
+**What is left.** Replies to conditional writes and to other replicas don't wait, and nor do values under 512 KiB. They have the last 10 MiB to themselves, and past that the link that has stalled longest is closed.
 
 ## A slow reader under TLS
 

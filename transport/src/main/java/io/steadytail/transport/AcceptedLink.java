@@ -76,6 +76,12 @@ final class AcceptedLink extends Connection implements Link {
     return send(message);
   }
 
+  /** Its own queue is short enough while it would go on reading requests. */
+  @Override
+  public boolean hasRoomFor(long valueBytes) {
+    return unsentLargeBytes() <= PAUSE_LARGE_BYTES && loop.valueRoom().fitsReplies(valueBytes);
+  }
+
   @Override
   public boolean isUp() {
     return isOpen();

@@ -12,7 +12,7 @@ import java.util.SequencedSet;
 public final class BufferBudget {
   private final long limitBytes;
   private final SequencedSet<Account> stalledLongestFirst = new LinkedHashSet<>();
-  private long heldBytes;
+  private volatile long heldBytes;
 
   public BufferBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -23,8 +23,14 @@ public final class BufferBudget {
     return new Account(evict);
   }
 
+  /** Any thread may ask. */
   public long heldBytes() {
     return heldBytes;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+  private void add(long bytes) {
+    heldBytes += bytes;
   }
 
   /** One connection's share. */
@@ -49,7 +55,7 @@ public final class BufferBudget {
       if (totalBytes == bytes || evicted) {
         return;
       }
-      heldBytes += totalBytes - bytes;
+      add(totalBytes - bytes);
       bytes = totalBytes;
       if (bytes == 0) {
         stalledLongestFirst.remove(this);
@@ -74,7 +80,7 @@ public final class BufferBudget {
 
     private void evict() {
       stalledLongestFirst.remove(this);
-      heldBytes -= bytes;
+      add(-bytes);
       bytes = 0;
       evicted = true;
       evict.run();

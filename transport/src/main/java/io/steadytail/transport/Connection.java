@@ -69,6 +69,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   abstract void onClosed();
 
+  /** It has stopped reading for now, and the peer must not take it for frozen. */
+  void showLife() {}
+
   /** Whether to take no more input until the peer has read what it was sent. */
   abstract boolean shouldPause(long unsentBytes, long largeBytes);
 
@@ -77,6 +80,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   final boolean isOpen() {
     return !closed;
+  }
+
+  final long unsentLargeBytes() {
+    return largeOut.heldBytes();
   }
 
   final boolean write(Message message) {
@@ -178,6 +185,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   private void sent() {
     account.progressed();
+    place.stirred();
     settleAccount();
     schedulePiece();
     if (paused && !shouldPause(output.unsentBytes(), largeOut.heldBytes())) {
@@ -203,6 +211,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
   public final void onKeptWaiting() {
     if (!closed) {
       onInput(true);
+      showLife();
     }
   }
 
@@ -212,18 +221,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
   }
 
   private void settleAccount() {
-    account.hold(
-        closed
-            ? 0
-            : output.unsentBytes()
-                + input.heldBytes()
-                + largeOut.heldBytes()
-                + largeIn.heldBytes());
+    long bufferedBytes =
+        closed ? 0 : output.unsentBytes() + input.heldBytes() + largeOut.heldBytes();
+    place.buffers(bufferedBytes);
+    account.hold(closed ? 0 : bufferedBytes + largeIn.heldBytes());
   }
 
   @Override
   public final void channelRead(ChannelHandlerContext context, Object bytes) {
     input.add((ByteBuf) bytes);
+    place.stirred();
     readFrames();
     onInput(!input.isEmpty() || largeIn.heldBytes() > 0);
   }

@@ -271,6 +271,13 @@ final class DialledLink implements Link {
     }
 
     @Override
+    void showLife() {
+      if (welcomed && output.unsentBytes() == 0) {
+        Frames.writeSignal(output(), Frames.PING);
+      }
+    }
+
+    @Override
     void onMessage(Message message) {
       unanswered = false;
       if (welcomed) {

@@ -16,6 +16,12 @@ final class HandOver {
     this.loop = loop;
   }
 
+  /** Whether a reply would get through, and then fit its loop's budget. Any thread may ask. */
+  boolean hasRoomFor(long valueBytes) {
+    long waiting = waitingBytes.get();
+    return waiting < MAX_BYTES && loop.valueRoom().fitsReplies(waiting + valueBytes);
+  }
+
   /** Returns false, having dropped it, if too much is waiting. Any thread may call it. */
   boolean offer(int messageBytes, Runnable delivery) {
     long bytes = (long) OVERHEAD_BYTES + messageBytes;

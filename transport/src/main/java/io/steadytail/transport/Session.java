@@ -87,6 +87,11 @@ final class Session implements Receiver {
             });
   }
 
+  /** Any thread may ask. */
+  boolean hasRoomFor(long valueBytes) {
+    return home.handOver().hasRoomFor(valueBytes);
+  }
+
   private SessionLink linkTo(int lane) {
     SessionLink link = links[lane];
     if (link == null) {

@@ -98,6 +98,11 @@ final class SessionLink implements Link, Flow.Listener {
   }
 
   @Override
+  public boolean hasRoomFor(long valueBytes) {
+    return session.hasRoomFor(valueBytes);
+  }
+
+  @Override
   public boolean isUp() {
     return receiver != null;
   }

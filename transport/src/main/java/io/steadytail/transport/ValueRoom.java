@@ -12,10 +12,18 @@ import java.util.SequencedSet;
  * <p>Invariant: dialled connections wait only while another dialled one is taking in a value, and
  * its sender depends on nobody. Accepted ones, which also wait for their peers to read, have a line
  * of their own. So no loops wait for each other in a circle.
+ *
+ * <p>While memory is wanted, it closes those that hold some and have stalled.
  */
 final class ValueRoom {
   /** The rest of the budget is for each line's first value, and for what waiters have read. */
   static final long ROOM_BYTES = 48 << 20;
+
+  /** Large replies may go further, so that slow uploads don't stop reads. */
+  private static final long REPLY_ROOM_BYTES = 54 << 20;
+
+  /** Closing a connection that buffers less would free too little. */
+  private static final int BUFFERING_BYTES = 128 << 10;
 
   /** Time is counted in ticks, so that a pause of this process is not blamed on its peers. */
   private static final int STALL_TICKS = 20;
@@ -24,8 +32,9 @@ final class ValueRoom {
   private final BufferBudget budget;
   private final Line dialled = new Line();
   private final Line accepted = new Line();
+  private final SequencedSet<Place> buffering = new LinkedHashSet<>();
   private boolean tickDue;
-  private boolean heldBackSinceTick;
+  private volatile boolean heldBackSinceTick;
 
   /** A connection. */
   interface Taker {
@@ -38,7 +47,7 @@ final class ValueRoom {
     /** Called at each tick of a wait. */
     void onKeptWaiting();
 
-    /** It has stalled within a value, and others wait. */
+    /** It has stalled with memory that others wait for. */
     void close();
   }
 
@@ -61,6 +70,15 @@ final class ValueRoom {
     heldBackSinceTick = true;
   }
 
+  /** Whether large replies fit. If not, they count as held back. Any thread may ask. */
+  boolean fitsReplies(long bytes) {
+    boolean fits = budget.heldBytes() + bytes <= REPLY_ROOM_BYTES;
+    if (!fits) {
+      onHeldBack();
+    }
+    return fits;
+  }
+
   private boolean isWanted() {
     return heldBackSinceTick || !dialled.waiting.isEmpty() || !accepted.waiting.isEmpty();
   }
@@ -76,7 +94,8 @@ final class ValueRoom {
   }
 
   private void keepTicking() {
-    if (!tickDue && !(dialled.taking.isEmpty() && accepted.taking.isEmpty())) {
+    if (!tickDue
+        && !(dialled.taking.isEmpty() && accepted.taking.isEmpty() && buffering.isEmpty())) {
       tickDue = true;
       loop.schedule(DialledLink.TICK_NANOS, this::tick);
     }
@@ -92,6 +111,11 @@ final class ValueRoom {
       }
       List.copyOf(line.waiting).forEach(place -> place.taker.onKeptWaiting());
     }
+    for (Place place : List.copyOf(buffering)) {
+      if (!place.isWaiting() && ++place.stillTicks > STALL_TICKS && isWanted()) {
+        place.taker.close();
+      }
+    }
     heldBackSinceTick = false;
     tickDue = false;
     keepTicking();
@@ -104,6 +128,8 @@ final class ValueRoom {
     private int valueBytes;
     private int movedBytes;
     private int idleTicks;
+    private boolean isBuffering;
+    private int stillTicks;
 
     private Place(Taker taker, Line line) {
       this.taker = taker;
@@ -132,6 +158,25 @@ final class ValueRoom {
         movedBytes = 0;
         idleTicks = 0;
       }
+    }
+
+    /** Says how much it holds of unsent output and unfinished frames. */
+    void buffers(long bytes) {
+      if (isBuffering != (bytes >= BUFFERING_BYTES)) {
+        isBuffering = !isBuffering;
+        if (isBuffering) {
+          stillTicks = 0;
+          buffering.add(this);
+          keepTicking();
+        } else {
+          buffering.remove(this);
+        }
+      }
+    }
+
+    /** Its peer has sent something, or has taken something. */
+    void stirred() {
+      stillTicks = 0;
     }
 
     /** Its value is whole or given up, and has left the budget. */

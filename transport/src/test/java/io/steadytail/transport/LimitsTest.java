@@ -183,6 +183,27 @@ class LimitsTest {
     }
   }
 
+  /** An open bug. See journal/bug-frozen-uploader-blocks-large-writes.md. */
+  @Test
+  void slowUploadersLeaveRoomForAValueThatGoesOut() throws Exception {
+    try (var replica = new Rig()) {
+      Link link = dialFromTheNode(replica);
+      beginTheLargestValueOn(10, PIECE_BYTES);
+      var large = new Note(-1, new byte[600_000]);
+      boolean sent = false;
+      for (int piece = 1; piece <= 15 && !sent; piece++) {
+        ByteBuf next = Unpooled.buffer();
+        Frames.writePiece(next, LARGEST, piece * PIECE_BYTES, PIECE_BYTES);
+        for (Socket socket : sockets) {
+          send(socket, next);
+        }
+        sent = succeedsWithin(1, () -> link.send(large));
+      }
+      boolean inTime = sent;
+      KnownBug.expectFailure("is sent", () -> assertThat(inTime).as("the value is sent").isTrue());
+    }
+  }
+
   @Test
   void unreadRepliesGiveWayToAValueThatIsHeldBackFromGoingOut() throws Exception {
     List<Link> readers = new ArrayList<>();
@@ -203,9 +224,10 @@ class LimitsTest {
     assertThat(asked.tryAcquire(20, 30, TimeUnit.SECONDS)).isTrue();
     try (var replica = new Rig()) {
       Link link = dialFromTheNode(replica);
-      boolean sent =
+      var large = new Note(-1, new byte[600_000]);
+      boolean sentEarly =
           succeedsWithin(
-              40,
+              10,
               () -> {
                 // Makes up for whatever the kernel's buffers have taken.
                 for (Link reader : readers) {
@@ -213,9 +235,10 @@ class LimitsTest {
                     reader.send(new Note(-7, LARGEST));
                   }
                 }
-                return link.send(new Note(-1, new byte[600_000]));
+                return link.send(large);
               });
-      KnownBug.expectFailure("is sent", () -> assertThat(sent).as("the value is sent").isTrue());
+      assertThat(sentEarly).isFalse();
+      assertThat(succeedsWithin(100, () -> link.send(large))).as("the value is sent").isTrue();
     }
   }
 
@@ -287,19 +310,24 @@ class LimitsTest {
           }
           link.send(note);
         });
+    List<Rig.Peer> peers = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
-      rig.dial().awaitUp().echo(new Note(7, new byte[0]));
+      peers.add(rig.dial().awaitUp());
+      peers.getLast().echo(new Note(7, new byte[0]));
     }
-    long closed =
-        Rig.on(
-            rig.nodeLoop,
-            () -> {
-              readers.forEach(link -> link.send(new Note(-7, LARGEST)));
-              long lost = readers.stream().filter(link -> !link.isUp()).count();
-              readers.forEach(Link::close);
-              return lost;
-            });
-    KnownBug.expectFailure("closed links", () -> assertThat(closed).as("closed links").isZero());
+    List<Link> owed = new ArrayList<>(readers);
+    while (!owed.isEmpty()) {
+      Rig.on(
+          rig.nodeLoop,
+          () ->
+              owed.removeIf(
+                  link -> link.hasRoomFor(LARGEST.length) && link.send(new Note(-7, LARGEST))));
+      assertThat(Rig.on(rig.nodeLoop, () -> readers.stream().allMatch(Link::isUp))).isTrue();
+    }
+    for (Rig.Peer peer : peers) {
+      assertThat(peer.next())
+          .isInstanceOfSatisfying(Note.class, note -> assertThat(note.body()).isEqualTo(LARGEST));
+    }
   }
 
   @ParameterizedTest

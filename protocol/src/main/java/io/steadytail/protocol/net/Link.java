@@ -14,6 +14,14 @@ public interface Link {
     return send(message.copy());
   }
 
+  /**
+   * Whether replies with so many bytes of large values fit now. Sending one that doesn't may cost
+   * some link its connection.
+   */
+  default boolean hasRoomFor(long valueBytes) {
+    return true;
+  }
+
   /** Whether it is connected now. An outgoing link reconnects by itself until it is closed. */
   boolean isUp();
 

@@ -18,6 +18,7 @@ final class DiskReads {
   private final ShardContext shard;
   private final Voice voice;
   private final ValueQueue queue = new ValueQueue();
+  private long largeBytes;
 
   DiskReads(ShardContext shard, Voice voice) {
     this.shard = shard;
@@ -29,13 +30,20 @@ final class DiskReads {
     return voice.meter.diskMicros(voice.nowNanos()) < read.diskMicros();
   }
 
+  /** The large values that clients' reads are fetching. */
+  long largeBytes() {
+    return largeBytes;
+  }
+
+  /** {@code onNoRoom} takes over if a large value has come, and its link no longer has room. */
   void read(
       Link link,
       Partition partition,
       Request.Read read,
       Entry entry,
       Time time,
-      long arrivedNanos) {
+      long arrivedNanos,
+      Runnable onNoRoom) {
     boolean queues = !read.background();
     long enteredNanos = voice.nowNanos();
     if (queues && !queue.tryEnter(enteredNanos)) {
@@ -50,7 +58,10 @@ final class DiskReads {
     Stamp stamp = partition.stamp();
     boolean sealed = partition.holdsEveryWrite();
     // A large value's wait tells of its size, not of the disk.
-    boolean timed = queues && entry.valueBytes() < Bulky.LARGE_BYTES;
+    boolean large = entry.valueBytes() >= Bulky.LARGE_BYTES;
+    boolean timed = queues && !large;
+    int countedBytes = queues && large ? entry.valueBytes() : 0;
+    largeBytes += countedBytes;
     if (timed) {
       voice.meter.readBegan(enteredNanos);
     }
@@ -63,11 +74,16 @@ final class DiskReads {
             arrivedNanos + read.budgetMicros() * 1000L,
             value -> {
               voice.readClock();
+              largeBytes -= countedBytes;
               if (queues) {
                 queue.leave(enteredNanos, voice.nowNanos());
               }
               if (timed) {
                 voice.meter.readEnded(enteredNanos, voice.nowNanos());
+              }
+              if (value != null && large && !link.hasRoomFor(value.length)) {
+                onNoRoom.run();
+                return;
               }
               link.send(
                   value == null

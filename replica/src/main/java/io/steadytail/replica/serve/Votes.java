@@ -40,6 +40,7 @@ final class Votes {
   private final Voice voice;
   private final Pins pins;
   private final DiskReads disk;
+  private final ReplyLine replies;
   private boolean hasVoted;
   private long askedNanos;
 
@@ -52,6 +53,7 @@ final class Votes {
     this.holdups = holdups;
     this.voice = voice;
     this.disk = new DiskReads(shard, voice);
+    this.replies = new ReplyLine(shard, holdups);
     askedNanos = shard.now();
   }
 
@@ -105,10 +107,15 @@ final class Votes {
     } else if (isToWrite(read)) {
       admitWrite(link, partition, read, entry, now);
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
-      if (cached != null || !disk.isQuickEnoughFor(read)) {
+      if (cached == null && !disk.isQuickEnoughFor(read)) {
+        voteFromMemory(link, partition, read, entry, null, now);
+      } else if (!replies.admits(
+          link, entry.valueBytes(), cached == null ? disk.largeBytes() : 0)) {
+        awaitRoom(link, partition, read, entry, arrivedNanos);
+      } else if (cached != null) {
         voteFromMemory(link, partition, read, entry, cached, now);
       } else if (holdups.admitRead(link, read.id(), read.hedge(), true)) {
-        disk.read(link, partition, read, entry, now, arrivedNanos);
+        readFromDisk(link, partition, read, entry, now, arrivedNanos);
       }
     } else {
       voteFromMemory(link, partition, read, entry, null, now);
@@ -190,6 +197,18 @@ final class Votes {
     } else {
       abstain(link, read);
     }
+  }
+
+  private void readFromDisk(
+      Link link, Partition partition, Request.Read read, Entry entry, Time now, long arrivedNanos) {
+    Runnable onNoRoom = () -> awaitRoom(link, partition, read, entry, arrivedNanos);
+    disk.read(link, partition, read, entry, now, arrivedNanos, onNoRoom);
+  }
+
+  private void awaitRoom(
+      Link link, Partition partition, Request.Read read, Entry entry, long arrivedNanos) {
+    Runnable lookUp = lookUpLater(link, partition, read, arrivedNanos);
+    replies.await(link, read, entry.valueBytes(), arrivedNanos, lookUp);
   }
 
   private void abstain(Link link, Request.Read read) {
