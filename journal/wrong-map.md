@@ -43,7 +43,7 @@ A quarter of the membership seeds show replicas false placements (`WrongMaps`), 
 | A newcomer waited under an epoch that the map had given another meaning | Only members disputed, and they agreed with the map | Newcomers dispute too |
 | A handover never ended | The leaver was wiped after one pledge, and ignored a placement older than its map, so a restarted member could not fence it | A node takes up any placement that names it as a member |
 | A leader crashed on a placement that named no member, and a seat stayed out of step for good | After a rollback two leaders can share a term, so Raft takes two different entries for one | A change applies only to the map with its digest, and a seat whose list stays unlike the leader's retires |
-| A node stopped on an exception in or around MicroRaft, in about 1 of 10,000 seeds | Spliced logs break its assumptions: an acknowledgement past the leader's log, a message to nobody, a seat whose node the map lacks | A new term, a dropped message, and a leader that stops. More of this kind may remain; each costs one restart |
+| A node stopped on an exception in or around MicroRaft, in about 1 of 10,000 seeds | Spliced logs break its assumptions: an acknowledgement past the leader's log, a message to nobody, a seat whose node the map lacks | A new term, a dropped message, and a leader that stops. `SplicedLogsTest` fails without either of the first two, and without the check of the digest above. With them it passed 603 seeds. The third has no test. More of this kind may remain; each costs one restart |
 | A seat of a rebuilt map stayed empty | It missed its charter, and its unspent token looked like a seat about to be taken | The leader invites it |
 | Two copies were bad although one disk was lost | The leaver was the first to see two pledges. It left, took a reverted map's word, and forgot the promotion | A node that has left becomes a member again only on its members' word |
 | A partition that had lost all three members never asked for `accept-loss` (membership seed 6530800 at 2a365f8) | A member with a false, higher epoch sent the newcomer away, and was removed before the map was corrected. The map waited for the copy, and a node looks at the map again only when its placement changes | A newcomer goes back to the map's move once all the members are removed, as it would on a restart |

@@ -15,7 +15,9 @@ import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -31,6 +33,10 @@ class SplicedLogsTest {
           .toList();
   private final ClusterMap first = FirstMap.of(new UUID(1, 2), members, 4);
   private final List<Node> nodes = new ArrayList<>();
+
+  /** A leader plans from its map unchecked, so a mix of two could stop it. */
+  private final Set<ClusterMap> proposed = new HashSet<>(List.of(first));
+
   private SimWorld world;
   private int commits;
 
@@ -102,7 +108,9 @@ class SplicedLogsTest {
       } else {
         String zone = "z" + world.random().nextInt();
         var moved = new Member(id, "n" + id, zone, "h", id, 1, Member.Status.ACTIVE);
-        led.propose(MapDelta.next(led.map(), List.of(moved), new TreeMap<>()));
+        MapDelta change = MapDelta.next(led.map(), List.of(moved), new TreeMap<>());
+        proposed.add(change.applyTo(led.map()));
+        led.propose(change);
       }
     }
 
@@ -134,6 +142,7 @@ class SplicedLogsTest {
 
     @Override
     public void committed(ClusterMap map) {
+      assertThat(proposed.contains(map)).as("a leader has made this very map").isTrue();
       commits++;
     }
 
