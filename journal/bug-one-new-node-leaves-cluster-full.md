@@ -1,16 +1,29 @@
-# One node added to three full ones leaves some full (open)
+# One node added to three full ones left some full
 
 **Found by** an independent tester (a model) of the disks.
 
-**How it showed.** Disks of 80, 80 and 72 MiB filled, and one roomy node was added. Minutes later one or two old nodes were still full, and in two runs of four, writes stayed refused. No read was wrong. Three new nodes cured it.
+**How it showed.** Disks of 80, 80 and 72 MiB filled, and one roomy node was added. Minutes later one or two old nodes were still full, and in two runs of four, writes stayed refused. No read was wrong.
 
-**Causes.** Two are known. A run on real processes with the cleaner's figures printed showed the state of each.
+## The reserve counted files, not bytes
 
-1. *The reserve counts files, not bytes.* `BlankFiles.noteLack` wants six blank files beside those for an image, and `Space.isFull` holds while one is lacking and there is no free space to make it. Files that were made under fast writes are several MiB each, and a tight disk keeps them whole. One node was full with 17 MiB in six blank files and 492 KiB free: a seventh takes 512 KiB free. Cleaning can't help, since no segment is under `MAX_UTILISATION`.
-2. *Two full nodes wait for each other.* A leaver keeps its copy until every member is whole (`Holding.act`). When two nodes are full and behind, each is still a member of what the other gave away. One had handed over 16 of 64 partitions, and its store still held all 10,910 values. `Mover.isSound` also holds back each move in which a member that stays is behind.
+A store is full while it lacks one of six blank files and has no free space to make it. Files that were made under fast writes are several MiB each, so one node was full with 17 MiB in blank files.
 
-**Why it is open.** No fix was tried, since neither is small and clearly safe. Deleting a large blank file to make small ones lets another program take the space that deletes depend on, so the file must be split in place. Dropping a copy sooner leaves fewer than three whole ones.
+**Fix.** A full store gives back the end of a large blank file, just enough to make those that it lacks. It keeps the bytes that it always kept, and room to clean its fullest segment.
+Deleting the file instead would let another program take one that deletes depend on.
 
-**Way out.** Give the full nodes more space, or add three nodes.
+**Test.** `DroppingTest`. Of its seeds 11 to 69, 21 failed before and none after.
 
-**Test.** `DroppingTest` is expected to fail, and shows the first cause. The second has no test yet. One was tried in `FullClusterTest`: `fill`, one new node, 150 s. All three stayed full, but no partition moved at all, which is not the second cause and has not been traced.
+## Two full nodes waited for each other
+
+A leaver kept its copy until every member was whole. Each of two full nodes was still a member of what the other had given away, and had no room to become whole.
+
+**Fix.** A full leaver drops its copy once one member is whole and the other two have good disks that just lack room. Every acknowledged write is then on two members: the newcomer had all at its promotion, and one of the two that stayed had acknowledged it.
+
+**Tests.** `FullClusterTest.soDoesOneNewNodeWhereZonesLetItRelieveThemAll` and `FullLeaverScenariosTest`, with breaks in `sim/teeth/full-disk.txt`. The tester's case passes on real processes, also with three equal disks.
+
+**Cost.** One more byte in a holder's answer. Until the full member catches up, some writes have two copies, where the leaver's made a third.
+
+## Nothing moved in the simulator
+
+Its nodes are in three zones, so a new node can relieve only the one in its own zone. That move waited, since a member in another zone was full and behind, and a swap needs both that stay to vote.
+It would not have ended the shortage: each zone holds a copy of everything. The manual now says to add a node to each full zone.

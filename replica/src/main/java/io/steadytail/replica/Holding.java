@@ -7,6 +7,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.partition.Doubt;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Moved;
@@ -140,7 +141,12 @@ final class Holding {
   Moved answer(long call) {
     Tenure told = isMisled() ? Tenure.hearsay(mapped) : tenure();
     return new Moved(
-        id, call, told, replica != null && replica.catchUp.isDone(), state.watermarks.loss());
+        id,
+        call,
+        told,
+        replica != null && replica.catchUp.isDone(),
+        replica != null && replica.catchUp.isFullButGood(),
+        state.watermarks.loss());
   }
 
   boolean isSetAside() {
@@ -320,6 +326,8 @@ final class Holding {
         save();
       } else if (keepsCopy && !state.setAside && rules.areMembersWhole()) {
         dropCopy();
+      } else if (keepsCopy && !state.setAside && isFull() && rules.doMembersLackOnlyRoom()) {
+        dropCopy();
       } else if (mapped.epoch() >= own.since() && rules.isMemberByMapAlone()) {
         become(Tenure.hearsay(mapped));
       } else if (rules.isNewcomerByMapAlone()) {
@@ -345,6 +353,10 @@ final class Holding {
               && !state.doubt.ofMembers
               && rules.mayDispute();
     }
+  }
+
+  private boolean isFull() {
+    return shard.peers().ownFitness() == Fitness.FULL;
   }
 
   private boolean isLeftOut(Succession rules) {

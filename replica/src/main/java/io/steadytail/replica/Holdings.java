@@ -187,6 +187,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
               call,
               Tenure.hearsay(map.placements().get(partition)),
               false,
+              false,
               AcceptedLoss.NONE));
     } else {
       holding.whenSaved(() -> link.send(holding.answer(call)));

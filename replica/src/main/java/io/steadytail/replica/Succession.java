@@ -121,12 +121,24 @@ record Succession(
   boolean areMembersWhole() {
     List<Integer> members = placement().members();
     return members.stream().filter(isRemoved::test).count() <= 1
-        && allOthers(
-            members,
-            answer ->
-                answer.whole()
-                    && answer.tenure().isRatified()
-                    && answer.tenure().hasMembersOf(placement()));
+        && allOthers(members, answer -> answer.whole() && sharesMembers(answer));
+  }
+
+  /**
+   * Whether all three members have good disks, one is whole, and the others lack at most room. Each
+   * write that this node acknowledged is then on two of them: on the one that took its place, which
+   * had every value at its promotion, and on the other that acknowledged it. A full leaver asks no
+   * more, since such a member may be waiting for it in turn.
+   */
+  boolean doMembersLackOnlyRoom() {
+    List<Integer> members = placement().members();
+    return members.stream().noneMatch(isRemoved::test)
+        && allOthers(members, answer -> (answer.whole() || answer.full()) && sharesMembers(answer))
+        && !allOthers(members, answer -> !answer.whole());
+  }
+
+  private boolean sharesMembers(Moved answer) {
+    return answer.tenure().isRatified() && answer.tenure().hasMembersOf(placement());
   }
 
   /**

@@ -106,6 +106,7 @@ class PeerCodecFuzzTest {
                 8,
                 new Tenure(moving, 1, false),
                 true,
+                false,
                 new AcceptedLoss(9, List.of(new Position(1, 4)))));
     return Stream.concat(exchanges, others).map(PeerCodecFuzzTest::encode);
   }

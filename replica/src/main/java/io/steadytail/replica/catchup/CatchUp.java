@@ -82,6 +82,15 @@ public final class CatchUp {
         && !partition.isStarved();
   }
 
+  /** Whether it may be behind for want of room, but has lost nothing that it ever held. */
+  public boolean isFullButGood() {
+    return shard.peers().ownFitness() == Fitness.FULL
+        && !state.bad
+        && !state.eras.missedPurge()
+        && unsavedRebuilds == 0
+        && partition.isIntact();
+  }
+
   public boolean hasFenced() {
     return progress instanceof UnderFence;
   }

@@ -75,9 +75,16 @@ public final class PeerCodec implements Codec {
       case Exchange exchange -> writeExchange(out.writeByte(EXCHANGE), exchange);
       case PeerMessage.OfKeptCopy(Exchange call) ->
           writeExchange(out.writeByte(OF_KEPT_COPY), call);
-      case Moved(int partition, long call, Tenure tenure, boolean whole, AcceptedLoss loss) -> {
+      case Moved(
+              int partition,
+              long call,
+              Tenure tenure,
+              boolean whole,
+              boolean full,
+              AcceptedLoss loss) -> {
         tenure.placement().write(out.writeByte(MOVED).writeShort(partition).writeLong(call));
         out.writeInt(tenure.since()).writeBoolean(tenure.pledged()).writeBoolean(whole);
+        out.writeBoolean(full);
         PeerFields.writeLoss(out, loss);
       }
       case Inquire(int from, int partition, long call, boolean news) ->
@@ -115,6 +122,7 @@ public final class PeerCodec implements Codec {
               in.readUnsignedShort(),
               in.readLong(),
               new Tenure(Placement.read(in), in.readInt(), in.readBoolean()),
+              in.readBoolean(),
               in.readBoolean(),
               PeerFields.readLoss(in));
       case INQUIRE ->

@@ -60,7 +60,9 @@ public sealed interface PeerMessage extends Message {
    * Answers an inquiry, and any call whose placement the receiver doesn't share.
    *
    * @param whole whether the sender has a replica that holds every value
+   * @param full whether it has a replica on a good disk that lacks room
    */
-  record Moved(int partition, long call, Tenure tenure, boolean whole, AcceptedLoss loss)
+  record Moved(
+      int partition, long call, Tenure tenure, boolean whole, boolean full, AcceptedLoss loss)
       implements PeerMessage {}
 }

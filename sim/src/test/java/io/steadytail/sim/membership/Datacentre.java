@@ -46,6 +46,9 @@ final class Datacentre {
   /** Set it before a control folder is put back to an old copy. */
   boolean mayFork;
 
+  /** Set it before machines are built. */
+  int zones = 3;
+
   Datacentre(long seed, ClusterSettings settings) {
     this.settings = settings;
     world = new SimWorld(seed);
@@ -76,7 +79,7 @@ final class Datacentre {
   /** Adds machines without starting them. */
   List<Machine> build(int count) {
     for (int i = 0; i < count; i++) {
-      machines.add(new Machine(this, "node-" + machines.size(), "zone-" + machines.size() % 3));
+      machines.add(new Machine(this, "node-" + machines.size(), "zone-" + machines.size() % zones));
     }
     return List.copyOf(machines.subList(machines.size() - count, machines.size()));
   }

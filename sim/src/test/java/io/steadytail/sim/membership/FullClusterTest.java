@@ -11,9 +11,14 @@ import io.steadytail.client.Operations.Outcome;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,9 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FullClusterTest {
   private static final long DISK_BYTES = 2 << 20;
 
-  private final Datacentre centre =
-      Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(16));
-  private final byte[] value = new byte[2000];
+  private Datacentre centre = Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(16));
+  private byte[] value = new byte[2000];
   private int keys;
   private int saved;
 
@@ -38,6 +42,39 @@ class FullClusterTest {
 
     assertThat(cured.nodes()).allMatch(node -> node.state() == Member.Status.ACTIVE);
     assertHoldsEverything(cured);
+  }
+
+  /** Two nodes lack what the third holds, and each stays a member of what the other gives away. */
+  @Test
+  void soDoesOneNewNodeWhereZonesLetItRelieveThemAll() {
+    centre = new Datacentre(1, centre.settings.withPartitions(4));
+    centre.zones = 1;
+    centre.found(3);
+    for (Machine node : centre.machines) {
+      node.kill();
+      node.engine = EngineSettings.defaults(0, 1 << 20); // Tiny writes leave cleaning no gain.
+      node.start();
+    }
+    centre.awaitHealthy();
+    centre.allBut(centre.node(0)).forEach(node -> node.shardDisk.capacity(12 * DISK_BYTES));
+    SimNetwork.Filter onlyToFirst =
+        (_, to, message, _) ->
+            !(message instanceof Request.Write) || to.host().equals(centre.node(0).host);
+    SimNetwork.Filter noRepair =
+        (_, _, message, _) ->
+            !(message instanceof Exchange call && call.body() instanceof Body.Fetch);
+    List.of(onlyToFirst, noRepair).forEach(centre.network::addFilter);
+    writeForASecond();
+    centre.network.removeFilter(onlyToFirst);
+    value = new byte[20_000];
+    while (writeForASecond() > 0) {}
+    centre.network.removeFilter(noRepair);
+    centre.runFor(10);
+
+    centre.grow(1);
+
+    value = new byte[1];
+    assertHoldsEverything(centre.awaitBalanced());
   }
 
   @Test

@@ -1,0 +1,88 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.engine.Trouble;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+
+/** C has handed over to N and still keeps its copy, while B is too full to be whole (R11). */
+class FullLeaverScenariosTest extends Scene {
+  private SimNode n;
+  private Gate unheard;
+  private String value;
+
+  @BeforeEach
+  void handOver() {
+    value = put(KEY);
+    n = cluster.addNode();
+    unheard =
+        stop(message ->
+                message instanceof PeerMessage.Moved moved
+                    && moved.whole()
+                    && !placement().holders().contains(c.id()))
+            .from(n)
+            .to(c);
+    await(() -> cluster.map().named(n.name()) != null);
+    cluster.operator().remove(c);
+    await(() -> placement().members().contains(n.id()));
+    awaitWhole(a, b, n);
+    await(() -> c.behind().stream().anyMatch(kept -> kept.stage() == Stage.MOVING));
+  }
+
+  @Scenario
+  void aFullLeaverDoesNotWaitForIt() {
+    leaveBBehind();
+    fill(c);
+
+    unheard.lift();
+
+    await(() -> !c.isRunning());
+    dataOf(b).heal();
+    awaitWhole(a, b, n);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aLeaverWithRoomDoes() {
+    leaveBBehind();
+
+    assertCKeepsItsCopy();
+  }
+
+  @Scenario
+  void soDoesAFullOneIfThatDiskIsBad() {
+    stop(Gate.body(Body.Fetch.class)).from(b);
+    wipe(b);
+    await(b::hasStarted);
+    pass(1000);
+    fill(b);
+    fill(c);
+
+    assertCKeepsItsCopy();
+  }
+
+  private void assertCKeepsItsCopy() {
+    unheard.lift();
+    pass(5000);
+    assertThat(c.isRunning()).isTrue();
+    assertThat(valueOn(c, KEY)).isEqualTo(value);
+    List.of(b, c).forEach(node -> dataOf(node).heal());
+  }
+
+  private void leaveBBehind() {
+    fill(b);
+    put("missed");
+    awaitSeal(a, n);
+    await(() -> !b.isWhole());
+  }
+
+  private void fill(SimNode node) {
+    dataOf(node).capacity(0);
+    await(() -> node.storeOf(0).trouble() == Trouble.DISK_FULL);
+  }
+}
