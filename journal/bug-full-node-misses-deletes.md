@@ -21,4 +21,4 @@ An independent tester (a model) of this fix showed the same with overwrites, sin
 
 **Test.** `FullClusterTest.soDoSmallValuesInPlaceOfLargeOnes`. On real processes, with 4,000 bytes overwritten by 1 and by 1,500, the node was whole within 12 s.
 
-**Limit.** Cleaning gives nothing back until a segment is 15% garbage. From reading, if values shrink only a little, the spare files can run out first, and the node still needs space.
+**Open.** If values shrink by less than a quarter, the node still needs space or a wipe: `andValuesThatAreOnlyALittleSmaller` is expected to fail. Cleaning gives nothing back until a segment is 15% garbage, so the spare files would run out first. From reading, that can also happen with values that shrink by a little more.

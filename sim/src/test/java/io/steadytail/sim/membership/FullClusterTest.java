@@ -17,6 +17,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
@@ -50,12 +51,7 @@ class FullClusterTest {
     centre = new Datacentre(1, centre.settings.withPartitions(4));
     centre.zones = 1;
     centre.found(3);
-    for (Machine node : centre.machines) {
-      node.kill();
-      node.engine = EngineSettings.defaults(0, 1 << 20); // Tiny writes leave cleaning no gain.
-      node.start();
-    }
-    centre.awaitHealthy();
+    useRealSizes();
     centre.allBut(centre.node(0)).forEach(node -> node.shardDisk.capacity(12 * DISK_BYTES));
     SimNetwork.Filter onlyToFirst =
         (_, to, message, _) ->
@@ -185,14 +181,39 @@ class FullClusterTest {
     for (int second = 0; second < 15; second++) {
       writeForASecond();
     }
+    overwriteAll(bytes);
+    centre.awaitHealthy();
+  }
+
+  /** An open bug: it takes only values that are much smaller, though all would now fit. */
+  @Test
+  void andValuesThatAreOnlyALittleSmaller() throws Exception {
+    useRealSizes();
+    Machine full = centre.node(2);
+    full.shardDisk.capacity(12 * DISK_BYTES);
+    value = new byte[20_000];
+    while (centre.status().healthy()) {
+      writeForASecond();
+    }
+    centre.runFor(5);
+    overwriteAll(15_500);
+    centre.runFor(30);
+
+    KnownBug.expectFailure("disk is full", () -> assertThat(centre.status().problems()).isEmpty());
+
+    full.kill();
+    full.shardDisk.wipe();
+    full.start();
+    centre.awaitHealthy();
+  }
+
+  private void overwriteAll(int bytes) {
     for (int next = 0; next < keys; next += 50) {
       int first = next;
       forASecond(
           (writer, i, deadline, count) ->
               writer.put(key(first + i), new byte[bytes], Expiry.NEVER, deadline, count));
     }
-
-    centre.awaitHealthy();
   }
 
   private void assertHoldsEverything(ClusterStatus cured) {
@@ -224,6 +245,15 @@ class FullClusterTest {
 
   private static boolean says(ClusterStatus status, String what) {
     return status.problems().stream().anyMatch(problem -> problem.what().contains(what));
+  }
+
+  private void useRealSizes() {
+    for (Machine node : centre.machines) {
+      node.kill();
+      node.engine = EngineSettings.defaults(0, 1 << 20); // Tiny writes leave cleaning no gain.
+      node.start();
+    }
+    centre.awaitHealthy();
   }
 
   private void fill() {
