@@ -1,6 +1,6 @@
-# Spring and Django hide refusals (open)
+# Spring, Django and Express hide refusals (open)
 
-**Found by** an independent tester (a model) of the clients.
+**Found by** two independent testers (models) of the clients.
 
 **How it shows.** Two nodes are paused for 2 to 3.5 s, and the frameworks have their default settings.
 
@@ -9,6 +9,7 @@
 | Spring Cache 4.2.0 | 20 of 20 evicted keys stay, with no exception | It sends `put`, `evict` and `clear` in the background, and drops their errors |
 | The same with locking | The cache hangs for ever | Its lock has no expiry, and it sends the unlocking `DEL` once |
 | Django's cache sessions | The user is signed out | `SessionStore.load` takes any exception for an absent session |
+| express-session 1.19.0 | All 80 sign-ins were answered 200, and had no effect | It saves as the response ends, and ends it before it passes on the error |
 
 **Why the server can't cure it.** Its replies are true, and each framework discards every error, whatever its first word. That leaves these choices:
 
@@ -19,6 +20,6 @@
 A second reader (a model) checked this in the bytecode of Spring Data Redis 4.2.0 and the source of Django 3.2. `put`, `evict` and `clear` attach only a handler for success to their future, and drop it. `doUnlock` is one `DEL`.
 `load` catches `Exception`, so even [a reply of no known type](bug-django-incr-counts-twice.md) would be hidden.
 
-**What was done.** The manual names a setting for each. The two for Spring are tested.
+**What was done.** The manual names a setting for each. Those for Spring and Express are tested.
 
-**Tests.** `FrameworksInAnOutageTest`, whose three checks of the defaults are expected to fail.
+**Tests.** `FrameworksInAnOutageTest`, whose four checks of the defaults are expected to fail.

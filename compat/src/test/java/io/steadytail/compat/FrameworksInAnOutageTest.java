@@ -99,6 +99,15 @@ class FrameworksInAnOutageTest {
     }
   }
 
+  @Test
+  void expressTellsOfARefusedSaveOnlyIfAskedToSave() throws Exception {
+    try (var _ = Outage.begin(cluster)) {
+      String statuses = Shell.run("node", "clients/session_status.js", cluster.port).succeeded();
+      assertThat(statuses).contains("/login-and-save 503");
+      KnownBug.expectFailure("/login 200", () -> assertThat(statuses).doesNotContain("/login 200"));
+    }
+  }
+
   private Cache cache(String name, Consumer<RedisCacheWriterConfigurer> settings) {
     var writer = RedisCacheWriter.create(connections, settings);
     return RedisCacheManager.builder(writer).build().getCache(name);
