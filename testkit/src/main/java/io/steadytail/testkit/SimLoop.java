@@ -10,6 +10,7 @@ public final class SimLoop implements Loop {
   private final RandomGenerator random;
   private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
   private long clockErrorMillis;
+  private long leaptNanos;
   private boolean paused;
   private boolean alive = true;
 
@@ -20,7 +21,7 @@ public final class SimLoop implements Loop {
 
   @Override
   public long nowNanos() {
-    return world.nowNanos();
+    return world.nowNanos() + leaptNanos;
   }
 
   @Override
@@ -46,6 +47,11 @@ public final class SimLoop implements Loop {
   /** Makes the wall clock jump to this far from the right time. */
   public void setClockErrorMillis(long errorMillis) {
     clockErrorMillis = errorMillis;
+  }
+
+  /** Moves the monotonic clock ahead. Its timers stay as they are. */
+  public void leap(long nanos) {
+    leaptNanos += nanos;
   }
 
   /** Holds back its tasks, timers and messages, as a stopped process would. Time goes on. */

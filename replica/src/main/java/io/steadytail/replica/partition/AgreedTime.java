@@ -25,7 +25,10 @@ public final class AgreedTime {
 
   private final Partition partition;
 
-  /** The bounds that the last pairs gave, and when. Expiry goes on from them without a pair. */
+  /** What both clocks of one of the last pairs had reached. It stands still without a pair. */
+  private long reachedMillis = Long.MIN_VALUE;
+
+  /** The bounds that the last pairs gave, and when. */
   private long earliestMillis = Long.MIN_VALUE;
 
   private long latestMillis = Long.MAX_VALUE;
@@ -55,7 +58,9 @@ public final class AgreedTime {
   public long agreedMillis() {
     long now = partition.shard.now();
     WatchedClock own = partition.shard.peers().readOwnClock(now);
-    return comparePairs(own, now) ? earliestMillis : earliestWithoutPair(own, now);
+    return comparePairs(own, now)
+        ? reachedMillis
+        : Math.min(own.earliestMillis(now), reachedMillis);
   }
 
   /** This node's clock, kept within what the median may be. */
@@ -104,12 +109,6 @@ public final class AgreedTime {
         : innerLatestMillis - innerEarliestMillis > TOLERANCE_MILLIS;
   }
 
-  private long earliestWithoutPair(WatchedClock own, long now) {
-    return earliestMillis == Long.MIN_VALUE
-        ? earliestMillis
-        : Math.min(own.earliestMillis(now), earliestMillis + (now - agreedNanos) / MILLI);
-  }
-
   /** Sets the bounds, if there is a pair. */
   private boolean comparePairs(WatchedClock own, long now) {
     WatchedClock a = clockOf(first, own);
@@ -125,6 +124,8 @@ public final class AgreedTime {
     if (one == null || other == null || !one.ranBeside(other, now)) {
       return paired;
     }
+    long reached = Math.min(one.reachedMillis(now), other.reachedMillis(now));
+    reachedMillis = paired ? Math.max(reachedMillis, reached) : reached;
     long earliest = Math.min(one.earliestMillis(now), other.earliestMillis(now));
     long latest = Math.max(one.latestMillis(now), other.latestMillis(now));
     earliestMillis = paired ? Math.max(earliestMillis, earliest) : earliest;

@@ -77,7 +77,7 @@ public final class Peer implements Receiver {
     this.heardNanos = loop.nowNanos();
     this.tickedNanos = heardNanos;
     this.wellNanos = heardNanos;
-    this.clock = new WatchedClock(patienceNanos);
+    this.clock = new WatchedClock(patienceNanos, pingNanos);
     this.link = network.connect(endpoint, this);
   }
 

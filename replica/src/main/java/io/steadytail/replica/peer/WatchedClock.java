@@ -15,6 +15,7 @@ public final class WatchedClock {
   private static final long MILLI = 1_000_000;
 
   private final long freshNanos;
+  private final long gapNanos;
   private final Reading first = new Reading();
   private final Reading last = new Reading();
   private final Steps steps = new Steps();
@@ -23,8 +24,10 @@ public final class WatchedClock {
   /**
    * @param freshNanos how long a reading counts. After a longer silence the clock may have done
    *     anything, so it is treated as if it had jumped
+   * @param gapNanos how often it is read
    */
-  WatchedClock(long freshNanos) {
+  WatchedClock(long freshNanos, long gapNanos) {
+    this.gapNanos = gapNanos;
     this.freshNanos = freshNanos;
   }
 
@@ -69,6 +72,14 @@ public final class WatchedClock {
   /** The least that it can show by now, unless it has jumped since it was read. */
   public long earliestMillis(long nowNanos) {
     return last.earliest(nowNanos);
+  }
+
+  /**
+   * The same, but no further than to when the next reading is due. Only the watcher's clock says
+   * how long ago the last one was, and that may run fast or leap.
+   */
+  public long reachedMillis(long nowNanos) {
+    return Math.min(last.earliest(nowNanos), last.wallMillis + gapNanos / MILLI);
   }
 
   /** The most that it can show by now, unless it has jumped since it was read. */

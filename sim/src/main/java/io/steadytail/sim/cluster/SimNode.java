@@ -202,6 +202,14 @@ public final class SimNode {
     cluster.clocks.jumped(name, cluster.world().nowNanos(), errorMillis);
   }
 
+  /**
+   * Moves its wall and monotonic clocks ahead together, as a source of time that runs fast does.
+   */
+  public void leap(Duration ahead) {
+    loops.forEach(loop -> loop.leap(ahead.toNanos()));
+    setClockErrorMillis(clockErrorMillis + ahead.toMillis());
+  }
+
   /** Hands its replicas a changed map, which they keep until the next real one. */
   public void showReplicas(UnaryOperator<ClusterMap> change) {
     onEachShard((replicas, map) -> replicas.onMap(change.apply(map)));

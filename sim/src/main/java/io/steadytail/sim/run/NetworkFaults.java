@@ -129,6 +129,17 @@ final class NetworkFaults {
       cut(node.name(), other, time);
       cut(other, node.name(), time);
     }
+    Duration unheard = chaos.cluster.blueprint().replica().pingInterval().multipliedBy(2);
+    if (time.compareTo(unheard) > 0 && dice.oneIn(4)) {
+      chaos.after(unheard, () -> leap(node));
+    }
+  }
+
+  private void leap(SimNode node) {
+    Duration ahead = dice.millis(10, 60_000);
+    chaos.note("clocks gain while cut off", node + " by " + ahead.toMillis() + " ms");
+    node.leap(ahead);
+    chaos.undoAfter(dice.millis(50, 2000), () -> node.setClockErrorMillis(0));
   }
 
   /** Two nodes drop out in turn, so that different pairs try to seal within one term. */

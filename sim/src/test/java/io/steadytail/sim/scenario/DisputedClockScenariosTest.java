@@ -167,22 +167,27 @@ class DisputedClockScenariosTest extends Scene {
   void aValueIsNotReadAfterItsTimeBecauseNewsOfTheClocksIsLate() {
     saved(startPut(new Expiry.After(130)));
     pass(40);
-    delayNewsOfTheClocks(52);
+    Gate news = delayNewsOfTheClocks(52);
     pass(25);
+    Operation get = client.get(KEY, true, PATIENT, NOTHING);
+    pass(200);
+    news.lift();
 
-    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isNull();
+    assertThat(saved(get).value()).isNull();
   }
 
   @Scenario
   void aRoundShowsNoValueWhoseTimeHadComeBeforeItsRequest() {
     SimClient locker = newClient();
-    delayNewsOfTheClocks(52);
+    Gate news = delayNewsOfTheClocks(52);
     var past = new Expiry.At(cluster.world().wallMillis() - 5);
     Gate late = stop(Request.Change.class);
     Operation lock = change(locker, putIfAbsent(Life.ENDLESS));
     late.awaitCatch();
     saved(startPut(past));
     late.deliver();
+    pass(200);
+    news.lift();
 
     assertThat(saved(lock).found().exists()).isFalse();
   }
@@ -234,14 +239,15 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   /** Afterwards each node's last word of the others is this old, and has just arrived. */
-  private void delayNewsOfTheClocks(int millis) {
+  private Gate delayNewsOfTheClocks(int millis) {
     Gate old = stop(PeerMessage.Pong.class);
     pass(22);
     old.lift();
-    stop(PeerMessage.Pong.class);
+    Gate further = stop(PeerMessage.Pong.class);
     pass(millis);
     old.deliver();
     pass(1);
+    return further;
   }
 
   private Operation startPut(Expiry expiry) {

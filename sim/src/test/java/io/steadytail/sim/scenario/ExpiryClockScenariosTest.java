@@ -100,13 +100,45 @@ class ExpiryClockScenariosTest extends Scene {
   }
 
   @Scenario
-  void replicasThatHearNobodyStillExpireValues() {
+  void replicasThatHearNobodyNeitherShowNorEndAValueWhoseTimeHasCome() {
     putFor(new Expiry.After(500));
     pass(50);
-    stop(PeerMessage.class);
+    Gate apart = stop(PeerMessage.class);
     pass(600);
+    assertRefused(tryRead(a, b, KEY));
+    apart.lift();
 
     assertThat(read(a, b, KEY)).isNull();
+  }
+
+  @Scenario
+  void aNodeWhoseClocksGainWhileItIsCutOffExpiresNothing() {
+    String value = putFor(new Expiry.After(60_000));
+    pass(50);
+    Gate apart = stop(PeerMessage.class).across(a);
+    for (int i = 0; i < 10; i++) {
+      pass(200);
+      a.leap(Duration.ofSeconds(7));
+    }
+    pass(500);
+    apart.lift();
+    awaitWhole(a, b, c);
+    pass(500);
+
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aSmallLeapDoesNotCarryThePeersClocksAlong() {
+    putFor(new Expiry.After(80));
+    pass(10);
+    stop(PeerMessage.Pong.class).to(a);
+    a.leap(Duration.ofMillis(72));
+    stop(Request.Read.class).to(c);
+    client.get(KEY, true, PATIENT, NOTHING);
+    pass(20);
+
+    assertThat(valueOn(a, KEY)).isNotNull();
   }
 
   /** With A dead, nobody can say whether the value's time has come. */
