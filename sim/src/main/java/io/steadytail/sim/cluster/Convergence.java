@@ -81,7 +81,7 @@ final class Convergence {
               p,
               entry.key(),
               Work.SCRUB,
-              cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
+              node.nowNanos() + Duration.ofMinutes(1).toNanos(),
               value -> {
                 if (value != null && !cluster.values.mayBeWritten(key, entry.valueBytes(), value)) {
                   throw new Violation(key, node + " holds a mangled value of " + key);

@@ -210,6 +210,11 @@ public final class SimNode {
     setClockErrorMillis(clockErrorMillis + ahead.toMillis());
   }
 
+  /** By its own monotonic clock. It must be running. */
+  long nowNanos() {
+    return loops.getFirst().nowNanos();
+  }
+
   /** Hands its replicas a changed map, which they keep until the next real one. */
   public void showReplicas(UnaryOperator<ClusterMap> change) {
     onEachShard((replicas, map) -> replicas.onMap(change.apply(map)));

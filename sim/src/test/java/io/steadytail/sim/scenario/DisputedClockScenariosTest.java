@@ -194,10 +194,13 @@ class DisputedClockScenariosTest extends Scene {
 
   @Scenario
   void aFastClockLengthensNoLifeThoughNewsOfItIsLate() {
+    // It starts wrong, or A would doubt its clock for having been set.
+    a.setClockErrorMillis(3000);
+    restart(a);
+    awaitWhole(a, b, c);
     c.crash();
     pass(300);
     // A's pings are late, and so are its answers to B's, so neither node can prove the error.
-    a.setClockErrorMillis(3000);
     Gate pings = stop(PeerMessage.Ping.class).from(a);
     Gate pongs = stop(PeerMessage.Pong.class).from(a);
     pass(45);
