@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.testkit.CraftedKeys;
+import io.steadytail.testkit.Weather;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +36,26 @@ class RepairTest {
 
     int withNoneSkipped = 30 * PARTITIONS * 3 * 2;
     assertThat(listings).isBetween(1, withNoneSkipped / 3);
+  }
+
+  @Test
+  void aFailedWriteIsNotHeldUpByThePartitionsThatWaitForRoutineRepair() {
+    Rig wide = new Rig(512);
+    wide.idle();
+    wide.network.setWeather(Weather.CALM.withDelay(10_000_000, 10_000_000));
+    wide.world.runFor(Duration.ofMillis(500));
+
+    for (int i = 0; i < 4; i++) {
+      String key = "failed" + i;
+      Item failed = Rig.item(key, 5, "v");
+      wide.a.ask(new Request.Reserve(1, failed.key(), failed.version(), 100_000));
+      assertThat(wide.a.held(key).reserved()).isEqualTo(failed.version());
+      // Each write moves the shard's head, so that no partition may skip its round.
+      for (int write = 0; write < 3; write++) {
+        wide.b.write(Rig.item("busy", 10 + 3 * i + write, "v"));
+      }
+      assertThat(wide.a.held(key).reserved()).isEqualTo(Version.ABSENT);
+    }
   }
 
   /** No sum of hashes can tell these copies apart. */

@@ -32,6 +32,10 @@ public final class Repair {
   private boolean busy;
   private boolean rescanning;
   private boolean hurried;
+
+  /** A round that waits for its turn in the ordinary line. */
+  private @Nullable Consumer<Runnable> inLine;
+
   private int rounds;
   private int skipped;
   private Map<Integer, Cursor> savedCursors = Map.of();
@@ -45,9 +49,16 @@ public final class Repair {
   }
 
   public void tick() {
-    if (busy || (!hurried && shard.now() - dueNanos < 0)) {
-      return;
+    if (!busy && (hurried || shard.now() - dueNanos >= 0)) {
+      beginRound();
     }
+    if (hurried && inLine != null) {
+      shard.repairTurns().hurry(inLine);
+      inLine = null;
+    }
+  }
+
+  private void beginRound() {
     rescanning = shard.now() - rescanDueNanos >= 0;
     if (!rescanning && !hurried && skipped < MOST_ROUNDS_SKIPPED && hasNothingToLearn()) {
       skipped++;
@@ -55,14 +66,19 @@ public final class Repair {
       return;
     }
     skipped = 0;
-    hurried = false;
     busy = true;
     if (rescanning) {
       // Comparing every version again finds whatever a bug may have hidden behind a cursor.
       rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
     }
     int mine = life;
-    shard.repairTurns().take(release -> pullFrom(partition.sources(), mine, release));
+    inLine =
+        release -> {
+          inLine = null;
+          hurried = false;
+          pullFrom(partition.sources(), mine, release);
+        };
+    shard.repairTurns().take(inLine);
   }
 
   /** Someone waits for a round that starts after now. */

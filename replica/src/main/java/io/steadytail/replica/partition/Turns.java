@@ -9,8 +9,10 @@ import java.util.function.Consumer;
 public final class Turns {
   private final Loop loop;
   private final Deque<Consumer<Runnable>> waiting = new ArrayDeque<>();
+  private final Deque<Consumer<Runnable>> hurried = new ArrayDeque<>();
   private final int atOnce;
   private int free;
+  private boolean lastWasHurried;
 
   Turns(Loop loop, int atOnce) {
     this.loop = loop;
@@ -36,10 +38,18 @@ public final class Turns {
     dispatch();
   }
 
+  /** Moves a job that still waits to a line that gets every other turn, so that neither starves. */
+  public void hurry(Consumer<Runnable> job) {
+    if (waiting.removeLastOccurrence(job)) {
+      hurried.addLast(job);
+    }
+  }
+
   private void dispatch() {
-    if (free > 0 && !waiting.isEmpty()) {
+    if (free > 0 && !(waiting.isEmpty() && hurried.isEmpty())) {
       free--;
-      Consumer<Runnable> job = waiting.remove();
+      lastWasHurried = waiting.isEmpty() || (!hurried.isEmpty() && !lastWasHurried);
+      Consumer<Runnable> job = (lastWasHurried ? hurried : waiting).remove();
       loop.execute(() -> job.accept(this::release));
     }
   }
