@@ -83,6 +83,11 @@ public final class ImportCommand implements Subcommand {
     if (copier.large.count > 0) {
       throw new CommandFailure(
           "left out " + copier.large.describe("of over 1 KiB, or with values of over 4 MiB"));
+    } else if (servers.evicted() > 0) {
+      throw new CommandFailure(
+          ("the source evicted %,d keys meanwhile, which may be missing from the copy;"
+                  + " raise its maxmemory for an exact one")
+              .formatted(servers.evicted()));
     }
   }
 

@@ -32,6 +32,8 @@ final class RedisServers {
 
   private final Map<String, HostAndPort> primaries = new TreeMap<>();
   private final Map<HostAndPort, String> processes = new HashMap<>();
+  private final Map<HostAndPort, Long> evictedAtFirst = new HashMap<>();
+  private final Map<HostAndPort, Long> evictedSince = new HashMap<>();
 
   RedisServers(Jedis redis, HostAndPort source) {
     this.source = source;
@@ -73,6 +75,20 @@ final class RedisServers {
     } else if (!slots.isEmpty()) {
       checkNoSlotIsOpen(redis, address);
     }
+    long evicted = number(redis.info("stats"), "evicted_keys");
+    evictedSince.put(address, evicted - evictedAtFirst.computeIfAbsent(address, _ -> evicted));
+  }
+
+  /** How many keys the servers dropped for want of memory between their first and last checks. */
+  long evicted() {
+    return evictedSince.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** How much more a server may use before it evicts keys or refuses commands. */
+  static long freeBytes(Jedis redis) {
+    String memory = redis.info("memory");
+    long most = number(memory, "maxmemory");
+    return most == 0 ? Long.MAX_VALUE : most - number(memory, "used_memory");
   }
 
   /** Some of its keys may be on a primary that has no slot yet. Only its two ends show it. */
@@ -115,6 +131,12 @@ final class RedisServers {
 
   private static String primaryOf(List<?> range) {
     return new String((byte[]) ((List<?>) range.get(2)).get(2), UTF_8);
+  }
+
+  /** Zero if the server doesn't say. */
+  private static long number(String info, String name) {
+    String found = field(info, name);
+    return found.isEmpty() ? 0 : Long.parseLong(found);
   }
 
   private static String field(String info, String name) {

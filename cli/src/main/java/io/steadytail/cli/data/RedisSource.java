@@ -20,6 +20,11 @@ final class RedisSource {
   /** Of values asked for at once. They take the source's memory until they are read. */
   private static final long BATCH_BYTES = 4 << 20;
 
+  /** The server's buffers take more than the bytes in them. */
+  private static final int SHARES_OF_FREE_MEMORY = 4;
+
+  private static final int REPLY_BYTES_PER_KEY = 64;
+
   private final Jedis redis;
   private final Connection connection;
   private final Sink sink;
@@ -62,6 +67,7 @@ final class RedisSource {
   private void read(List<byte[]> keys) {
     keys.forEach(key -> connection.sendCommand(Command.STRLEN, key));
     List<Object> lengths = connection.getMany(keys.size());
+    long mostBytes = Math.min(BATCH_BYTES, RedisServers.freeBytes(redis) / SHARES_OF_FREE_MEMORY);
     List<byte[]> batch = new ArrayList<>();
     long bytes = 0;
     for (int i = 0; i < keys.size(); i++) {
@@ -73,9 +79,9 @@ final class RedisSource {
         sink.tooLarge(key);
       } else {
         batch.add(key);
-        bytes += (Long) lengths.get(i);
+        bytes += (Long) lengths.get(i) + REPLY_BYTES_PER_KEY;
       }
-      if (bytes >= BATCH_BYTES || i + 1 == keys.size()) {
+      if (bytes >= mostBytes || i + 1 == keys.size()) {
         fetch(batch);
         batch.clear();
         bytes = 0;

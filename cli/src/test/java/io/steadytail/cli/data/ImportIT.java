@@ -241,6 +241,31 @@ class ImportIT {
     assertThat(client.get(bytes("secret"))).isEqualTo(bytes("fare"));
   }
 
+  @Test
+  void aSourceThatIsNearlyFullLosesNoKeyToTheImport() throws Exception {
+    try (Jedis redis = redis(port, "--maxmemory-policy allkeys-lru")) {
+      try (var batch = redis.pipelined()) {
+        for (int i = 0; i < 1500; i++) {
+          batch.set(bytes("cached" + i), new byte[4000]);
+        }
+      }
+      long used =
+          Long.parseLong(redis.info("memory").replaceAll("(?s).*?used_memory:(\\d+).*", "$1"));
+      redis.configSet("maxmemory", String.valueOf(used + (512 << 10)));
+
+      assertThat(cluster.run("import", source(port), "--overwrite").succeeded())
+          .contains("Imported 1,500 keys");
+      assertThat(redis.dbSize()).isEqualTo(1500);
+
+      Process copy = cluster.spawn("import", source(port), "--overwrite");
+      for (int i = 0; copy.isAlive(); i++) {
+        redis.set(bytes("cached" + i % 4000), new byte[4000]);
+      }
+      assertThat(copy.exitValue()).isEqualTo(1);
+      assertThat(cluster.dir.resolve("commands.log")).content().contains("the source evicted");
+    }
+  }
+
   private Jedis redis(int at, String options) throws Exception {
     String line = "redis-server --bind %s --port %d %s".formatted(TestCluster.HOST, at, options);
     Path home = Files.createTempDirectory(dir, "redis");

@@ -1,0 +1,15 @@
+# `import` made a full Redis evict keys
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** A source near its `maxmemory`, with its writers stopped, lost 870 of 9,685 keys during an import. They were then in neither store, and the import exited with 0.
+
+**Cause.** It asked for 4 MiB of values before it read a reply, and Redis counts unread replies against its limit.
+
+**Fix.** A batch takes at most a quarter of the memory that the source has free, and one key if it has none. A connection needs some memory too, and other clients may be writing, so the import also compares the source's count of evictions, and exits with 1 if that rose.
+
+**Not changed.** A source that is over its limit with `noeviction` refuses every transaction, so the import fails at once with its error. Reading without one could give a value the expiry of another.
+
+**Test.** `ImportIT.aSourceThatIsNearlyFullLosesNoKeyToTheImport`, which fails without the fix.
+
+**Cost.** One `INFO` for each 1,000 keys, and a round trip a key from a source that is quite full. An import from a cache that is evicting now exits with 1.
