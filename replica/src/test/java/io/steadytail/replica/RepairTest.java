@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
@@ -46,15 +47,17 @@ class RepairTest {
     wide.world.runFor(Duration.ofMillis(500));
 
     for (int i = 0; i < 4; i++) {
-      String key = "failed" + i;
-      Item failed = Rig.item(key, 5, "v");
+      Item failed = Rig.item("failed" + i, 5, "v");
       wide.a.ask(new Request.Reserve(1, failed.key(), failed.version(), 100_000));
-      assertThat(wide.a.held(key).reserved()).isEqualTo(failed.version());
-      // Each write moves the shard's head, so that no partition may skip its round.
-      for (int write = 0; write < 3; write++) {
-        wide.b.write(Rig.item("busy", 10 + 3 * i + write, "v"));
+      assertThat(reservedOn(wide.a, failed)).isEqualTo(failed.version());
+      long startNanos = wide.world.nowNanos();
+      while (!reservedOn(wide.a, failed).equals(Version.ABSENT)) {
+        // Each write moves the shard's head, so that no partition may skip its round.
+        wide.b.write(Rig.item("busy", wide.world.nowNanos(), "v"));
+        assertThat(Duration.ofNanos(wide.world.nowNanos() - startNanos))
+            .as("a pass over all partitions takes 2.5 s")
+            .isLessThan(Duration.ofSeconds(1));
       }
-      assertThat(wide.a.held(key).reserved()).isEqualTo(Version.ABSENT);
     }
   }
 
@@ -96,6 +99,11 @@ class RepairTest {
 
       assertThat(rig.c.value("key" + i)).isEqualTo("v");
     }
+  }
+
+  private static Version reservedOn(Rig.Host host, Item item) {
+    var read = new Request.Read(1, item.key(), Request.Want.TO_WRITE, false, false, 1_000_000);
+    return ((Reply.Held) host.ask(read)).reserved();
   }
 
   private static Item craftedItem(long number) {
