@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The meaning and the default of each key. */
@@ -28,6 +29,9 @@ final class ConfigReader {
   private static final String LOOPBACK = "127.0.0.1";
   private static final long DEFAULT_CACHE_BYTES = 1L << 30;
   private static final long DEFAULT_INDEX_BYTES = 2L << 30;
+
+  /** What a shell or another format would have read otherwise. A wrong folder looks wiped. */
+  private static final Pattern MISTYPED_PATH = Pattern.compile("[\"'“”‘’$#;]|\\s//");
 
   private final ConfigFile file;
   private final Path location;
@@ -118,6 +122,12 @@ final class ConfigReader {
             "'..' after the link " + path + " can mean two folders; write the path in full");
       }
       path = path.resolve(name).normalize();
+    }
+    if (MISTYPED_PATH.matcher(text).find() && !Files.exists(path)) {
+      throw new IllegalArgumentException(
+          "quotes, variables and comments would be part of the name; if you mean "
+              + path
+              + ", create it first");
     }
     return path;
   }

@@ -43,6 +43,17 @@ class NodeConfigTest {
         .hasMessageContaining("two folders");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"x ; comment", "x // comment", "x# comment", "$HOME/x", "“x”", "\"x"})
+  void aPathThatLooksMistypedMustExist(String typed, @TempDir Path dir) throws IOException {
+    String text = LEAST.replace("store", typed);
+    Path file = dir.resolve("node.conf");
+    assertThatThrownBy(() -> NodeConfig.parse(text, file)).hasMessageContaining("create it first");
+
+    Path meant = Files.createDirectories(dir.resolve(typed));
+    assertThat(NodeConfig.parse(text, file).data()).isEqualTo(meant);
+  }
+
   @Test
   void aFileSavedOnWindowsWithQuotesAndCommentsMeansTheSame() {
     String typed =
