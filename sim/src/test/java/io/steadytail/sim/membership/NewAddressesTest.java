@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,32 @@ class NewAddressesTest {
   @Test
   void copiesOfARunningClustersFoldersDoNotTakeItOver() {
     Datacentre centre = Datacentre.of(3);
+    List<Machine> copies = startCopiesOf(centre);
+    centre.runFor(60);
+
+    assertThat(copies).noneMatch(copy -> copy.started);
+    assertThat(Generation.of(centre.map().version())).isZero();
+    assertAllAreWhereTheyRun(centre);
+  }
+
+  @Test
+  void originalsThatStartAgainAfterTheirCopiesHaveTakenOverServeNothing() {
+    Datacentre centre = Datacentre.of(3);
+    centre.machines.forEach(Machine::kill);
+    List<Machine> copies = startCopiesOf(centre);
+    centre.world.await(() -> copies.stream().allMatch(copy -> copy.started));
+    centre.machines.forEach(Machine::start);
+    centre.runFor(60);
+
+    KnownBug.expectFailure(
+        "originals that serve",
+        () ->
+            assertThat(centre.machines)
+                .as("originals that serve")
+                .noneMatch(original -> original.started));
+  }
+
+  private static List<Machine> startCopiesOf(Datacentre centre) {
     List<Machine> copies =
         centre.machines.stream().map(real -> new Machine(centre, real.name, real.zone)).toList();
     for (int i = 0; i < 3; i++) {
@@ -85,11 +112,7 @@ class NewAddressesTest {
     }
     List<Endpoint> seeds = copies.stream().map(Machine::control).toList();
     copies.forEach(copy -> copy.start(seeds, List.of()));
-    centre.runFor(60);
-
-    assertThat(copies).noneMatch(copy -> copy.started);
-    assertThat(Generation.of(centre.map().version())).isZero();
-    assertAllAreWhereTheyRun(centre);
+    return copies;
   }
 
   private static void assertAllAreWhereTheyRun(Datacentre centre) {
