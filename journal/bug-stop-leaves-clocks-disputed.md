@@ -11,3 +11,8 @@
 **Test.** `HealthScenariosTest.norIsOneThatSettlesTheTimeBetweenTheOtherTwo`, with a break in `sim/teeth/clocks.txt`.
 
 **Cost.** A rolling restart waits until the clock is corrected.
+
+## A clock that was just set
+
+An independent tester (a model) of the core then set a clock back by 170 ms behind a link of 80 ms. `safe-to-stop` approved, and every `SET EX` was refused after the stop: votes ask such a clock to prove that it agrees, and the check did not.
+Both now use `WatchedClock.disputes`. `HealthScenariosTest.norIfOneOfThoseWasSetAndTheirLinkIsTooSlowToProveThatTheyAgree` fails without that.

@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * for whole, since it would hear otherwise only from them.
  *
  * @param unreached the nodes that have been silent for long enough to be sealed out
- * @param otherTime the nodes whose clocks are provably too far from this one's to settle the time
+ * @param otherTime the nodes whose clocks can't settle the time with this one's
  * @param leftOut by node, the partitions that go on without it
  */
 public record Contact(

@@ -104,9 +104,9 @@ public final class AgreedTime {
   }
 
   private boolean isDisputed(long now) {
-    return partition.shard.peers().ownClock().wasSetLately(now)
-        ? latestMillis - earliestMillis > TOLERANCE_MILLIS
-        : innerLatestMillis - innerEarliestMillis > TOLERANCE_MILLIS;
+    WatchedClock own = partition.shard.peers().ownClock();
+    return own.disputes(
+        innerLatestMillis - innerEarliestMillis, latestMillis - earliestMillis, now);
   }
 
   /** Sets the bounds, if there is a pair. */

@@ -44,9 +44,13 @@ public final class WatchedClock {
     steps.record(wallMillis, answeredNanos);
   }
 
-  /** Only for the watcher's own clock: a late reading of another's looks like a step. */
-  public boolean wasSetLately(long nowNanos) {
-    return steps.anyLately(nowNanos);
+  /**
+   * Whether clocks that are apart by between these amounts leave the time open. One that was set
+   * lately must prove that they agree. Only for the watcher's own clock: a late reading of
+   * another's looks like a step.
+   */
+  public boolean disputes(long leastApartMillis, long mostApartMillis, long nowNanos) {
+    return (steps.anyLately(nowNanos) ? mostApartMillis : leastApartMillis) > Time.TOLERANCE_MILLIS;
   }
 
   /**
@@ -60,13 +64,17 @@ public final class WatchedClock {
         && other.first.answeredNanos - last.askedNanos <= 0;
   }
 
-  /** Whether the two are further apart than is tolerated, whenever they were read. */
-  public boolean disagreesWith(WatchedClock other, long nowNanos) {
-    return ranBeside(other, nowNanos)
-        && Math.max(
-                earliestMillis(nowNanos) - other.latestMillis(nowNanos),
-                other.earliestMillis(nowNanos) - latestMillis(nowNanos))
-            > Time.TOLERANCE_MILLIS;
+  /** Whether this clock and the watcher's own could not settle the time with no third. */
+  public boolean disagreesWith(WatchedClock own, long nowNanos) {
+    long earliest = earliestMillis(nowNanos);
+    long latest = latestMillis(nowNanos);
+    long ownEarliest = own.earliestMillis(nowNanos);
+    long ownLatest = own.latestMillis(nowNanos);
+    return ranBeside(own, nowNanos)
+        && own.disputes(
+            Math.max(earliest - ownLatest, ownEarliest - latest),
+            Math.max(latest, ownLatest) - Math.min(earliest, ownEarliest),
+            nowNanos);
   }
 
   /** The least that it can show by now, unless it has jumped since it was read. */

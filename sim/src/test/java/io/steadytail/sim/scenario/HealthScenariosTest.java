@@ -17,6 +17,7 @@ import io.steadytail.sim.cluster.DiskAudit;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -272,6 +273,15 @@ class HealthScenariosTest extends Scene {
     c.setClockErrorMillis(0);
     pass(500);
     assertThat(objectionsToStopping(a)).isEmpty();
+  }
+
+  @Scenario
+  void norIfOneOfThoseWasSetAndTheirLinkIsTooSlowToProveThatTheyAgree() {
+    c.setClockErrorMillis(190);
+    cluster.network().setWeather(Weather.CALM.withDelay(15_000_000, 15_000_000));
+    pass(500);
+
+    assertThat(objectionsToStopping(a)).anyMatch(why -> why.contains("disagree on the time"));
   }
 
   @Scenario
