@@ -6,7 +6,7 @@
 
 **Cause.** Any text is a legal path.
 
-**Fix.** A path with quotes, `$`, `#`, `;` or ` //` in it is refused unless it exists, so folders that already have such names still open.
+**Fix.** A data folder with quotes, `$`, `#`, `;` or ` //` in it is refused unless it exists, so folders that already have such names still open.
 
 **Test.** `NodeConfigTest.aPathThatLooksMistypedMustExist`, which fails without the fix.
 

@@ -45,7 +45,7 @@ final class ConfigReader {
     return new NodeConfig(
         file.require("name", Values::name),
         file.get("zone", Values::name).orElse("default"),
-        file.require("data", this::path),
+        file.require("data", this::folder),
         addresses(),
         file.require("seeds", Values::seeds),
         security(),
@@ -123,6 +123,12 @@ final class ConfigReader {
       }
       path = path.resolve(name).normalize();
     }
+    return path;
+  }
+
+  /** A missing file is an error anyway, but a missing folder is created. */
+  private Path folder(String text) {
+    Path path = path(text);
     if (MISTYPED_PATH.matcher(text).find() && !Files.exists(path)) {
       throw new IllegalArgumentException(
           "quotes, variables and comments would be part of the name; if you mean "
