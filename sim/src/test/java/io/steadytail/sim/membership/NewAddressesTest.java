@@ -87,7 +87,7 @@ class NewAddressesTest {
   }
 
   @Test
-  void originalsThatStartAgainAfterTheirCopiesHaveTakenOverServeNothing() {
+  void originalsThatStartAgainAfterTheirCopiesHaveTakenOverServeNothing() throws Exception {
     Datacentre centre = Datacentre.of(3);
     centre.machines.forEach(Machine::kill);
     List<Machine> copies = startCopiesOf(centre);
