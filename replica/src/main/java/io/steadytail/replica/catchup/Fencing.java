@@ -105,6 +105,10 @@ final class Fencing {
       reserveAt(answered, fenceForThoseSetAside(answered));
       return;
     }
+    if (knowsMembers && lost.isEmpty() && mayBeginUnfenced(answered, silent)) {
+      succeed(new Fenced(List.of(), partition.state.fence.rank(), false, List.of(), Trustees.NONE));
+      return;
+    }
     if (needsOperator) {
       done.accept(new Waiting(Stage.WAITING_FOR_OPERATOR, lost));
     } else if (!doubt.unheard.isEmpty()) {
@@ -117,6 +121,18 @@ final class Fencing {
               .toList();
       done.accept(new Waiting(Stage.WAITING_FOR_PEERS, silent.isEmpty() ? notWhole : silent));
     }
+  }
+
+  /**
+   * A founder has no votes to void and no writes to get back, so it is as good as a whole replica
+   * that has missed some. It does without a fence only if another founder would be kept waiting
+   * with it.
+   */
+  private boolean mayBeginUnfenced(Map<Integer, Standing> answered, List<Integer> silent) {
+    return partition.incarnation.isFounder()
+        && answered.size() == 1
+        && !isLeftOut(answered)
+        && silent.stream().allMatch(partition.incarnation::isLongSilent);
   }
 
   /** A full replica comes back only if the two that went on without it are in need too. */

@@ -16,9 +16,13 @@ import io.steadytail.replica.peer.Standing;
  * follow the fence, and vote beside its successor. So a process first outbids every earlier one,
  * and chooses its fence from answers that name it. Whoever shows that fence, or a later one, then
  * shows the bid too, and the earlier process ends before it can follow.
+ *
+ * <p>A founder has no predecessor, and bids less than any other process can. So every successor
+ * outbids it, even one that has never heard of it.
  */
 public final class OwnIncarnation {
   private static final int NEVER = -1;
+  private static final long FOUNDERS_BID = Long.MIN_VALUE;
 
   private final Partition partition;
   private int fencedAttempt = NEVER;
@@ -37,10 +41,28 @@ public final class OwnIncarnation {
     }
     PartitionState state = partition.state;
     Incarnation last = state.incarnations.of(self());
-    // The time only helps an empty disk to outbid predecessors of which it has not heard.
-    long number = Math.max(partition.shard.birth().number(), last == null ? 0 : last.number() + 1);
+    long number;
+    if (last == null && state.foundedUnder != null) {
+      number = FOUNDERS_BID;
+      established = true;
+    } else {
+      state.foundedUnder = null;
+      // The time only helps an empty disk to outbid predecessors of which it has not heard.
+      number = Math.max(partition.shard.birth().number(), last == null ? 0 : last.number() + 1);
+    }
     state.incarnations = state.incarnations.with(self(), new Incarnation(number, life()));
     partition.save();
+  }
+
+  /**
+   * Whether this process made the copy, has yet to be whole, and has seen nothing that would make a
+   * whole replica start over. No earlier life can then have voted. Call it after {@link #bid}.
+   */
+  public boolean isFounder() {
+    PartitionState state = partition.state;
+    return state.placement.equals(state.foundedUnder)
+        && !state.bad
+        && state.watermarks.loss().mark() == 0;
   }
 
   /** Whether it has bid, and knows of no higher bid. */
@@ -93,7 +115,7 @@ public final class OwnIncarnation {
         partition.reservations.proven());
   }
 
-  private boolean isLongSilent(int node) {
+  public boolean isLongSilent(int node) {
     Peer peer = partition.peer(node);
     return peer != null && peer.silentNanos() >= partition.shard.settings().sealAfter().toNanos();
   }

@@ -65,6 +65,9 @@ public final class PartitionState {
   /** Not saved. */
   public final Doubt doubt = new Doubt();
 
+  /** Not saved: the placement under which this very process founded the copy, until it is whole. */
+  @Nullable Placement foundedUnder;
+
   /** What has been saved in this life, which no later state may fall short of. */
   private Eras savedEras = Eras.FIRST;
 
@@ -76,6 +79,7 @@ public final class PartitionState {
     this.bad = bad;
     this.since = bad ? Tenure.HEARSAY : 0;
     this.savedTenure = Tenure.hearsay(placement);
+    this.foundedUnder = bad ? null : placement;
   }
 
   public Tenure tenure() {
@@ -146,6 +150,7 @@ public final class PartitionState {
     bad = false;
     sealed |= throughSeal;
     caughtUpRank = fenceRank;
+    foundedUnder = null;
     eras = eras.withClean(eras.admission());
   }
 
@@ -207,6 +212,7 @@ public final class PartitionState {
           "partition state format " + format + " is from a newer release");
     }
     PartitionState state = new PartitionState(Placement.read(in), in.readBoolean());
+    state.foundedUnder = null;
     state.sealed = in.readBoolean();
     state.fence = PeerFields.readFence(in);
     state.reserved = in.readInt();

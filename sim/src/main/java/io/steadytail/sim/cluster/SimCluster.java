@@ -67,12 +67,17 @@ public final class SimCluster {
 
   /** Creates the cluster, and returns once it is whole. */
   public void found() {
+    beginFounding();
+    world.await(() -> !maps.isEmpty());
+    awaitNo(new Convergence(this)::whatIsNotWhole);
+  }
+
+  /** Starts the founders. */
+  public void beginFounding() {
     for (int i = 0; i < blueprint.nodes(); i++) {
       newNode();
     }
     nodes.forEach(node -> node.start(node == nodes.getFirst() ? seeds() : List.of()));
-    world.await(() -> !maps.isEmpty());
-    awaitNo(new Convergence(this)::whatIsNotWhole);
   }
 
   /** Starts a blank node, which asks to join. */

@@ -53,6 +53,22 @@ class FoundingTest {
   }
 
   @Test
+  void orBeforeItHasHeardOfTheCluster() {
+    Datacentre centre = new Datacentre(1, SMALL);
+    List<Machine> founders = centre.build(3);
+    centre.network.addFilter(
+        (_, to, message, _) -> !(message instanceof Charter && to.host().equals("node-2")));
+    centre.node(0).start(centre.seeds(), centre.seeds());
+    founders.subList(1, 3).forEach(Machine::start);
+    centre.world.await(() -> centre.node(1).started);
+
+    centre.node(2).kill();
+    centre.runFor(10);
+
+    assertThat(centre.status().unavailablePartitions()).isZero();
+  }
+
+  @Test
   void initRefusesFewerThanThreeNodesAndAnExistingCluster() {
     Datacentre centre = Datacentre.of(3);
     assertThatThrownBy(() -> init(centre, centre.seeds().subList(0, 2)))

@@ -3,9 +3,7 @@ package io.steadytail.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.ClusterSettings;
-import io.steadytail.cluster.wire.Control;
 import io.steadytail.testkit.KnownBug;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -39,21 +37,6 @@ class KnownOutagesTest {
 
     // Longer than a seal stays in escrow.
     expectOutage(centre, 130);
-  }
-
-  @Test
-  void aFounderThatDiesDuringInit() throws Exception {
-    Datacentre centre = new Datacentre(1, SMALL);
-    List<Machine> founders = centre.build(3);
-    centre.network.addFilter(
-        (_, to, message, _) -> !(message instanceof Control.Charter && to.host().equals("node-2")));
-    centre.node(0).start(centre.seeds(), centre.seeds());
-    founders.subList(1, 3).forEach(Machine::start);
-    centre.world.await(() -> centre.node(1).started);
-
-    centre.node(2).kill();
-
-    expectOutage(centre, 30);
   }
 
   private static void restart(Machine machine) {
