@@ -1,36 +1,29 @@
 # Keys wait for one node, although the other two run on sound disks
 
-**Found by** independent testers (models) of the core and of membership. **These are open.** No answer is wrong, and the keys are served once the node is back or removed.
+**Found by** independent testers (models) of the core and of membership. **These three are open.** No answer is wrong, and the keys are served once the node is back or removed.
+`KnownOutagesTest` has each as an expected failure.
 
-**A restart before the seal.** A dies, and B restarts before it has sealed with C. B and C then see just what they would see in this history: A and B acknowledged a write that C
-missed, and B's disk was put back to a copy from before it. One old disk is within the promises, so B must not vote. A mark of a clean stop doesn't help, since a copy has it too.
-The window is the 3 to 6 s before the seal. Counting a refused connection as silence would narrow it after a crash of the process. That is safe, but is not built.
-A founder that dies during `init` leaves the other two in the same wait. Founders could be let vote without a first fence, which has not been modelled.
+In each, the two nodes that run see just what they would see in a second history, with one old disk, in which serving gives a wrong answer. One old disk is within the promises, so they must wait.
 
-**A restart of a survivor and of the witness, after an orderly stop.** A stops, and B and C hold the seal in escrow. B and the witness restart. C holds every write, but can't know it:
-the witness may have let B go on with A, and B's disk may since have been put back. Saving the witness's grants would cure the wait, but then an old copy of the witness's folder and one of
-a member's could lose writes. Dropping escrow would bring back the outage after [a crash during a rolling restart](orderly-stop.md).
-
-**Tests.** `KnownOutagesTest` has all three, as expected failures.
-
-## The argument, checked
-
-An independent tester (a model) found that it holds for reboots and for the witness, if only disks and peers count as evidence. It overstates a crash of the process alone: a position of the log
-that is kept outside the volume, in memory that a reboot clears, would tell that from a rollback. That has not been tried. Nor is the founder's outage shown to have no cure.
-
-## Two cures that were weighed, and not built
-
-- **A position outside the volume** proves only that B's disk is whole. B has still forgotten its reservations, which is safe only because a start takes a new fence, and a fence needs the third member or a seal.
-  So it also needs a fence that two members can take unsealed, and a proof that two such pairs exclude each other. The position would have to be stored before each acknowledgement, and a machine that is restored with its memory would bring it back too.
-- **Counting a refused connection as silence** leaves a window of up to 1.5 s, since seals are spread out to protect reads. It does nothing after a power cut, and makes every quick restart of a crashed process cost a seal.
-
-## What must remain, and what need not
-
-A further developer (a model) went through these, and built nothing.
-
-| Wait | Verdict |
+| What happened | What they can't tell it from |
 |---|---|
-| A reboot before the seal, or of a survivor and the witness | It must remain, by the histories above. Only its length can change, and an earlier seal brings the next row to every quick restart |
-| A death just as the third returns | It must remain if the dead one has not heard of the return, since it may be alive and still believe in its seal |
-| A founder that dies during `init` | It need not. A founder's first process has no earlier life to fence. But the first fence also announces the process (R10), and without that a founder that was frozen could vote beside its successor |
-| [One of a pair that purged is lost as the third returns](bug-leads-in-repair-and-the-map.md) | It need not. Until the third votes, the survivor holds every write. The third's running process knows that it has not, and the survivor would have seen another's fence. That is a new kind of seal, and has not been modelled |
+| **A restart before the seal.** A dies, and B crashes and restarts in the 3 to 6 s before it has sealed with C | A and B acknowledged a write that C missed, and B's disk was put back to a copy from before it. A mark of a clean stop doesn't help, since a copy has it too |
+| **A death just before the third's fence.** B and C have sealed out A. B dies before it has answered A's reservation | B is only cut off, and still sealed. If A and C acknowledged a write, C's old disk could restart through B's seal, and those two would read without it |
+| **A crash of a survivor along with the witness.** A stops in order, and B and C hold the seal in escrow. B crashes, and the witness restarts before B is back | The witness let B go on with A, they acknowledged a write that C missed, and B's disk was put back |
+
+## What has been cured
+
+- [A founder that dies during `init`](bug-founder-dies-during-init.md).
+- [A death after the third's fence](bug-death-as-the-third-returns.md), which was nearly all of the second window.
+- A survivor that is stopped in order, and not crashed. Before the seal it waits for one. Under an escrow it [waives](orderly-stop.md#the-design) going on alone, and then needs no witness to come back.
+  `aPeerThatStopsInOrderTooComesBackWithoutTheWitness` and `andSoDoBoth` show that, and `sim/teeth/outages.txt` has three breaks. It costs such a stop one more sync.
+
+## Weighed, and not built
+
+| Idea | Why not |
+|---|---|
+| Count a refused connection as silence | It is safe, but leaves a window of up to 1.5 s, since seals are spread out to protect reads. It does nothing after a power cut. Every quick restart of a crashed process would cost a seal, and so open the second window |
+| Keep the log's position outside the volume, in memory that a reboot clears | It would tell a crash of the process from a rollback, so the first argument overstates that case. But B has still forgotten its reservations, and so needs a fence that two members can take unsealed, and a proof that two such pairs exclude each other. A machine that is restored with its memory would bring the position back too |
+| Save the witness's grants | An old copy of the witness's folder and one of a member's could then lose writes |
+| Have C ask the witness to bar B, once B is silent | It is safe, but does nothing if both go at once. If B was only cut off and C then dies, B can no longer take A back |
+| Drop escrow | It brings back the outage after [a crash during a rolling restart](orderly-stop.md) |

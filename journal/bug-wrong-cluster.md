@@ -14,8 +14,8 @@
 **An attempt that failed.** With the clients' rule alone, a seed of the simulator never converged: two members were outnumbered by seeds that were all waiting to join.
 
 **What remains.** Two stale seeds in one other cluster can still take in a node whose own cluster is silent or not created yet. A node that is given only one other seed has only that seed's word. Two `init`s that name different nodes, and not the same least one, are two orders
-to make two clusters, and a node that both name joins one. If a founder dies before it has met the other two, their partitions wait for it, as after
-[any death before a seal](bug-outages-with-two-good-nodes.md). No write has been acknowledged there, and `init` fails.
+to make two clusters, and a node that both name joins one. If a founder dies before it has met the other two, `init` fails, and
+[they go on without it](bug-founder-dies-during-init.md).
 
 **Tests.** `WrongClusterTest`, `FoundingTest.aNodeMayDieAsSoonAsInitHasEnded`.
 

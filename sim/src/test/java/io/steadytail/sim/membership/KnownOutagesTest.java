@@ -24,7 +24,19 @@ class KnownOutagesTest {
   }
 
   @Test
-  void aRestartOfASurvivorAndOfTheWitnessAfterAnOrderlyStop() throws Exception {
+  void aDeathJustBeforeTheThirdReturns() throws Exception {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    centre.node(0).kill();
+    centre.runFor(10);
+
+    centre.node(1).kill();
+    centre.node(0).start();
+
+    expectOutage(centre, 30);
+  }
+
+  @Test
+  void aCrashOfASurvivorAndOfTheWitnessAfterAnOrderlyStop() throws Exception {
     Datacentre centre = Datacentre.of(1, 4, SMALL);
     AtomicBoolean left = new AtomicBoolean();
     centre.node(0).node.leave(() -> left.set(true));
