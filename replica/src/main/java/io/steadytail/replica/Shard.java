@@ -156,7 +156,6 @@ public final class Shard implements ShardReplicas, Receiver {
 
   private ShardStatus statusOf(StatusSweep sweep) {
     List<ShardStatus.Behind> behind = sweep.behind;
-    int whole = replicas().size() - behind.size();
     if (holdings != null) {
       for (ShardStatus.Behind wait :
           Stream.concat(holdings.waits().stream(), healer.waits().stream()).toList()) {
@@ -165,7 +164,7 @@ public final class Shard implements ShardReplicas, Receiver {
       }
     }
     return new ShardStatus(
-        whole,
+        sweep.whole,
         sweep.membersDigest,
         sweep.sealed,
         sweep.alone,

@@ -27,6 +27,7 @@ final class StatusSweep {
   final List<ShardStatus.Behind> behind = new ArrayList<>();
   final Contact contact = Contact.full();
   long membersDigest;
+  int whole;
   int sealed;
   int alone;
   long values;
@@ -72,6 +73,7 @@ final class StatusSweep {
     if (!replica.catchUp.isDone() || !partition.isVoter()) {
       behind.add(replica.catchUp.describe());
     } else {
+      whole++;
       membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement);
       sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
       alone += replica.seal.hasPartner() ? 0 : 1;

@@ -8,6 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class StatusSweepTest {
   @Test
+  void aRemovedNodeHasNoWholeReplica() {
+    var rig = new Rig();
+    assertThat(rig.a.shard.status().whole()).isOne();
+
+    rig.remove(rig.a);
+    rig.idle();
+
+    assertThat(rig.a.shard.status().whole()).isZero();
+  }
+
+  @Test
   void aGentleStatusTakesSeveralTurnsAndSaysTheSame() {
     var rig = new Rig(4 * StatusSweep.AT_ONCE);
     List<ShardStatus> heard = new ArrayList<>();

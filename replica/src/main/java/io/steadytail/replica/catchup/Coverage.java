@@ -68,7 +68,7 @@ final class Coverage {
    * never down.
    */
   boolean mayHaveBeenGivenUp(Map<Integer, Standing> answered) {
-    boolean isFounder = partition.state.caughtUpRank == 0 && !partition.state.bad;
+    boolean isFounder = partition.incarnation.isFounder();
     return !isFounder
         && answered.entrySet().stream()
             .noneMatch(peer -> peer.getValue().whole() && isAssured(peer.getKey()))

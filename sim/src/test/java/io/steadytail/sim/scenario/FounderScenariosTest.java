@@ -47,6 +47,20 @@ class FounderScenariosTest extends Scene {
     assertEveryPairReads(KEY, value);
   }
 
+  @Scenario
+  void afterARestartTheyWaitToHearWhetherTheyWereRemoved() {
+    c.crash();
+    apart.lift();
+    awaitSeal(a, b);
+    List.of(a, b).forEach(this::restart);
+    long restartedNanos = cluster.world().nowNanos();
+
+    await(() -> a.isWhole() || b.isWhole());
+
+    assertThat(cluster.world().nowNanos() - restartedNanos)
+        .isGreaterThanOrEqualTo(blueprint().replica().sealAfter().toNanos());
+  }
+
   /** The seeds spread its death over the steps of the first fences. */
   @RepeatedTest(30)
   void whicheverMessageWasItsLast(RepetitionInfo repetition) {
