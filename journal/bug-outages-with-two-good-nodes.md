@@ -16,6 +16,7 @@ In each, the two nodes that run see just what they would see in a second history
 - [A founder that dies during `init`](bug-founder-dies-during-init.md).
 - [A death after the third's fence](bug-death-as-the-third-returns.md), which was nearly all of the second window.
 - A survivor that is stopped in order, and not crashed. Before the seal it waits for one. Under an escrow it [waives](orderly-stop.md#the-design) going on alone, and then needs no witness to come back.
+  The first version failed on real processes: the partner heard the new process's pongs before its standing, and dropped the escrow for want of a witness. It now goes by the waiver there too.
   `aPeerThatStopsInOrderTooComesBackWithoutTheWitness` and `andSoDoBoth` show that, and `sim/teeth/outages.txt` has three breaks. It costs such a stop one more sync.
 
 ## Weighed, and not built

@@ -66,7 +66,12 @@ final class SealInEscrow {
     } else if (shown != null && !shown.whole()) {
       askToMakeItPlain(escrow);
     } else if (shown != null && (isSpent(escrow, heldNanos) || differs(escrow, shown))) {
-      set(null);
+      if (escrow.pulled() && hasPartnerWaived()) {
+        // The partner may have restarted since it was last shown, and could then not be pulled.
+        makeItPlain();
+      } else {
+        set(null);
+      }
     }
   }
 

@@ -210,6 +210,21 @@ class OrderlyStopScenariosTest extends Scene {
   }
 
   @Scenario
+  void evenIfItAnswersPingsBeforeItSaysThatItHasRestarted() {
+    addWitness();
+    stopInOrder(c);
+    String value = put(KEY);
+    stopInOrder(b);
+    witness.crash();
+    Gate news = stop(PeerMessage.Exchange.class).from(b);
+    b.start();
+    pass(1000);
+    news.lift();
+
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
   void andSoDoBoth() {
     addWitness();
     stopInOrder(c);
