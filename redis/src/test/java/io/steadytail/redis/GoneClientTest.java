@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write whose client has closed its connection must not start later, over newer writes. */
 class GoneClientTest {
+  /** A loop that stands still for this long may miss its pulse by enough to count as stalled. */
+  private static final long STALL_NANOS = 50_000_000;
+
   private final TestServer server;
   private final TestServer.Client client;
 
@@ -362,11 +366,27 @@ class GoneClientTest {
   /** The FIN goes unacknowledged and is sent again, and so looks like one that came late. */
   @Test
   void soIsOneWhoseServerIsOnlyALittleLate() throws Exception {
-    // A busy machine may make the server later still.
-    for (int i = 0, inARow = 0; inARow < 10; i++) {
-      assertThat(i).isLessThan(500);
-      inARow = replyOfALateServer("SET k v").equals("+OK") ? inARow + 1 : 0;
+    var stalledNanos = new AtomicLong(System.nanoTime());
+    server.loop.execute(() -> noteStalls(stalledNanos, System.nanoTime()));
+    for (int round = 0, served = 0; served < 100; round++) {
+      assertThat(round).as("rounds, on a machine too busy to judge them").isLessThan(500);
+      long before = stalledNanos.get();
+      long calmNanos = System.nanoTime() - before;
+      List<String> replies = repliesOfALateServer(20, "SET k v");
+      // A busy machine may make the server later still. It then rightly refuses for a while.
+      if (calmNanos > 2 * STALL_NANOS && server.onLoop(stalledNanos::get) == before) {
+        assertThat(replies).containsOnly("+OK");
+        served += replies.size();
+      }
     }
+  }
+
+  private void noteStalls(AtomicLong stalledNanos, long lastNanos) {
+    long now = System.nanoTime();
+    if (now - lastNanos > STALL_NANOS) {
+      stalledNanos.set(now);
+    }
+    server.loop.schedule(1_000_000, () -> noteStalls(stalledNanos, now));
   }
 
   /** Its reply may begin in two ways, so its client can't be tested. */
@@ -376,21 +396,31 @@ class GoneClientTest {
         "REFUSED",
         () -> {
           for (int i = 0; i < 100; i++) {
-            assertThat(replyOfALateServer("SET k" + i + " v NX")).isEqualTo("+OK");
+            assertThat(repliesOfALateServer(1, "SET k" + i + " v NX")).containsOnly("+OK");
           }
         });
   }
 
-  private String replyOfALateServer(String command) throws Exception {
-    var brief = server.connect();
-    brief.call("PING");
-    brief.call("PING");
+  private List<String> repliesOfALateServer(int clients, String command) throws Exception {
+    List<TestServer.Client> briefs = new ArrayList<>();
+    for (int i = 0; i < clients; i++) {
+      briefs.add(server.connect());
+      briefs.getLast().call("PING");
+      briefs.getLast().call("PING");
+    }
     var pause = pause();
-    brief.send(command + "\r\n");
-    brief.socket.shutdownOutput();
+    for (var brief : briefs) {
+      brief.send(command + "\r\n");
+      brief.socket.shutdownOutput();
+    }
     Thread.sleep(35);
     pause.complete(null);
-    return brief.reply();
+    List<String> replies = new ArrayList<>();
+    for (var brief : briefs) {
+      replies.add(brief.reply());
+      brief.socket.close();
+    }
+    return replies;
   }
 
   private void assertNotApplied() throws Exception {
