@@ -10,14 +10,16 @@
 | A burst beyond a new client's 64 writes was refused in a stall of 0.6 s | They gave up halfway to their deadline | With no queue they wait for three quarters of their time | `CrowdTest.aNewClientsBurstOutlastsAStallOfTwoReplicas` |
 | `GETSET`s were refused on cold nodes, and in a stall of 0.5 s | Their line gave up after 0.4 s with none served | It does so only once those ahead fail | `LimitsTest.writesThatReturnValuesOutlastAStall` |
 | After one `GETDEL` had failed in an earlier outage, a stall of 0.8 s got 80 of 100 refused | The last command to end counted as one ahead that failed, however long ago | Only a failure during the wait counts | `AdmissionTest.aFailureBeforeItsWaitRefusesNoWriteThatReturnsAValue` |
+| Three cold nodes that shared a core with a busy process refused half of 6,000 pipelined `SET`s | The port started 512 commands a connection, each with 1.5 s, where the nodes saved 350 a second | A connection starts 16 writes, and then as many as end promptly (`WriteWindow`). The rest wait unstarted | `WritePaceTest` |
 | With two replicas gone, writes were refused as overloaded | Those in line never looked at their links | They name the replicas that are not connected | `CrowdTest.writesThatWaitForLostReplicasDoNotBlameOverload` |
 
 **Cost.** In the first four seconds of twice the load, scripted replicas save a fifth fewer writes, since the first refusals come later. Without a quorum, a write that returns a value
 can hear its error after 1.5 s and not 0.4, or after up to 1.9 s if it had only just begun to wait.
 
-**Still open.** Three cold nodes that shared a core with a busy process were sent 6,000 `SET`s on two connections. 0.2.0 saved about 4,100, and this from 2,000 to 3,900. Most of the rest were refused, and in one run 609 more just afterwards.
-The port starts 512 commands a connection, each with 1.5 s, where the nodes save 350 a second. Left to try: narrow a connection's window while its commands are slow, so that the others wait unstarted.
-A stall of two replicas for 400 ms at half load still refuses 136 writes from 12 clients, and 723 from 256. A pause and a kill of one node once got 5,000 `SET`s refused, which four runs did not repeat.
+A new connection needs five rounds of writes to reach 512 at a time, and without a quorum all but its first 16 errors come a timeout later. A gateway whose writes take over 0.55 s for distance alone keeps 16 or 8 at a time for each connection.
+Of 18,000 `SET`s on the cold nodes, on two connections and on eight, 78 were refused, against 9,592.
+
+**Still open.** A stall of two replicas for 400 ms at half load still refuses 136 writes from 12 clients, and 723 from 256. A pause and a kill of one node once got 5,000 `SET`s refused, which four runs did not repeat.
 
 Two tests in `CrowdTest` are expected to fail. `aShortStallAtHalfLoadRefusesNothing` shows that stall. In `aNewClientsDeepPipelineIsServedIfItFitsItsTime`, a client with a timeout of a second refuses some of 1,200 writes,
 though with a longer timeout all are saved within that second: a write gives up its place in line well before its deadline. Neither has the Redis port or cold nodes in it.

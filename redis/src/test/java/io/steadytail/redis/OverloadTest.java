@@ -55,7 +55,7 @@ class OverloadTest {
 
   @Test
   void writesThatWaitForSlowDisksLeaveRoomForReads() throws Exception {
-    flood(20, lines(500, i -> "SET slow" + i + " v"));
+    flood(200, lines(500, i -> "SET slow" + i + " v"));
     awaitRefusal("SET other v");
     client.send("GET k\r\n".repeat(500));
     assertThat(client.replies(500)).containsOnly("$-1");
@@ -123,7 +123,7 @@ class OverloadTest {
 
   @Test
   void clientsThatVanishGiveBackTheirRoom() throws Exception {
-    List<Client> crowd = flood(20, lines(250, i -> "SET slow" + i % 50 + " v\r\nGET slow" + i));
+    List<Client> crowd = flood(20, lines(250, i -> "SET slow" + i % 10 + " v\r\nGET slow" + i));
     awaitRefusal("GET quick");
     for (Client each : crowd) {
       each.socket.setSoLinger(true, 0);

@@ -68,6 +68,7 @@ public final class Pipeline {
   private final ArrayDeque<Call> heldBack = new ArrayDeque<>(0);
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
+  private final WriteWindow writes = new WriteWindow(MAX_KEYS);
   private long keys;
   private long heldBytes;
   private long answeredBytes;
@@ -110,7 +111,10 @@ public final class Pipeline {
 
   public boolean hasRoom() {
     return window.isEmpty()
-        || (aloneCalls == 0 && keys < keysAtOnce() && heldBytes < MAX_HELD_BYTES);
+        || (aloneCalls == 0
+            && keys < keysAtOnce()
+            && writes.hasRoom()
+            && heldBytes < MAX_HELD_BYTES);
   }
 
   /** Whether the meaning of the next command depends on an answer that has yet to come. */
@@ -201,6 +205,7 @@ public final class Pipeline {
       call.workBytes =
           Math.clamp(call.heldBytes, atOnce * LEAST_WORK_BYTES, atOnce * MOST_WORK_BYTES);
       room.work(call.writes, call.workBytes);
+      writes.count(call.writes ? call.weight() : 0);
     }
     ready.add(call);
   }
@@ -208,6 +213,7 @@ public final class Pipeline {
   private void endWork(Call call) {
     if (call.workBytes > 0) {
       room.work(call.writes, -call.workBytes);
+      writes.count(call.writes ? -call.weight() : 0);
       call.workBytes = 0;
     }
   }
@@ -461,6 +467,11 @@ public final class Pipeline {
       call.followers.forEach(follower -> follower.followsFailure = true);
     }
     call.finishedNanos = loop.nowNanos();
+    boolean wasFull = !writes.hasRoom();
+    if (call.writes && call.foregone == null) {
+      long tookNanos = call.finishedNanos - call.startedNanos;
+      writes.onEnded(call.weight(), !Failures.isRefusedOrUncertain(reply), tookNanos);
+    }
     endWork(call);
     if (call.asideBytes() > 0) {
       room.endAside(call.asideBytes(), !Failures.isRefusedOrUncertain(reply));
@@ -472,7 +483,7 @@ public final class Pipeline {
       call.resp3 = resp3.getAsBoolean(); // HELLO is answered in the protocol that it asks for.
     }
     order.leave(call, makeReady);
-    if (call == window.peek() || !ready.isEmpty()) {
+    if (call == window.peek() || !ready.isEmpty() || (wasFull && writes.hasRoom())) {
       onProgress.run();
     }
   }
