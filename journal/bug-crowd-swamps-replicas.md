@@ -69,5 +69,9 @@ No window follows the log's queue for conditional writes or values of 64 KiB and
 Eleven runs left from 10 to 1,215, with the machine's other load. No margin can rule that out: a stall can begin after the value has left, and the caller must be answered by its deadline.
 Taking the value back needs an answer from the same stalled nodes.
 
-**The fault set `siege` no longer makes nodes refuse,** so it judges no span of their shedding. With 256 clients in place of 8, whose first windows would hold the whole flood, connecting outlasted the siege on four busy cores.
-Left to try: a flood over bare links, which have no window.
+One cause was the client's own. Until a window was cut, it sent a value with less time left than stores had been taking. It now refuses that write, if a whole round of stores was slow (`CrowdTest.noValueIsSentWithLessTimeLeftThanStoresHaveBeenTaking`).
+On real processes that change is lost in the noise. The tester's flood leaves from 6 to 832 writes uncertain and saves about 20,000, where 0.2.0 left 5,808 and saved 1,376.
+
+**A burst that comes all at once** can still leave a quarter of its writes uncertain, if the logs are what is short. A window that has not been cut grows fourfold on a round whose first store was quick.
+`CrowdTest.soIsABurstThatComesAllAtOnce` is expected to fail. Growing only as far as the round's slowest store allows cured that test. But cold real nodes then refused 120 to 180 of a new client's 300 writes, and not 0 to 50, so it was undone.
+That is also why `OverloadTest.norAreANewClients` takes 377 ms: to take 250, a client needs a first window four times as large.

@@ -1,6 +1,6 @@
 # Behind a link of 280 ms, an idle cluster saved no write
 
-**Fixed** for a link that is long from the start, or grows in one step. **Open** for one that wavers as it grows.
+**Fixed** for a link that is long from the start, or becomes steady. **Open** for one that goes on wavering.
 
 **Found by** an independent tester (a model) of [the fix for overload](bug-crowd-swamps-replicas.md), which made it worse.
 
@@ -17,7 +17,12 @@ A write is refused if less time is left than the quicker of its first two steps 
 
 **Cost.** A client needs about two seconds to learn such a distance, and meanwhile refuses about half of its writes. One that starts during a steady overload may take the queue for distance, until it sees a quicker reply.
 
-**Still open.** Another independent tester (a model) let a short link waver between 200 and 350 ms for two seconds, and then stay at 280. Nearly every write was refused for a further 8 to 15 s, and none was lost.
-A client that has once seen a quick reply has one chance to take a delay for distance: the round after its first cut. `Window.endRound` misses it if those two rounds differ by a sixteenth.
-No fix was tried. Taking any steady delay for distance is unsafe, since a crowd's standing queue is steady too. Left to try: a further trial cut whenever the delay has long been steady.
-`CrowdTest.norIsOneThatWaversAsItGrows` is expected to fail.
+**A link that wavered as it grew.** Another independent tester (a model) let a short link waver between 200 and 350 ms for two seconds, and then stay at 280. Nearly every write was refused for a further 8 to 15 s.
+A client that had once seen a quick reply had one chance to take a delay for distance: the round after its first cut. It now has one after every cut of about half, if all of that round's replies took as long as the last round's.
+That takes two or three seconds of a steady link. The tests are `CrowdTest.norIsOneThatWaversAsItGrows` and `norIsOneThatGrowsByDegrees`.
+
+**Still open.** A link that goes on wavering by tens of milliseconds is taken for a queue. At 200 puts a second and 100 to 250 ms, scripted replicas get about 5% refused from a new client, and 75% from one that has known a short link.
+At 60 to 120 ms it is none and 20%. Reads fare no better. `CrowdTest.norIsOneThatGoesOnWavering` is expected to fail.
+
+**Failed attempt.** A lasting delay was excused on trial, and the excuse withdrawn if the delay then rose. That cured such links within four seconds. But crowds excused their own queue, saved as little as a third as much, and left writes uncertain.
+Replies' times alone don't tell the two apart. Left to try: nodes say that they are idle, and a client with few bytes in flight then never limits itself.

@@ -30,3 +30,7 @@ Starting JVMs may well fail requests by themselves, as [any overload](bug-crowd-
 **Traced** on real processes. The joining JVMs cut the core's rate from about 1,100 requests a second to 160, so the 144 that are open take about 0.9 s each. Most refusals are of writes that have waited 0.5 s in a client's line,
 or that come while that line is as long. The 15 uncertain increments had been confirmed with 420 to 910 ms left, when reads took under 150 ms. Their proposers then took longer than that.
 In the simulator the join now fails no read or put, but refuses 11 increments and leaves 4 uncertain. See also [the attempts that failed](bug-refused-though-there-was-time.md).
+
+**Against 0.2.0,** over 30 s on a busy machine: that release left 110 of 8,190 requests uncertain and refused one. This one leaves 9 to 43 of about 5,400 uncertain, and refuses 600 to 1,600.
+Most are `SET`s. Stores wait 100 to 300 ms for the core, which the increments keep busy, so the window for stores shrinks to 8 writes and their line overruns.
+Judging stores by what they wait beyond reads left under 200 `SET`s refused, but several times as many writes uncertain in a flood, and was undone again.

@@ -11,6 +11,7 @@
 | `GETSET`s were refused on cold nodes, and in a stall of 0.5 s | Their line gave up after 0.4 s with none served | It does so only once those ahead fail | `LimitsTest.writesThatReturnValuesOutlastAStall` |
 | After one `GETDEL` had failed in an earlier outage, a stall of 0.8 s got 80 of 100 refused | The last command to end counted as one ahead that failed, however long ago | Only a failure during the wait counts | `AdmissionTest.aFailureBeforeItsWaitRefusesNoWriteThatReturnsAValue` |
 | Three cold nodes that shared a core with a busy process refused half of 6,000 pipelined `SET`s | The port started 512 commands a connection, each with 1.5 s, where the nodes saved 350 a second | A connection starts 16 writes, and then as many as end promptly (`WriteWindow`). The rest wait unstarted | `WritePaceTest` |
+| After a spike, callers whose line fitted their time were refused for as long as the nodes stayed busy | One wait that was too long began refusals at once, which ended only after 3 s with room to spare | They end 0.4 s after the last refusal | `CrowdTest.soAreThoseWhoComeAfterASpike` |
 | With two replicas gone, writes were refused as overloaded | Those in line never looked at their links | They name the replicas that are not connected | `CrowdTest.writesThatWaitForLostReplicasDoNotBlameOverload` |
 
 **Cost.** In the first four seconds of twice the load, scripted replicas save a fifth fewer writes, since the first refusals come later. Without a quorum, a write that returns a value
@@ -31,3 +32,4 @@ A slow client with a hot key [once failed 20,380 requests](fleet-crowd.md), and 
 - Waiting for three quarters of the time in a standing queue too. Writes began too late, and were refused after two steps or ended uncertain.
 - No refusal at once while fewer than 64 or 512 wait. With 256 clients, 64 nearly halved the writes saved.
 - Judging the log's window by only what stores wait beyond reads. A starved join refused 146 `SET`s and not 638, but left 45 increments uncertain and not 19.
+- Expecting no growth of the queue while the client's own load does not grow, and waiting in line for as long as the steps would still fit. The stall and the deep pipeline refused about as many, since each step wants twice its predicted time.

@@ -58,6 +58,20 @@ final class Crowd {
         });
   }
 
+  /** Versions are then answered at once, and each replica stores only so many writes a second. */
+  void limitLogsTo(int perSecond) {
+    for (ScriptedReplica node : rig.voters()) {
+      long[] freeAtNanos = new long[1];
+      node.nanosPerRequest = 0;
+      node.syncNanos =
+          () -> {
+            long now = rig.world.nowNanos();
+            freeAtNanos[0] = Math.max(freeAtNanos[0], now) + 1000 * Rig.MILLI / perSecond;
+            return freeAtNanos[0] - now;
+          };
+    }
+  }
+
   /** Pauses two replicas for so long. */
   void stall(int millis) {
     for (SimLoop loop : List.of(rig.loop(1), rig.loop(2))) {
@@ -76,6 +90,12 @@ final class Crowd {
       call.run();
       rig.world.runFor(Duration.ofSeconds(1).dividedBy(perSecond));
     }
+  }
+
+  /** Starts so many puts at once, and waits for their deadline. The counts start again with it. */
+  void burst(int puts) {
+    offer(1, 1, () -> IntStream.range(0, puts).forEach(_ -> put(_ -> {})));
+    rig.world.runFor(Duration.ofMillis(10));
   }
 
   private Coordinator newClient(int number) {

@@ -10,6 +10,7 @@ import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Overload by many clients, none of which has a long queue of its own. */
@@ -60,20 +61,36 @@ class CrowdTest {
   @Test
   void aSpikeThatOnlyTheLogsCannotTakeIsSavedOrRefused() {
     Crowd crowd = new Crowd(12);
-    for (ScriptedReplica node : crowd.rig.voters()) {
-      long[] freeAtNanos = new long[1];
-      node.nanosPerRequest = 0;
-      node.syncNanos =
-          () -> {
-            long now = crowd.rig.world.nowNanos();
-            freeAtNanos[0] = Math.max(freeAtNanos[0], now) + MILLI / 2;
-            return freeAtNanos[0] - now;
-          };
-    }
+    crowd.limitLogsTo(2_000);
     crowd.offer(6_000, 4, () -> crowd.put(_ -> {}));
 
     assertThat(crowd.uncertain).isZero();
     assertThat(crowd.served).isGreaterThan(4 * 2_000 * 3 / 4);
+  }
+
+  /** An open bug: see journal/bug-crowd-swamps-replicas.md. */
+  @Test
+  void soIsABurstThatComesAllAtOnce() throws Exception {
+    Crowd crowd = new Crowd(12);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    crowd.limitLogsTo(5_000);
+    crowd.burst(8_000);
+
+    assertThat(crowd.served).isGreaterThan(4_000);
+    KnownBug.expectFailure(
+        "uncertain writes", () -> assertThat(crowd.uncertain).as("uncertain writes").isZero());
+  }
+
+  /** Such syncs are too quick to be taken for a queue. The third windowful has too little time. */
+  @Test
+  void noValueIsSentWithLessTimeLeftThanStoresHaveBeenTaking() {
+    Crowd crowd = new Crowd(1);
+    crowd.rig.voters().forEach(node -> node.nanosPerRequest = 0);
+    crowd.rig.voters().forEach(node -> node.syncNanos = () -> 340 * MILLI);
+    crowd.burst(300);
+
+    assertThat(crowd.uncertain).isZero();
+    assertThat(crowd.served).isGreaterThanOrEqualTo(128);
   }
 
   /** An open bug: see journal/bug-crowd-swamps-replicas.md. */
@@ -140,9 +157,8 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
-  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
   @Test
-  void norIsOneThatWaversAsItGrows() throws Exception {
+  void norIsOneThatWaversAsItGrows() {
     Crowd crowd = new Crowd(1);
     crowd.offer(200, 1, () -> crowd.put(_ -> {}));
     long grewNanos = crowd.rig.world.nowNanos();
@@ -153,11 +169,34 @@ class CrowdTest {
         });
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
     crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
+  void norIsOneThatGrowsByDegrees() {
+    Crowd crowd = new Crowd(1);
+    crowd.moveAway(() -> (int) Math.min(280, crowd.rig.world.nowNanos() / (10 * MILLI)));
+    crowd.offer(200, 6, () -> crowd.put(_ -> {}));
+    crowd.offer(200, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
+  @Test
+  void norIsOneThatGoesOnWavering() throws Exception {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    var random = new Random(1);
+    crowd.moveAway(() -> random.nextInt(100, 250));
+    crowd.offer(200, 5, () -> crowd.put(_ -> {}));
+    crowd.offer(200, 5, () -> crowd.put(_ -> {}));
     assertThat(crowd.uncertain).isZero();
 
     KnownBug.expectFailure(
-        "refused on a steady link",
-        () -> assertThat(crowd.refused).as("refused on a steady link").isZero());
+        "refused by idle nodes",
+        () -> assertThat(crowd.refused).as("refused by idle nodes").isZero());
   }
 
   @Test
@@ -194,6 +233,22 @@ class CrowdTest {
 
     assertThat(crowd.refused + crowd.uncertain).isZero();
     assertThat(crowd.served).isGreaterThan(2 * WRITES_A_SECOND);
+  }
+
+  /** The first of them keep the nodes busy throughout. */
+  @Test
+  void soAreThoseWhoComeAfterASpike() {
+    Crowd crowd = new Crowd(1);
+    for (int i = 0; i < WRITES_A_SECOND / 4; i++) {
+      keepPutting(crowd);
+    }
+    crowd.offer(2 * WRITES_A_SECOND, 2, () -> crowd.put(_ -> {}));
+    assertThat(crowd.refused).isPositive();
+    crowd.rig.world.runFor(Duration.ofSeconds(2));
+
+    crowd.offer(WRITES_A_SECOND / 5, 1, () -> keepPutting(crowd));
+    crowd.rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
   @Test

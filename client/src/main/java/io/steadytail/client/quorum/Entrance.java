@@ -46,9 +46,7 @@ final class Entrance {
     if (isNew
         ? wouldWaitTooLong(operation, windows, now)
         : hasWaitedTooLong(operation, windows, now)) {
-      if (!isNew) {
-        windows.noteOverrun();
-      }
+      windows.noteOverrun(now);
       boolean connected = Integer.bitCount(seats.where(seat -> seat.peer.isUp())) >= 2;
       operation.fail(Failure.REFUSED, connected ? OVERLOADED : Diagnosis.of(seats, now));
       return false;

@@ -143,9 +143,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   /** The same for the queues of the replicas' logs. */
   final boolean hasTimeToStore(long now) {
-    return current == null
-        || !current.route.stores.areLimited(now)
-        || leftNanos(now) >= current.route.stores.freshDueNanos(now);
+    return current == null || leftNanos(now) >= current.route.stores.freshDueNanos(now);
   }
 
   /** Since it began, less its wait to be admitted. */

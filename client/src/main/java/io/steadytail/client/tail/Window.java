@@ -32,8 +32,12 @@ final class Window {
   /** By then the nodes have heard of these waits, and have shed all else. */
   private static final long REFUSES_AFTER_NANOS = 400 * MILLI;
 
+  /** How much longer than a round's quickest reply the others may take, with a margin. */
+  private static final int ROUND_SPREAD = 4;
+
   private static final long MEMORY_NANOS = 3_000 * MILLI;
   private static final double DEEPEST_CUT = 0.125;
+  private static final double DEEP_CUT = 0.6;
   private static final double MOST_GROWTH = 4;
   private static final long NONE = Long.MAX_VALUE;
 
@@ -70,6 +74,7 @@ final class Window {
   private double limit;
   private boolean limited;
   private boolean overrun;
+  private long overrunNanos;
   private long limitedNanos;
   private long pressedNanos;
   private long changedNanos;
@@ -85,10 +90,13 @@ final class Window {
   private long quickestNanos = NONE;
   private long slowestNanos;
 
-  private long lastRoundNanos = NONE;
+  private long lastRoundNanos;
 
   /** Whether the last round was the one that showed a queue. */
   private boolean firstCut;
+
+  /** Whether the last round called for about half the window, or less. */
+  private boolean deepCut;
 
   Window(Tuning tuning) {
     this.tuning = tuning;
@@ -127,21 +135,29 @@ final class Window {
         : 0;
   }
 
-  /** The same, but zero once that queue has had time to drain. Only a new request can tell then. */
+  /**
+   * The same, but zero once that queue has had time to drain. Only a new request can tell then. A
+   * queue that is too short to limit anything counts too, but only as far as a whole round bore it
+   * out, since one slow reply may tell of a pause that is over.
+   */
   long freshDueNanos(long now) {
-    return now - heardNanos < latestNanos ? dueNanos(now) : 0;
+    long dueNanos = now - heardNanos < latestNanos ? dueNanos(now) : 0;
+    return isLimited(now) ? dueNanos : Math.min(dueNanos, ROUND_SPREAD * lastRoundNanos);
   }
 
-  /** An operation has waited in line until it had too little time left. */
-  void noteOverrun() {
+  /** An operation was refused, since it had waited in line too long or would have. */
+  void noteOverrun(long now) {
     overrun = limited;
+    overrunNanos = now;
   }
 
   /**
    * How long a new operation would wait for room. That is a guess, which is far too high while the
-   * nodes get over a slow spell. So it is zero until the line has really been too long.
+   * nodes get over a slow spell. So it is zero until the line has really been too long, and again
+   * once the refusals have stopped.
    */
   long waitNanos(long now) {
+    overrun &= now - overrunNanos < REFUSES_AFTER_NANOS;
     if (!isLimited(now) || !overrun || now - limitedNanos < REFUSES_AFTER_NANOS) {
       return 0;
     }
@@ -216,7 +232,9 @@ final class Window {
 
   private void endRound(long delayNanos, long now) {
     boolean neverQuicker = delayNanos > FIRST_BASE_NANOS && isAbout(delayNanos, leastNanos);
-    if (limited && isAbout(delayNanos, lastRoundNanos) && (firstCut || neverQuicker)) {
+    // A crowd's queue may be steady too, but not while all are halving their windows.
+    boolean wasCut = firstCut || (deepCut && isAbout(slowestNanos, delayNanos));
+    if (limited && isAbout(delayNanos, lastRoundNanos) && (wasCut || neverQuicker)) {
       // Sending less changed nothing, so it is the network or the disk that is slow.
       baseNanos = Math.min(tuning.longestBaseNanos(), delayNanos);
       if (baseNanos == delayNanos) {
@@ -233,6 +251,7 @@ final class Window {
     if (!tuning.heedsSlowest() && usualWeight > 1.5 && judgedNanos < BEARABLE_NANOS) {
       ratio = Math.max(ratio, Math.min(MOST_GROWTH, MODEST_LIMIT / used));
     }
+    deepCut = ratio < DEEP_CUT;
     if (ratio < 1) {
       limit = Math.max(tuning.leastLimit(), used * Math.max(DEEPEST_CUT, ratio));
       pressedNanos = now;

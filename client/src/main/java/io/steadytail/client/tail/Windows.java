@@ -44,9 +44,9 @@ public final class Windows {
   }
 
   /** See {@link Window#noteOverrun}. */
-  public void noteOverrun() {
+  public void noteOverrun(long now) {
     for (Window window : windows) {
-      window.noteOverrun();
+      window.noteOverrun(now);
     }
   }
 
