@@ -75,3 +75,5 @@ On real processes that change is lost in the noise. The tester's flood leaves fr
 **A burst that comes all at once** can still leave a quarter of its writes uncertain, if the logs are what is short. A window that has not been cut grows fourfold on a round whose first store was quick.
 `CrowdTest.soIsABurstThatComesAllAtOnce` is expected to fail. Growing only as far as the round's slowest store allows cured that test. But cold real nodes then refused 120 to 180 of a new client's 300 writes, and not 0 to 50, so it was undone.
 That is also why `OverloadTest.norAreANewClients` takes 377 ms: to take 250, a client needs a first window four times as large.
+
+**The fault `siege`** judged no span of the nodes' shedding once clients refused first. It now adds a flood over bare links, which have no window, and the nodes reach their last step again.

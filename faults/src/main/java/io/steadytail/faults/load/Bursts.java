@@ -46,11 +46,13 @@ public final class Bursts {
     flood(length, routes::java);
   }
 
-  /** As {@link #flood}, but from patient clients, so that it is the nodes that must refuse. */
+  /**
+   * As {@link #flood}, but beside a {@link BareFlood}, so that it is the nodes that must refuse.
+   */
   public void besiege(Duration length) {
     List<SteadytailClient> clients =
         Stream.generate(routes::patientClient).limit(PATIENT_CLIENTS).toList();
-    try {
+    try (var _ = routes.bareFlood()) {
       flood(length, i -> new JavaRoute(clients.get(i % clients.size()), true));
     } finally {
       clients.forEach(SteadytailClient::close);

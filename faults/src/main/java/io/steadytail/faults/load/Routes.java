@@ -75,6 +75,10 @@ public final class Routes implements AutoCloseable {
     return SteadytailClient.connect(settings().withTimeout(Duration.ofSeconds(15)));
   }
 
+  BareFlood bareFlood() {
+    return new BareFlood(settings());
+  }
+
   Route java(int number) {
     return whenPossible(() -> new JavaRoute(client(number), number % 2 == 1));
   }
