@@ -14,3 +14,5 @@ A wrong answer closes it, and so do 5 s without a right one.
 **Test.** `SignInTest`.
 
 **Cost.** Two signals in wire format 3. A native client that doesn't answer keeps its withdrawn rights for 5 s more.
+
+The fault `rotate` had kept its Redis connections through the whole change, which only the old bug allowed. They got `NOAUTH`, stopped, and left a write unrecorded. They now reconnect when their password changes, as the manual says. `NOAUTH` still fails the run.

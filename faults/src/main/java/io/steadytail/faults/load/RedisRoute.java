@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -35,6 +36,7 @@ final class RedisRoute implements Route {
   private boolean mayBeRedirected;
   private String address = "";
   private @Nullable Connection connection;
+  private @Nullable Credentials signedInAs;
 
   RedisRoute(String name, Supplier<List<String>> addresses, SignIn signIn) {
     this.signIn = signIn;
@@ -92,13 +94,19 @@ final class RedisRoute implements Route {
   private Connection connect() {
     List<String> choices = addresses.get();
     var random = ThreadLocalRandom.current();
-    if (connection == null || !choices.contains(address) || random.nextInt(500) == 0) {
+    // The manual has Redis clients take up a new password before the old one is retired.
+    Credentials user = signIn.access().credentials();
+    if (connection == null
+        || !Objects.equals(user, signedInAs)
+        || !choices.contains(address)
+        || random.nextInt(500) == 0) {
       close();
       address = choices.get(random.nextInt(choices.size()));
       connection = new Connection(this::openSocket);
       connection.connect();
       connection.setSoTimeout(TIMEOUT_MILLIS);
-      signIn(connection);
+      signIn(connection, user);
+      signedInAs = user;
     }
     return connection;
   }
@@ -112,8 +120,7 @@ final class RedisRoute implements Route {
     }
   }
 
-  private void signIn(Connection open) {
-    Credentials user = signIn.access().credentials();
+  private void signIn(Connection open, @Nullable Credentials user) {
     if (user != null) {
       open.sendCommand(Command.GET, "before signing in");
       Object early = open.getMany(1).getFirst();
