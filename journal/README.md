@@ -117,7 +117,9 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
+- [`close` left futures open while a callback waited](bug-close-strands-futures.md)
 - [A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)](bug-closed-connection-writes-on.md)
+- [One scan of keys that share a hash ended two nodes](bug-colliding-keys-end-nodes.md)
 - [Crafted keys hid a missed write from routine repair](bug-crafted-keys-fool-repair.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bug-crash-loop-looks-like-rollback.md)
 - [Overload ends in timeouts and uncertain writes, and retries keep it going](bug-crowd-swamps-replicas.md)
@@ -125,6 +127,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A node that its peers could not reach counted as a whole voter](bug-cut-off-node-counts-as-healthy.md)
 - [A replaced machine that restarted while it was cut off ended its successor](bug-cut-off-restart-ends-successor.md)
 - [A damaged run on a full disk kept the node from starting](bug-damage-on-full-disk-never-opens.md)
+- [A node that was lost while another caught up stopped the partition](bug-death-as-the-third-returns.md)
 - [The simulator's operator never gave up a node that died while it drained](bug-death-in-drain-in-simulator.md)
 - [With disputed clocks, a delete counted keys that had expired](bug-delete-counts-expired-keys.md)
 - [A delete answered 0 for a key that had just been renewed](bug-delete-misses-a-renewal.md)
@@ -136,9 +139,11 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A full heap or a stack overflow in the application wedged the Java client](bug-errors-wedge-the-java-client.md)
 - [A failed SET undid a later conditional write](bug-failed-set-undoes-conditional.md)
 - [A failed write undid a later one when clocks differed](bug-failed-write-outranks-later.md)
+- [One clock that ran fast deleted live keys on all three nodes](bug-fast-running-clock-expires-keys.md)
 - [A client kept a partition's old voters after a fork of the map](bug-forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
-- [Spring and Django hide refusals (open)](bug-frameworks-hide-refusals.md)
+- [A founder that died during `init` blocked its partitions](bug-founder-dies-during-init.md)
+- [Spring, Django and Express hide refusals (open)](bug-frameworks-hide-refusals.md)
 - [An application that froze while it uploaded stopped a node's large writes](bug-frozen-uploader-blocks-large-writes.md)
 - [Adding nodes to a full cluster moved nothing](bug-full-cluster-ignores-new-nodes.md)
 - [More ways in which a full disk jammed](bug-full-disk-jams-again.md)
@@ -146,22 +151,24 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A full disk stopped deletes and reads](bug-full-disk-stops-deletes.md)
 - [A disk too full for large values dropped them all, and was called healthy](bug-full-disk-unseen-with-large-values.md)
 - [A full node ended the seal when a peer restarted](bug-full-node-ends-seal-at-restart.md)
-- [A full node that missed deletes stayed full for good (open for overwrites)](bug-full-node-misses-deletes.md)
+- [A full node that missed deletes stayed full for good](bug-full-node-misses-deletes.md)
 - [A power cut that garbled the end of the log counted as damage](bug-garbled-tail-counts-as-damage.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bug-gateway-flushes-without-admin-rights.md)
 - [Wrong passwords kept right ones out](bug-guesses-keep-right-passwords-out.md)
 - [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bug-half-closed-client-refused.md)
 - [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
-- [A flood takes a node past its stated memory](bug-heap-passes-its-allowance.md)
+- [A flood took a node past its stated memory](bug-heap-passes-its-allowance.md)
 - [A long line of conditional writes overflowed the stack](bug-hot-key-line.md)
 - [A get or put of a hot key outlived its timeout](bug-hot-key-timeout.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bug-hot-set-leaks.md)
 - [Idle connections to the HTTP port took all of a node's descriptors](bug-http-port-uses-up-descriptors.md)
+- [`import` made a full Redis evict keys](bug-import-evicts-source-keys.md)
 - [`import` reported success without one primary's keys](bug-import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bug-import-misses-open-slot.md)
 - [Keys imported from a stalling Redis expired early](bug-import-shortens-lives.md)
 - [ioredis's cluster mode loses the order of commands after a node restarts (open)](bug-ioredis-forgets-a-restarted-node.md)
+- [On a slow link, a failed write held its key's conditional writes for half a minute](bug-lapse-waits-for-routine-repair.md)
 - [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
 - [Conditional writes of many large values swamped the cluster](bug-large-rounds-collapse.md)
 - [A read failed that had to copy a large value to a full disk (partly open)](bug-large-write-back-refused.md)
@@ -172,16 +179,19 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [The lock of `user` shut out the file's owner](bug-lock-file-shuts-out-owner.md)
 - [Behind a link of 280 ms, an idle cluster saved no write](bug-long-link-saves-no-write.md)
 - [Over 15 native links with the largest value at once got one closed](bug-many-large-values-close-a-link.md)
+- [A comment or a variable became part of the data folder's name](bug-mistyped-data-folder.md)
 - [A cluster that was moved by copying had no plain way out](bug-moved-cluster-has-no-way-out.md)
+- [After all nodes moved by copying, the originals start again as a second cluster (open)](bug-moved-cluster-originals-serve.md)
 - [With CPU short, growing the cluster fails conditional writes](bug-moves-starve-conditional-writes.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
 - [An old copy beside a wiped disk went unnoticed](bug-old-copy-unnoticed.md)
 - [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
-- [One node added to three full ones leaves some full (open)](bug-one-new-node-leaves-cluster-full.md)
+- [One node added to three full ones left some full](bug-one-new-node-leaves-cluster-full.md)
 - [A node that connects in one direction only stopped every key](bug-one-way-node.md)
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
 - [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)
+- [A password from a pipe was taken for empty](bug-password-from-a-pipe.md)
 - [A command saw a key that the one before it had given a past expiry](bug-past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bug-plain-writes-starve-pins.md)
 - [Prompt Redis clients were closed for memory that others held](bug-prompt-clients-closed.md)
@@ -189,7 +199,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Requests are refused while background work still runs](bug-refusals-out-of-order.md)
 - [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
-- [Two removed nodes that start again serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
+- [Two removed nodes that start again or thaw serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
 - [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
 - [Two intact disks that were brought back counted as lost](bug-returned-disks.md)
@@ -208,6 +218,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
 - [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bug-stored-infinity-wrong-error.md)
+- [Dozens of failed writes held up every conditional write of a partition (all but cured)](bug-stranded-writes-hold-every-key.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
