@@ -22,3 +22,8 @@ Reading the size first was dropped on paper, since the value may grow in between
 
 **Cost.** Conditional writes that return a value run 8 at a time on a connection, where 32 did, and 20 at a time on a loop, where 128 did. More of them wait in line.
 With no quorum, a pipeline of them hears its errors eight at a time, 1.5 s apart.
+
+## A test that failed on a starved machine
+
+`theLineMovesWhateverIsSentAndWhoeverVanishes` allowed no refusal, but a wait for memory is refused after 0.4 s for each 64 KiB, as the manual says. With a fifth of a core it failed five times of five.
+Waiting for as long as the line moves would make every refusal late in a real overload. So the test now runs with no limit on the wait: a line that stops hangs it, where a refusal might have freed it.

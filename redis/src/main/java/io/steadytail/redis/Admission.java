@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.pipeline.Room;
 import io.steadytail.transport.BufferBudget;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ final class Admission {
   private final BufferBudget input = new BufferBudget(INPUT_BYTES);
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
+  private long patienceNanos = PATIENCE_NANOS;
   private long asideServed;
   private long asideFailures;
 
@@ -87,6 +89,11 @@ final class Admission {
   Admission(Loop loop) {
     this.loop = loop;
     quietUntilNanos = loop.nowNanos();
+  }
+
+  /** For a test of whether the lines move, which must not depend on how fast they do. */
+  void setPatience(Duration patience) {
+    patienceNanos = patience.toNanos();
   }
 
   Ticket open(Holder holder) {
@@ -258,7 +265,7 @@ final class Admission {
       if (patience == null) {
         failuresBefore = asideFailures;
         long shares = next == memory ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES) : 1;
-        bePatient(PATIENCE_NANOS * Math.clamp(shares, 1, 64), next == aside ? MAX_EXTENSIONS : 0);
+        bePatient(patienceNanos * Math.clamp(shares, 1, 64), next == aside ? MAX_EXTENSIONS : 0);
       }
       return false;
     }

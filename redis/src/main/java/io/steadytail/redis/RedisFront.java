@@ -18,6 +18,7 @@ import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.Pulse;
 import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +127,10 @@ public final class RedisFront {
     } else if (!drained.isDone()) {
       loop.schedule(TimeUnit.MILLISECONDS.toNanos(5), () -> drainInto(drained));
     }
+  }
+
+  void setPatience(Duration patience) {
+    admission.setPatience(patience);
   }
 
   long heldBytes() {

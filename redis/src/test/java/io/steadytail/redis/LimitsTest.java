@@ -8,6 +8,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.core.Limits;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -157,6 +158,12 @@ class LimitsTest {
 
   @Test
   void theLineMovesWhateverIsSentAndWhoeverVanishes() throws Exception {
+    // A refusal would also free a line that is stuck, and a starved machine is slow enough for one.
+    server.onLoop(
+        () -> {
+          server.front.setPatience(Duration.ofHours(1));
+          return true;
+        });
     var seeds = new AtomicInteger();
     atOnce(
         40,
