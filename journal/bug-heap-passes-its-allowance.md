@@ -24,5 +24,14 @@ These are of one node of three, with one shard, on four cores that also ran the 
 
 **Cost.** At the limit, a loop that allocates waits for the collector. Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more.
 
-**What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows.
+**What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
 Buffers off the heap are bounded by the loops' budgets, not by the JVM, so a heap at its limit and full buffers together would pass the manual's sum. A gateway's hard limit is still 4 GiB, and so is that of a node whose operator sets the size alone.
+
+## The input of a crowd that has left
+
+After the 8,000 clients had closed, the node answered no `PING` for 16 to 33 s. Stack samples showed its loop parsing the 500 MiB that they had left in the kernel, only to refuse it, at about 17 MiB/s.
+
+**Fix.** A connection that has been reset is closed instead of being refused (`ResetClientTest`). The node then answered after 12 s, in one run. Each refusal of input costs a system call more.
+
+**Still open.** A client that has only sent its FIN may still read, so its input is parsed until a reply draws the reset. Replies leave only after a pass over thousands of sockets, which takes seconds and holds up the shard.
+The cure would be to bound the input that one pass refuses. It has not been tried, and has no test.

@@ -150,7 +150,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private void refuseInput(String error) {
     try {
-      if (!intake.refuse(error)) {
+      if (intake.hasRequests() && presence.isReset()) {
+        close(); // A crowd that has left can leave more input than the loop parses in seconds.
+      } else if (!intake.refuse(error)) {
         evict("buffers are full, and it sends commands while it signs in");
       }
     } catch (RuntimeException bug) {

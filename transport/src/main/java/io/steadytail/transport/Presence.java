@@ -96,6 +96,12 @@ public final class Presence {
     return recent;
   }
 
+  /** Whether no reply can reach it any more. What it sent may still be there to read. */
+  public synchronized boolean isReset() {
+    look();
+    return reset;
+  }
+
   /** Whether a FIN has been noted. */
   public boolean hasEnded() {
     return ended;
