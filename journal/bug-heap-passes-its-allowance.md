@@ -34,4 +34,4 @@ After the 8,000 clients had closed, the node answered no `PING` for 16 to 33 s. 
 **Fix.** A connection that has been reset is closed instead of being refused (`ResetClientTest`). The node then answered after 12 s, in one run. Each refusal of input costs a system call more.
 
 **Still open.** A client that has only sent its FIN may still read, so its input is parsed until a reply draws the reset. Replies leave only after a pass over thousands of sockets, which takes seconds and holds up the shard.
-The cure would be to bound the input that one pass refuses. It has not been tried, and has no test.
+The cure would be to bound the input that one pass refuses. It has not been tried. `aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn` is expected to fail.

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.TestServer.Client;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -47,14 +50,7 @@ class ResetClientTest {
       }
       eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(4096));
 
-      var paused = new CompletableFuture<Boolean>();
-      var gone = new CompletableFuture<Boolean>();
-      server.loop.execute(
-          () -> {
-            paused.complete(true);
-            gone.join();
-          });
-      paused.join();
+      CompletableFuture<Boolean> gone = pause(server);
       try {
         leaver.send("GET slow\r\n".repeat(2000));
         leaver.socket.shutdownOutput();
@@ -68,5 +64,56 @@ class ResetClientTest {
       eventually(() -> assertThat(server.onLoop(server.front::connections)).isEqualTo(10));
       assertThat(counter.commands).hasValueLessThan(10);
     }
+  }
+
+  /** An open bug. See journal/bug-heap-passes-its-allowance.md. */
+  @Test
+  void aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn() throws Exception {
+    var counter = new Counter();
+    try (var server = new TestServer(counter)) {
+      List<Client> crowd = new ArrayList<>();
+      for (int i = 0; i < 1500; i++) {
+        crowd.add(server.connect());
+        assertThat(crowd.getLast().call("AUTH", "user", "password")).isEqualTo("+OK");
+      }
+      server.onLoop(() -> server.store.hold(true));
+      String reads = ("GET slow" + "k".repeat(90) + "\r\n").repeat(600);
+      CompletableFuture<Boolean> sent = pause(server);
+      var inOneTurn = new CompletableFuture<Integer>();
+      try {
+        for (Client each : crowd) {
+          each.send(reads);
+        }
+        server.loop.execute(() -> awaitFirstCommands(server, counter, inOneTurn));
+      } finally {
+        sent.complete(true);
+      }
+
+      int parsed = inOneTurn.get();
+      KnownBug.expectFailure(
+          "in one turn", () -> assertThat(parsed).as("parsed in one turn").isLessThan(100_000));
+    }
+  }
+
+  private static void awaitFirstCommands(
+      TestServer server, Counter counter, CompletableFuture<Integer> count) {
+    if (counter.commands.get() > 0) {
+      count.complete(counter.commands.get());
+    } else {
+      server.loop.execute(() -> awaitFirstCommands(server, counter, count));
+    }
+  }
+
+  /** The loop goes on once the result is completed. */
+  private static CompletableFuture<Boolean> pause(TestServer server) {
+    var paused = new CompletableFuture<Boolean>();
+    var resumed = new CompletableFuture<Boolean>();
+    server.loop.execute(
+        () -> {
+          paused.complete(true);
+          resumed.join();
+        });
+    paused.join();
+    return resumed;
   }
 }
