@@ -41,12 +41,11 @@ final class LaneCalls {
     return open.isEmpty();
   }
 
-  private final class Call<T extends @Nullable Object> implements Outcome<T> {
-    private final Outcome<T> caller;
+  private final class Call<T extends @Nullable Object> extends Relay<T> {
     private final boolean writes;
 
     Call(Outcome<T> caller, boolean writes) {
-      this.caller = caller;
+      super(caller);
       this.writes = writes;
     }
 
@@ -62,21 +61,6 @@ final class LaneCalls {
       if (!loop.isAbandoned() && open.remove(this)) {
         caller.failed(failure, reason);
       }
-    }
-
-    @Override
-    public void waited(String account) {
-      caller.waited(account);
-    }
-
-    @Override
-    public boolean holdsUpReads() {
-      return caller.holdsUpReads();
-    }
-
-    @Override
-    public boolean isAwaited() {
-      return caller.isAwaited();
     }
   }
 }

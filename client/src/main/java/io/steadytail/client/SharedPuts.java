@@ -53,40 +53,6 @@ final class SharedPuts {
     }
   }
 
-  /** Passes everything on to a caller. */
-  private static class Relay implements Outcome<Boolean> {
-    private final Outcome<Boolean> caller;
-
-    Relay(Outcome<Boolean> caller) {
-      this.caller = caller;
-    }
-
-    @Override
-    public void succeeded(Boolean existed) {
-      caller.succeeded(existed);
-    }
-
-    @Override
-    public void failed(Failure failure, String reason) {
-      caller.failed(failure, reason);
-    }
-
-    @Override
-    public void waited(String account) {
-      caller.waited(account);
-    }
-
-    @Override
-    public boolean holdsUpReads() {
-      return caller.holdsUpReads();
-    }
-
-    @Override
-    public boolean isAwaited() {
-      return caller.isAwaited();
-    }
-  }
-
   /** The puts of one key that are under way. */
   private final class Flight {
     private final OwnKey key;
@@ -116,7 +82,7 @@ final class SharedPuts {
           put.value(),
           put.expiry(),
           put.deadlineNanos(),
-          new Relay(outcome) {
+          new Relay<>(outcome) {
             @Override
             public void succeeded(Boolean existed) {
               onPutEnded(number);
@@ -133,7 +99,7 @@ final class SharedPuts {
 
     /** Starts over if the shared put is refused only because its owner has gone. */
     private Outcome<Boolean> again(Put put, Outcome<Boolean> outcome) {
-      return new Relay(outcome) {
+      return new Relay<>(outcome) {
         @Override
         public void failed(Failure failure, String reason) {
           if (failure == Failure.REFUSED && reason.equals(Outcome.GONE) && isAwaited()) {
