@@ -11,6 +11,8 @@ In each, the two nodes that run see just what they would see in a second history
 | **A death just before the third's fence.** B and C have sealed out A. B dies before it has answered A's reservation | B is only cut off, and still sealed. If A and C acknowledged a write, C's old disk could restart through B's seal, and those two would read without it |
 | **A crash of a survivor along with the witness.** A stops in order, and B and C hold the seal in escrow. B crashes, and the witness restarts before B is back | The witness let B go on with A, they acknowledged a write that C missed, and B's disk was put back |
 
+The fault `away` can draw the third on a cluster of four or more. `SEED=301 faults/all DIR upgrade-2` did, on six nodes: 491 partitions waited, and no answer was wrong.
+
 ## What has been cured
 
 - [A founder that dies during `init`](bug-founder-dies-during-init.md).
@@ -27,4 +29,5 @@ In each, the two nodes that run see just what they would see in a second history
 | Keep the log's position outside the volume, in memory that a reboot clears | It would tell a crash of the process from a rollback, so the first argument overstates that case. But B has still forgotten its reservations, and so needs a fence that two members can take unsealed, and a proof that two such pairs exclude each other. A machine that is restored with its memory would bring the position back too |
 | Save the witness's grants | An old copy of the witness's folder and one of a member's could then lose writes |
 | Have C ask the witness to bar B, once B is silent | It is safe, but does nothing if both go at once. If B was only cut off and C then dies, B can no longer take A back |
+| Let a majority of several witnesses decide | It would outlast one witness's restart on six nodes or more, but not a power cut, and adds a round of consensus to the most delicate rule |
 | Drop escrow | It brings back the outage after [a crash during a rolling restart](orderly-stop.md) |
