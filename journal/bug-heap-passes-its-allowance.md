@@ -33,5 +33,12 @@ After the 8,000 clients had closed, the node answered no `PING` for 16 to 33 s. 
 
 **Fix.** A connection that has been reset is closed instead of being refused (`ResetClientTest`). The node then answered after 12 s, in one run. Each refusal of input costs a system call more.
 
-**Still open.** A client that has only sent its FIN may still read, so its input is parsed until a reply draws the reset. Replies leave only after a pass over thousands of sockets, which takes seconds and holds up the shard.
-The cure would be to bound the input that one pass refuses. It has not been tried. `aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn` is expected to fail.
+The rest was clients that had only sent a FIN. Their input was parsed until a reply drew the reset, and replies leave only after a pass over all sockets.
+
+**Second fix.** Once a turn has refused 4 MiB, a client that is already taken for gone (`Presence`) is closed instead of being refused. The node then answered after 1 s, in one run.
+`ResetClientTest.aTurnParsesLittleOfWhatACrowdLeftBehind` shows it.
+
+**Cost.** In such a turn, a client that has ended its output, and has not shown in time that it still reads, loses the replies that it is owed. None of its unparsed commands is applied.
+
+**Still open.** A crowd that stays is refused in full in each pass, which can take seconds while its load lasts. `aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn` is expected to fail.
+Putting refusals off to later turns was dropped on paper: the input has been read by then, and has no room. The reading itself must be bounded, which has not been tried.

@@ -40,6 +40,9 @@ final class Admission {
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
 
+  /** A few tenths of a second of parsing. */
+  private static final long MUCH_REFUSED_BYTES = 4 << 20;
+
   /** Having started this much, a connection goes to the back of the line. */
   private static final long TURN_BYTES = 2 << 20;
 
@@ -69,6 +72,7 @@ final class Admission {
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
   private long patienceNanos = PATIENCE_NANOS;
+  private long refusedThisTurnBytes;
   private long asideServed;
   private long asideFailures;
 
@@ -394,6 +398,20 @@ final class Admission {
     /** Says how much input has no room yet. Those who {@code readReplies} are the last to shed. */
     void queue(long bytes, boolean readReplies) {
       queued.hold(counted(bytes), readReplies);
+    }
+
+    void refused(long bytes) {
+      if (bytes > 0) {
+        if (refusedThisTurnBytes == 0) {
+          loop.execute(() -> refusedThisTurnBytes = 0);
+        }
+        refusedThisTurnBytes += bytes;
+      }
+    }
+
+    /** Whether refusals, those of all connections together, hold up this turn of the loop. */
+    boolean refusalsHoldUpTheLoop() {
+      return refusedThisTurnBytes >= MUCH_REFUSED_BYTES;
     }
 
     private void shed() {

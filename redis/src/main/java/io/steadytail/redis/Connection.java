@@ -149,15 +149,24 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void refuseInput(String error) {
+    long queuedBytes = intake.queuedBytes();
     try {
-      if (intake.hasRequests() && presence.isReset()) {
+      if (intake.hasRequests() && isNotWorthRefusing()) {
         close(); // A crowd that has left can leave more input than the loop parses in seconds.
       } else if (!intake.refuse(error)) {
         evict("buffers are full, and it sends commands while it signs in");
+      } else {
+        ticket.refused(queuedBytes - intake.queuedBytes());
       }
     } catch (RuntimeException bug) {
       closeFor(bug);
     }
+  }
+
+  /** A client that seems to have given up may yet read, so it is refused while that is cheap. */
+  private boolean isNotWorthRefusing() {
+    return presence.isReset()
+        || (ticket.refusalsHoldUpTheLoop() && !presence.isInDoubt() && !presence.awaits());
   }
 
   /** Every other socket may be read before its next turn, so the answers count at once. */

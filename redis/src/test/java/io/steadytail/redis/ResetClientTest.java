@@ -18,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class ResetClientTest {
+  private static final String READS = ("GET slow" + "k".repeat(90) + "\r\n").repeat(600);
+
   /** Each command that is parsed after a sign-in asks whether that still stands. */
   private static final class Counter implements Authenticator {
     final AtomicInteger commands = new AtomicInteger();
@@ -66,23 +68,43 @@ class ResetClientTest {
     }
   }
 
+  @Test
+  void aTurnParsesLittleOfWhatACrowdLeftBehind() throws Exception {
+    var counter = new Counter();
+    try (var server = new TestServer(counter)) {
+      List<Client> crowd = signIn(server, 2000);
+      server.onLoop(() -> server.store.hold(true));
+      CompletableFuture<Boolean> gone = pause(server);
+      var inOneTurn = new CompletableFuture<Integer>();
+      try {
+        for (Client each : crowd) {
+          each.send(READS);
+        }
+        Thread.sleep(300); // A close so long after the last command is no half-close.
+        for (Client each : crowd) {
+          each.socket.close();
+        }
+        server.loop.execute(() -> awaitFirstCommands(server, counter, inOneTurn));
+      } finally {
+        gone.complete(true);
+      }
+
+      assertThat(inOneTurn.get()).as("parsed in one turn").isLessThan(200_000);
+    }
+  }
+
   /** An open bug. See journal/bug-heap-passes-its-allowance.md. */
   @Test
   void aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn() throws Exception {
     var counter = new Counter();
     try (var server = new TestServer(counter)) {
-      List<Client> crowd = new ArrayList<>();
-      for (int i = 0; i < 1500; i++) {
-        crowd.add(server.connect());
-        assertThat(crowd.getLast().call("AUTH", "user", "password")).isEqualTo("+OK");
-      }
+      List<Client> crowd = signIn(server, 1500);
       server.onLoop(() -> server.store.hold(true));
-      String reads = ("GET slow" + "k".repeat(90) + "\r\n").repeat(600);
       CompletableFuture<Boolean> sent = pause(server);
       var inOneTurn = new CompletableFuture<Integer>();
       try {
         for (Client each : crowd) {
-          each.send(reads);
+          each.send(READS);
         }
         server.loop.execute(() -> awaitFirstCommands(server, counter, inOneTurn));
       } finally {
@@ -93,6 +115,15 @@ class ResetClientTest {
       KnownBug.expectFailure(
           "in one turn", () -> assertThat(parsed).as("parsed in one turn").isLessThan(100_000));
     }
+  }
+
+  private static List<Client> signIn(TestServer server, int clients) throws Exception {
+    List<Client> crowd = new ArrayList<>();
+    for (int i = 0; i < clients; i++) {
+      crowd.add(server.connect());
+      assertThat(crowd.getLast().call("AUTH", "user", "password")).isEqualTo("+OK");
+    }
+    return crowd;
   }
 
   private static void awaitFirstCommands(
