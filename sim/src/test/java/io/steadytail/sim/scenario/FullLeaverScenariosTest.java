@@ -48,6 +48,16 @@ class FullLeaverScenariosTest extends Scene {
   }
 
   @Scenario
+  void theNewcomersDiskMayThenBeLost() {
+    assertNothingIsLostWith(n);
+  }
+
+  @Scenario
+  void orThatOfTheMemberWithRoom() {
+    assertNothingIsLostWith(a);
+  }
+
+  @Scenario
   void aLeaverWithRoomDoes() {
     leaveBBehind();
 
@@ -66,6 +76,21 @@ class FullLeaverScenariosTest extends Scene {
     assertCKeepsItsCopy();
   }
 
+  private void assertNothingIsLostWith(SimNode lost) {
+    String missed = leaveBBehind();
+    fill(c);
+    unheard.lift();
+    await(() -> !c.isRunning());
+
+    wipe(lost);
+    pass(1000);
+    dataOf(b).heal();
+    awaitWhole(a, b, n);
+
+    assertEveryPairReads(KEY, value);
+    assertEveryPairReads("missed", missed);
+  }
+
   private void assertCKeepsItsCopy() {
     unheard.lift();
     pass(5000);
@@ -74,11 +99,12 @@ class FullLeaverScenariosTest extends Scene {
     List.of(b, c).forEach(node -> dataOf(node).heal());
   }
 
-  private void leaveBBehind() {
+  private String leaveBBehind() {
     fill(b);
-    put("missed");
+    String missed = put("missed");
     awaitSeal(a, n);
     await(() -> !b.isWhole());
+    return missed;
   }
 
   private void fill(SimNode node) {
