@@ -194,7 +194,8 @@ final class Admission {
      * had its turn in the earlier ones. Otherwise their heads would send each other to the back for
      * ever.
      */
-    boolean mayWork(boolean writing, boolean alone) {
+    @Override
+    public boolean mayWork(boolean writing, boolean alone) {
       boolean pastWork = line == memory;
       return (!writing || mayEnter(writes, pastWork || line == work, alone))
           && mayEnter(work, pastWork, alone);

@@ -46,6 +46,25 @@ class OverloadTest {
   }
 
   @Test
+  void scansThatWaitedBehindOtherCommandsDoNotAllStartAtOnce() throws Exception {
+    server.store.holdsScans = true;
+    List<Client> crowd = flood(200, "GET slow\r\nSCAN 0 COUNT 1000\r\n");
+    while (server.onLoop(server.store::running) < crowd.size()) {
+      Thread.sleep(5);
+    }
+    server.onLoop(() -> server.store.hold(true));
+    for (Client each : crowd) {
+      each.reply();
+    }
+    awaitRefusal("GET quick");
+
+    assertThat(server.onLoop(() -> server.store.hold(false))).isBetween(16, 34);
+    for (Client each : crowd) {
+      assertThat(each.reply()).matches("(?s)\\[0, .*|-REFUSED not applied.*");
+    }
+  }
+
+  @Test
   void aClientWithOneCommandAtATimePassesThePipelines() throws Exception {
     flood(20, "GET slow\r\n".repeat(500));
     awaitRefusal("GET quick");

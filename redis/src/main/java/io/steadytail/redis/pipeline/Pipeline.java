@@ -221,7 +221,11 @@ public final class Pipeline {
   /** Asks for room for the first call, if it has been waiting to be first. */
   public void resumeHead() {
     Call head = window.peek();
-    if (head != null && head.waitsForHead && room.takeOrQueue(head.reservedBytes)) {
+    // Work counts only from its start, so any number of scans may have been let in since.
+    if (head != null
+        && head.waitsForHead
+        && (!head.alone || room.mayWork(head.writes, true))
+        && room.takeOrQueue(head.reservedBytes)) {
       count(head, head.reservedBytes);
       head.waitsForHead = false;
       makeReady(head);

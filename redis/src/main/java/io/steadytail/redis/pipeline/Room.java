@@ -14,6 +14,9 @@ public interface Room {
   /** That command has ended. It was {@code served} unless it was refused or is uncertain. */
   void endAside(int bytes, boolean served);
 
+  /** Whether a command may start, or else waits in line. One that is alone passes the pipelines. */
+  boolean mayWork(boolean writing, boolean alone);
+
   /** Counts a command's work in as it starts, and out, by a negative amount, as it ends. */
   void work(boolean writing, int moreBytes);
 }

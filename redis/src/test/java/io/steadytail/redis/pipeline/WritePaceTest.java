@@ -97,6 +97,11 @@ class WritePaceTest {
     }
 
     @Override
+    public boolean mayWork(boolean writing, boolean alone) {
+      return true;
+    }
+
+    @Override
     public boolean take(long bytes) {
       return true;
     }
