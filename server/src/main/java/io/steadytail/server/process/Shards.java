@@ -6,10 +6,6 @@ import java.io.IOException;
 /** How many shard loops a node runs, and the heap that goes with them. */
 public final class Shards {
   private static final int HEAP_MIB_EACH = 240;
-  private static final int SPARE_HEAP_MIB = 100;
-
-  /** All the buffers of a shard's native links and Redis clients. A node that lacks heap ends. */
-  private static final int FLOOD_MIB_EACH = 96 + 160;
 
   private Shards() {}
 
@@ -24,10 +20,5 @@ public final class Shards {
   /** Garbage comes with the load, and so with the shards. */
   public static int heapMib(NodeConfig config) throws IOException {
     return HEAP_MIB_EACH * Math.clamp(of(config), 2, 8);
-  }
-
-  /** Without a hard limit, a flood's garbage would grow the heap rather than wait to be freed. */
-  public static int heapLimitMib(NodeConfig config) throws IOException {
-    return heapMib(config) + SPARE_HEAP_MIB + FLOOD_MIB_EACH * of(config);
   }
 }
