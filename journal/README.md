@@ -158,7 +158,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bug-half-closed-client-refused.md)
 - [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
-- [A flood took a node past its stated memory](bug-heap-passes-its-allowance.md)
+- [A flood takes a node past its stated memory (narrowed)](bug-heap-passes-its-allowance.md)
 - [A long line of conditional writes overflowed the stack](bug-hot-key-line.md)
 - [A get or put of a hot key outlived its timeout](bug-hot-key-timeout.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bug-hot-set-leaks.md)
@@ -207,6 +207,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A restore with `rsync` passed for the original folder (partly open)](bug-rsync-restore-unnoticed.md)
 - [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bug-scans-contradict-reads.md)
+- [A crowd's scans all started at once, and filled the heap](bug-scans-start-all-at-once.md)
 - [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bug-set-aside-holds-conditional-writes.md)
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)

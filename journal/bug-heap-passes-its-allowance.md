@@ -1,17 +1,19 @@
-# A flood took a node past its stated memory
+# A flood takes a node past its stated memory (narrowed)
 
 **Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allowed it 900 MiB and its index.
 
 | Cause | Fix | Test |
 |---|---|---|
-| The stated heap was only ZGC's *soft* limit, and the hard one was 4 GiB. When a flood made garbage faster than a starved collector freed it, the heap grew rather than stall | The launcher sets the hard limit to the manual's allowance (`Shards.heapLimitMib`) | `HeapLimitIT` checks the JVM's flags, since the growth depends on timing |
+| The stated heap is only ZGC's *soft* limit, and the hard one is 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall | **Open** | `HeapLimitIT`, expected to fail, checks the JVM's flags, since the growth depends on timing |
 | Refusing input turned 95 bytes of a transaction into three calls of 170, which merged only with equal neighbours | Short replies in a row are packed, such a transaction's into 6 bytes (`PackedReplies`). They are unpacked only as the socket takes them | `OverloadTest.clientsWhoseTransactionsAreRefusedStayOpenAndHearEveryReply`, `PackedRepliesTest` |
 | They were charged in the connection's next turn, so one pass over the sockets could do that for every connection | They are charged at once | None of its own |
 | A call was charged 128 bytes, and a conditional one no more, though it takes about 800 | Calls are charged what a heap histogram showed | None of its own |
 
-**A failed attempt** (24aac2f) set a limit of 580 MiB before the rest was known. An independent tester (a model) then ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions.
+**Two failed attempts.** The first (24aac2f) set a limit of 580 MiB before the rest was known. An independent tester (a model) then ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions.
+The second (4ba5b96) set 836 MiB once those were counted, and [a crowd's scans](bug-scans-start-all-at-once.md) then ended a node. That cause is fixed too, but a hard limit turns every byte that nobody has counted into a crash,
+which is worse than the bug. So it was undone. An operator who must stay within a container's memory can set `-Xmx`.
 
-These are of one node of three, with one shard, on four cores that also ran the load. Each ran once, for 15 to 20 s.
+These are of one node of three, with one shard and the limit of 836 MiB, on four cores that also ran the load. Each ran once, for 15 to 20 s.
 
 | Load | Connections closed | Heap after a major collection, MiB | Peak resident, MiB |
 |---|---|---|---|
@@ -22,10 +24,9 @@ These are of one node of three, with one shard, on four cores that also ran the 
 | 1,000 with 5,000 pairs of `GET` and `ECHO` | 57 | 160 | 760 |
 | 1,000 with 2,000 `INFO`s behind writes | 147 | 272 | 737 |
 
-**Cost.** At the limit, a loop that allocates waits for the collector. Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more.
+**Cost.** Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more.
 
 **What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
-Buffers off the heap are bounded by the loops' budgets, not by the JVM, so a heap at its limit and full buffers together would pass the manual's sum. A gateway's hard limit is still 4 GiB, and so is that of a node whose operator sets the size alone.
 
 ## The input of a crowd that has left
 
