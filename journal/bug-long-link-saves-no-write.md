@@ -25,4 +25,20 @@ That takes two or three seconds of a steady link. The tests are `CrowdTest.norIs
 At 60 to 120 ms it is none and 20%. Reads fare no better. `CrowdTest.norIsOneThatGoesOnWavering` is expected to fail.
 
 **Failed attempt.** A lasting delay was excused on trial, and the excuse withdrawn if the delay then rose. That cured such links within four seconds. But crowds excused their own queue, saved as little as a third as much, and left writes uncertain.
-Replies' times alone don't tell the two apart. Left to try: nodes say that they are idle, and a client with few bytes in flight then never limits itself.
+Replies' times alone don't tell the two apart.
+
+**Failed attempt: nodes say that they are idle.** A shard set a flag in its `Load` if its loop had slept for three quarters of the last 100 ms and ran at most 5 ms late.
+If a whole round of replies had it, and the client had at most 256 KiB or 512 calls in flight, the round's quickest reply was taken for distance, up to 200 ms.
+A steady delay beyond that had to halve the window, or a link that settled at 280 ms was never learned.
+
+That passed `norIsOneThatGoesOnWavering` and the other tests of crowds. On real processes, one run had 281 of 1,600 puts refused behind the wavering link, against 1,368 without it. All but 55 came in the first two seconds.
+But [the tester's flood](bug-crowd-swamps-replicas.md) saved less in all six pairs of runs, so it was left out. These four pairs ran side by side, and swapped cores:
+
+| Saved without it | With it | Uncertain without it | With it |
+|---|---|---|---|
+| 21,528 | 19,183 | 128 | 29 |
+| 54,087 | 49,246 | 164 | 188 |
+| 50,403 | 42,038 | 2,823 | 2,677 |
+| 145,985 | 106,150 | 5,542 | 14,505 |
+
+The machine was overloaded with other work, and the loss was not traced. Left to try: repeat that on a quiet machine, and count how often nodes that share a core set the flag, since waiting for the core counted as sleep.
