@@ -22,3 +22,8 @@ An independent tester (a model) of that fix showed that a node which had been gi
 | `status` said that a removed node's copies come back by themselves, while they waited for a full node | The same tester | It names the nodes that they wait for | `statusSaysThatALostCopyWaitsForAFullNode` |
 
 A node whose disk hangs or returns errors is still given up at once, as a dead one is.
+
+## Beside a node that is cut off
+
+An independent tester (a model) of that fix cut a node off from its peers, though not from the operator, and filled another. `status` suggested removing the full one, and that gave it up at once: half the partitions were unavailable, and recent writes had one copy.
+A node that is cut off reports nothing as behind, and the check took its word. It now also goes by what the node can't reach and by who goes on without it (`Census.isCutOff`). `FullClusterTest.norBesideOneThatIsCutOffFromItsPeers` fails without that.

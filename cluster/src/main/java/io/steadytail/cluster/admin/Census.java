@@ -147,10 +147,17 @@ final class Census {
     return partnersOf(node).stream().anyMatch(map::isRemoved);
   }
 
-  /** One that is opening or has just fallen sick may not yet say that it is behind. */
+  /** One that is opening, has just fallen sick or is cut off may not say that it is behind. */
   boolean isInService(int node) {
     Report report = reports.get(node);
-    return report != null && report.started() && !report.outOfService();
+    return report != null && report.started() && !report.outOfService() && !isCutOff(node);
+  }
+
+  /** Whether it can't reach a peer that serves, or a peer goes on without it. */
+  boolean isCutOff(int node) {
+    return reports.values().stream()
+        .anyMatch(
+            peer -> failsToReach(node, peer.node()) || peer.contact().leftOut().containsKey(node));
   }
 
   private boolean areAllWholeBut(int node) {

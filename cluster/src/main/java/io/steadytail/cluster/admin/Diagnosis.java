@@ -192,7 +192,11 @@ final class Diagnosis {
         census.map.present().stream()
             .map(Member::id)
             .allMatch(
-                n -> n == sick || (census.isServing(n) && census.sickness(n) == Trouble.NONE));
+                n ->
+                    n == sick
+                        || (census.isServing(n)
+                            && census.sickness(n) == Trouble.NONE
+                            && !census.isCutOff(n)));
     String name = census.name(sick);
     return cure.formatted(name)
         + (alone && !census.sharesWithRemoved(sick)

@@ -130,6 +130,22 @@ class FullClusterTest {
   }
 
   @Test
+  void norBesideOneThatIsCutOffFromItsPeers() {
+    centre.grow(2);
+    Machine full = centre.node(2);
+    Machine apart = centre.node(1);
+    leaveBehind(full);
+    centre.split(List.of(apart), centre.allBut(apart));
+    centre.runFor(10);
+    assertThat(centre.status().problems())
+        .noneMatch(problem -> problem.remedy().contains("node remove " + full.name));
+
+    centre.remove(full);
+
+    assertThat(centre.status().node(full.name).state()).isEqualTo(Member.Status.LEAVING);
+  }
+
+  @Test
   void statusSaysThatALostCopyWaitsForAFullNode() {
     centre.grow(2);
     Machine full = centre.node(2);
