@@ -10,7 +10,7 @@
 | A call was charged 128 bytes, and a conditional one no more, though it takes about 800 | Calls are charged what a heap histogram showed | None of its own |
 
 **Two failed attempts.** The first (24aac2f) set a limit of 580 MiB before the rest was known. An independent tester (a model) then ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions.
-The second (4ba5b96) set 836 MiB once those were counted, and [a crowd's scans](bug-scans-start-all-at-once.md) then ended a node. That cause is fixed too, but a hard limit turns every byte that nobody has counted into a crash,
+The second (4ba5b96) set 836 MiB once those were counted, and [a crowd's scans](bug-scans-start-all-at-once.md) then ended a node, as did [idle connections](bug-idle-connections-keep-tables.md). Those causes are fixed too, but a hard limit turns every byte that nobody has counted into a crash,
 which is worse than the bug. So it was undone. An operator who must stay within a container's memory can set `-Xmx`.
 
 These are of one node of three, with one shard and the limit of 836 MiB, on four cores that also ran the load. Each ran once, for 15 to 20 s.

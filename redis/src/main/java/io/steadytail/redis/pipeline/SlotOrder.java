@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * count on: keys that share a {@code {tag}} change in the order in which they were sent.
  */
 final class SlotOrder {
-  private final IntObjectHashMap<Unfinished> bySlot = new IntObjectHashMap<>();
+  /** A table never shrinks, and an idle connection's memory is not counted. */
+  private static final int MOST_SLOTS_KEPT = 128;
+
+  private IntObjectHashMap<Unfinished> bySlot = new IntObjectHashMap<>();
+  private boolean outgrown;
 
   /** Reads since the last moment with a write unfinished. Most connections never list them. */
   private final ArrayDeque<Call> unlisted = new ArrayDeque<>();
@@ -63,6 +67,7 @@ final class SlotOrder {
       if (earlier == null) {
         earlier = new Unfinished();
         bySlot.put(slot, earlier);
+        outgrown |= bySlot.size() > MOST_SLOTS_KEPT;
       }
       Call leader = earlier.leader;
       if (leader == null || leader.hadTurn || !leader.takeAlong(call)) {
@@ -96,6 +101,10 @@ final class SlotOrder {
           bySlot.remove(slot);
         }
       }
+    }
+    if (outgrown && bySlot.isEmpty()) {
+      bySlot = new IntObjectHashMap<>();
+      outgrown = false;
     }
     if (call.followers != null) {
       for (Call follower : call.followers) {
