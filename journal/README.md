@@ -163,6 +163,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A get or put of a hot key outlived its timeout](bug-hot-key-timeout.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bug-hot-set-leaks.md)
 - [Idle connections to the HTTP port took all of a node's descriptors](bug-http-port-uses-up-descriptors.md)
+- [Idle Redis connections kept up to 384 KiB each](bug-idle-connections-keep-tables.md)
 - [`import` made a full Redis evict keys](bug-import-evicts-source-keys.md)
 - [`import` reported success without one primary's keys](bug-import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bug-import-misses-open-slot.md)
@@ -188,6 +189,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
 - [One node added to three full ones left some full](bug-one-new-node-leaves-cluster-full.md)
 - [A node that connects in one direction only stopped every key](bug-one-way-node.md)
+- [One wrong clock gets locks refused, with all three nodes up (open)](bug-one-wrong-clock-refuses-locks.md)
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
 - [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)

@@ -11,7 +11,9 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What needs the time waits, or is refused, until two clocks agree. The rest goes on (R7). */
@@ -242,6 +244,25 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   /** Afterwards each node's last word of the others is this old, and has just arrived. */
+  @Scenario
+  void oneClockThatKeepsSlippingGetsNoLockRefusedWhileAllThreeRun() throws Exception {
+    a.setClockErrorMillis(10_000);
+    List<Operation> locks = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      a.leap(Duration.ofMillis(12));
+      pass(10);
+      String key = "lock" + i;
+      var lock =
+          new Command.Put(
+              client.newValue(key, 20), Life.after(2000), Command.When.ABSENT, null, false);
+      locks.add(client.change(key, List.of(lock), PATIENT, NOTHING));
+    }
+    locks.forEach(this::finish);
+
+    KnownBug.expectFailure(
+        "too old", () -> assertThat(locks).allMatch(lock -> lock.result() == Operation.Result.OK));
+  }
+
   private Gate delayNewsOfTheClocks(int millis) {
     Gate old = stop(PeerMessage.Pong.class);
     pass(22);
