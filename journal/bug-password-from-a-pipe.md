@@ -7,6 +7,7 @@
 **Cause.** Files of passwords, users and certificates are followed for changes, by comparing their contents. The reading for that drained the pipe.
 
 **Fix.** What is not a regular file is read once, and not followed.
+A second tester found that a gateway read its password twice, to sign in and for its own clients. For a pipe it now uses the one that it has (`SecurityTest.aGatewayDoesNotReadAPipeASecondTime`). A TLS key must still be a file.
 
 **Test.** `ReloadedTest.aPipeIsReadOnceAndWhatItSaidStands`, which fails without the fix.
 

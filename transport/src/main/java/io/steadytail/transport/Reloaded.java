@@ -48,7 +48,7 @@ public final class Reloaded<T> {
   }
 
   /** What it said is gone once read, so the first reading must stand. */
-  private static boolean isPipe(Path file) {
+  public static boolean isPipe(Path file) {
     return Files.exists(file) && !Files.isRegularFile(file);
   }
 

@@ -43,13 +43,13 @@ public final class Security {
    * cluster holds them to that user's rights.
    *
    * @param passwordFile where that came from, if anywhere. Its second line may hold an old
-   *     password.
+   *     password, unless it is a pipe.
    * @param anonymous whether clients get in without it, too. A wrong password is still refused.
    */
   public static Security plain(Credentials own, @Nullable Path passwordFile, boolean anonymous)
       throws IOException {
     Reloaded<Users> users =
-        passwordFile == null
+        passwordFile == null || Reloaded.isPipe(passwordFile)
             ? new Reloaded<>(List.of(), () -> Users.only(own.user(), List.of(own.password())))
             : new Reloaded<>(
                 List.of(passwordFile),

@@ -239,6 +239,14 @@ class SecurityTest {
     return Users.read(folder.resolve("users"));
   }
 
+  @Test
+  void aGatewayDoesNotReadAPipeASecondTime() throws IOException {
+    Path drained = Path.of("/dev/null");
+    var check = Security.plain(MATCHER, drained, false).authenticator();
+
+    assertThat(check.authenticate(MATCHER, HERE).join()).isPresent();
+  }
+
   private static Users matcher(String rights) {
     var users = new Users();
     users.put("matcher", rights, "open sesame");
