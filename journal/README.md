@@ -173,6 +173,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
 - [Conditional writes of many large values swamped the cluster](bug-large-rounds-collapse.md)
 - [A read failed that had to copy a large value to a full disk (partly open)](bug-large-write-back-refused.md)
+- [No node can join while the disks are full to their last byte (open)](bug-last-byte-blocks-new-nodes.md)
 - [A failed conditional write was applied after later writes](bug-late-conditional-write.md)
 - [Three limits that were known by reading or by simulation](bug-leads-in-repair-and-the-map.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (open)](bug-lettuce-reorders-at-failover.md)
@@ -228,6 +229,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Nothing named the keys that no node could read](bug-unreadable-keys-not-named.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)
+- [`KEYS` of clients that have closed keep others out (open)](bug-walks-outlive-their-clients.md)
 - [Retired passwords and removed users kept their access](bug-withdrawn-users-keep-access.md)
 - [After a spell of slow disks, every write was refused for 3 s more](bug-writes-refused-after-disks-heal.md)
 - [A node took one word for which cluster it is in](bug-wrong-cluster.md)

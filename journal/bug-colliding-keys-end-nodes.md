@@ -16,3 +16,6 @@
 **Test.** `CollidingKeysScenariosTest`, with three breaks in `sim/teeth/scans.txt`.
 
 **Cost.** Two bytes in each request and reply of a scan. Such keys are still slow: the index compares them one by one, and a scan returns them all in one page, within one timeout.
+
+**Still open.** An independent tester (a model) of this fix found that `FLUSHDB` starts all the deletes of such a page at once, overloads the replicas, and ends `UNCERTAIN`.
+Deleting a page in slices has not been tried. `OverloadTest.aFlushDeletesAnOversizePageAFewKeysAtATime` in `redis` is expected to fail.

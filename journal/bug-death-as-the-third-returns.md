@@ -28,3 +28,6 @@ Nothing is saved. If C starts over, or anyone else starts, it needs both peers a
 **Cost.** None in speed or format.
 
 **What remains.** If B dies before it has answered C's reservation, [the keys wait](bug-outages-with-two-good-nodes.md).
+
+**Still open.** An independent tester (a model) of this fix paused A for 2.5 s after B's death. `CatchUp.mayUseTrustee` counts a trustee only while it is in reach, so C started over, lost its trustee, and waited for B, as before the fix.
+C could wait for a trustee that is only silent. That has not been tried. `aPauseOfTheOnePeerCostsOnlyItsOwnTime` is expected to fail.

@@ -26,7 +26,8 @@ These are of one node of three, with one shard and the limit of 836 MiB, on four
 
 **Cost.** Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more.
 
-**What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
+**What is left.** An independent tester (a model) found that the pattern of a `KEYS` takes up to 90 KiB and is charged 320 bytes, so 8,700 of them passed 836 MiB. A transaction of reads is charged as one read.
+Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
 
 ## The input of a crowd that has left
 

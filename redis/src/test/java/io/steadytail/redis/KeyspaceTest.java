@@ -4,6 +4,7 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,31 @@ class KeyspaceTest {
     fill(3000);
     assertThat(client.pipeline("SET a 1", "FLUSHDB", "SET b 1", "GET b", "KEYS *"))
         .containsExactly("+OK", "+OK", "+OK", "1", "[b]");
+  }
+
+  @Test
+  void aWalkEndsOnceItsClientHasClosed() throws Exception {
+    fill(3000);
+    server.store.holdsScans = true;
+    server.onLoop(() -> server.store.hold(true));
+    var leaving = server.connect();
+    leaving.send("KEYS *\r\n");
+    while (server.onLoop(server.store::running) == 0) {
+      Thread.sleep(5);
+    }
+    Thread.sleep(300);
+    leaving.socket.close();
+    Thread.sleep(300);
+    int before = server.store.started.get();
+    server.onLoop(() -> server.store.hold(false));
+    while (server.onLoop(server.front::workBytes) > 0) {
+      Thread.sleep(5);
+    }
+
+    KnownBug.expectFailure(
+        "pages listed for nobody",
+        () ->
+            assertThat(server.store.started.get() - before).as("pages listed for nobody").isZero());
   }
 
   @Test

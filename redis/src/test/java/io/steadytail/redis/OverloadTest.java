@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.redis.TestServer.Client;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -62,6 +63,19 @@ class OverloadTest {
     for (Client each : crowd) {
       assertThat(each.reply()).matches("(?s)\\[0, .*|-REFUSED not applied.*");
     }
+  }
+
+  /** The test's store gives a whole partition as one page, as a real one does a hash. */
+  @Test
+  void aFlushDeletesAnOversizePageAFewKeysAtATime() throws Exception {
+    for (int i = 0; i < 2000; i++) {
+      server.store.values.put("{one}" + i, new byte[1]);
+    }
+    assertThat(server.withMap().connect().call("FLUSHDB")).isEqualTo("+OK");
+
+    KnownBug.expectFailure(
+        "deletes at once",
+        () -> assertThat(server.store.mostAtOnce.get()).as("deletes at once").isLessThan(1000));
   }
 
   @Test

@@ -146,6 +146,16 @@ class FullClusterTest {
   }
 
   @Test
+  void aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles() throws Exception {
+    centre.machines.forEach(node -> node.controlDisk.capacity(0));
+    Machine added = centre.build(1).getFirst();
+    added.start();
+    centre.runFor(60);
+
+    KnownBug.expectFailure("has joined", () -> assertThat(added.started).as("has joined").isTrue());
+  }
+
+  @Test
   void statusSaysThatALostCopyWaitsForAFullNode() {
     centre.grow(2);
     Machine full = centre.node(2);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 
 /** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
@@ -113,6 +114,23 @@ class TrusteeScenariosTest extends Scene {
 
     assertCWaitsForB();
     assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void aPauseOfTheOnePeerCostsOnlyItsOwnTime() throws Exception {
+    put(KEY);
+    c.crash();
+    dataOf(c).wipe();
+    awaitSeal(a, b);
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    a.pause();
+    listings.lift();
+    pass(1000);
+    a.resume();
+    pass(3000);
+
+    KnownBug.expectFailure("WAITING_FOR_PEERS", () -> assertThat(c.behind()).isEmpty());
   }
 
   private Gate startCUpToItsListing() {
