@@ -28,10 +28,21 @@ final class Clocks {
   private record Shared(
       long atNanos, String node, long errorMillis, long aheadMillis, long behindMillis) {}
 
+  private record Leap(long atNanos, long millis) {}
+
   private final Map<String, Long> errors = new TreeMap<>();
   private final Set<String> everAhead = new HashSet<>();
   private final Set<String> everBehind = new HashSet<>();
   private final List<Shared> shared = new ArrayList<>();
+  private final List<Leap> leaps = new ArrayList<>();
+
+  /**
+   * A node counts on from its peers' readings by its monotonic clock. A leap of that one therefore
+   * makes it a fast clock, even while its wall clock is behind.
+   */
+  void leapt(long atNanos, long millis) {
+    leaps.add(new Leap(atNanos, millis));
+  }
 
   void jumped(String node, long atNanos, long errorMillis) {
     errors.put(node, errorMillis);
@@ -90,6 +101,11 @@ final class Clocks {
       if (each.atNanos <= operation.endNanos()) {
         twoMillis = Math.max(twoMillis, each.aheadMillis);
         oneMillis = Math.max(oneMillis, each.errorMillis);
+      }
+    }
+    for (Leap each : leaps) {
+      if (each.atNanos <= operation.endNanos()) {
+        oneMillis = Math.max(oneMillis, each.millis);
       }
     }
     long spanMillis = (operation.endNanos() - operation.startNanos()) / 1_000_000;
