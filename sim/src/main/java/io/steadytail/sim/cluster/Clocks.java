@@ -28,20 +28,21 @@ final class Clocks {
   private record Shared(
       long atNanos, String node, long errorMillis, long aheadMillis, long behindMillis) {}
 
-  private record Leap(long atNanos, long millis) {}
+  private record Leap(long atNanos, long gainedMillis) {}
 
   private final Map<String, Long> errors = new TreeMap<>();
   private final Set<String> everAhead = new HashSet<>();
   private final Set<String> everBehind = new HashSet<>();
   private final List<Shared> shared = new ArrayList<>();
+  private final Map<String, Long> gains = new TreeMap<>();
   private final List<Leap> leaps = new ArrayList<>();
 
   /**
    * A node counts on from its peers' readings by its monotonic clock. A leap of that one therefore
-   * makes it a fast clock, even while its wall clock is behind.
+   * makes it a fast clock, even while its wall clock is behind or has been put right.
    */
-  void leapt(long atNanos, long millis) {
-    leaps.add(new Leap(atNanos, millis));
+  void leapt(String node, long atNanos, long millis) {
+    leaps.add(new Leap(atNanos, gains.merge(node, millis, Long::sum)));
   }
 
   void jumped(String node, long atNanos, long errorMillis) {
@@ -105,7 +106,7 @@ final class Clocks {
     }
     for (Leap each : leaps) {
       if (each.atNanos <= operation.endNanos()) {
-        oneMillis = Math.max(oneMillis, each.millis);
+        oneMillis = Math.max(oneMillis, each.gainedMillis);
       }
     }
     long spanMillis = (operation.endNanos() - operation.startNanos()) / 1_000_000;

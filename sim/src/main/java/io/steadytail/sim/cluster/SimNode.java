@@ -207,7 +207,7 @@ public final class SimNode {
    */
   public void leap(Duration ahead) {
     loops.forEach(loop -> loop.leap(ahead.toNanos()));
-    cluster.clocks.leapt(cluster.world().nowNanos(), ahead.toMillis());
+    cluster.clocks.leapt(name, cluster.world().nowNanos(), ahead.toMillis());
     setClockErrorMillis(clockErrorMillis + ahead.toMillis());
   }
 

@@ -29,19 +29,27 @@ class ClocksTest {
 
   @Test
   void itsLeapExcusesWhatItGained() {
-    clocks.leapt(0, 12);
+    clocks.leapt("C", 0, 12);
     assertThat(clocks.ledMillis(read)).isEqualTo(12);
   }
 
   @Test
-  void butNoMoreThanClocksMayDifferBy() {
-    clocks.leapt(0, 60_000);
+  void onlyTheLeapsOfOneClockAddUp() {
+    clocks.leapt("C", 0, 99);
+    clocks.leapt("B", 0, 20);
+    clocks.leapt("C", 0, 44);
+    assertThat(clocks.ledMillis(read)).isEqualTo(143);
+  }
+
+  @Test
+  void noLeapExcusesMoreThanClocksMayDifferBy() {
+    clocks.leapt("C", 0, 60_000);
     assertThat(clocks.ledMillis(read)).isEqualTo(Time.TOLERANCE_MILLIS);
   }
 
   @Test
   void aLaterLeapExcusesNothing() {
-    clocks.leapt(read.endNanos() + 1, 12);
+    clocks.leapt("C", read.endNanos() + 1, 12);
     assertThat(clocks.ledMillis(read)).isZero();
   }
 }
