@@ -163,10 +163,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
   }
 
-  /** A client that seems to have given up may yet read, so it is refused while that is cheap. */
+  /**
+   * A client that seems to have given up may yet read, so it is refused while that is cheap. In a
+   * stop it always is, since it may then send again whatever was not answered.
+   */
   private boolean isNotWorthRefusing() {
     return presence.isReset()
-        || (ticket.refusalsHoldUpTheLoop() && !presence.isInDoubt() && !presence.awaits());
+        || (!leaving
+            && ticket.refusalsHoldUpTheLoop()
+            && !presence.isInDoubt()
+            && !presence.awaits());
   }
 
   /** Every other socket may be read before its next turn, so the answers count at once. */

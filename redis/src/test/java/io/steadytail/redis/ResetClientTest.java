@@ -93,6 +93,36 @@ class ResetClientTest {
     }
   }
 
+  @Test
+  void aStoppingServerAnswersEvenACrowdThatSeemsToHaveLeft() throws Exception {
+    try (var server = new TestServer(new Counter())) {
+      List<Client> crowd = signIn(server, 500);
+      server.onLoop(() -> server.store.hold(true));
+      for (Client each : crowd) {
+        each.send("GET slow\r\n");
+      }
+      eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(500));
+      server.loop.execute(server.front::leave);
+      CompletableFuture<Boolean> ended = pause(server);
+      try {
+        for (Client each : crowd) {
+          each.send(READS);
+        }
+        Thread.sleep(1100); // The grace is then over.
+        for (Client each : crowd) {
+          each.socket.shutdownOutput();
+        }
+        server.loop.execute(() -> server.store.hold(false));
+      } finally {
+        ended.complete(true);
+      }
+
+      for (Client each : crowd) {
+        assertThat(each.rest().lines().count()).isEqualTo(1 + READS.lines().count());
+      }
+    }
+  }
+
   /** An open bug. See journal/bug-heap-passes-its-allowance.md. */
   @Test
   void aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn() throws Exception {
