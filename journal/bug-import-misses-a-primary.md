@@ -8,7 +8,7 @@
 one address, and took a lone replica that had not synced for an empty source.
 
 **Fix.** `RedisServers.check` asks each server before the copy, after its own scan on the same connection, and at the end. It must be the same process, distinct from the others, a primary, and agree on
-who owns every slot. A lone replica must be in sync. Otherwise `import` exits with 1. The check needs no new rights.
+who owns every slot. A lone replica [is refused](bug-import-reads-lagging-replica.md). Otherwise `import` exits with 1. The check needs no new rights.
 
 **Not done.** Following a failover to the new primary: repeating the import does that, and can't be wrong. Keys of a slot that is half moved can still be missed, as the manual says.
 

@@ -69,9 +69,12 @@ final class RedisServers {
       throw new CommandFailure(
           "%s says that slots have changed hands, so keys may be missing%s"
               .formatted(address, REMEDY));
-    } else if (isReplica && !field(replication, "master_link_status").equals("up")) {
+    } else if (isReplica) {
+      // Its link counts as up however far it lags, and through a minute of silence.
       throw new CommandFailure(
-          address + " is a replica that is not in sync, so it may lack keys; read its primary");
+          "%s is a replica, so it may lack acknowledged writes; read its primary, %s:%s"
+              .formatted(
+                  address, field(replication, "master_host"), field(replication, "master_port")));
     } else if (!slots.isEmpty()) {
       checkNoSlotIsOpen(redis, address);
     }

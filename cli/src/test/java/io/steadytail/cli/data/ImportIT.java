@@ -185,7 +185,19 @@ class ImportIT {
   @Test
   void aReplicaThatHasNotSyncedIsNoSource() throws Exception {
     redis(port, "--replicaof %s %d".formatted(TestCluster.HOST, port + 1)).close();
-    assertThat(cluster.run("import", source(port), "--overwrite").failed()).contains("not in sync");
+    assertThat(cluster.run("import", source(port), "--overwrite").failed()).contains("a replica");
+  }
+
+  @Test
+  void norIsOneWhoseLinkIsUpSinceItMayLag() throws Exception {
+    try (Jedis primary = redis(port + 1, "--repl-diskless-sync-delay 0");
+        Jedis replica = redis(port, "--replicaof %s %d".formatted(TestCluster.HOST, port + 1))) {
+      Shell.eventually(
+          () -> assertThat(replica.info("replication")).contains("master_link_status:up"));
+      assertThat(primary.role().getFirst()).isEqualTo("master");
+      assertThat(cluster.run("import", source(port), "--overwrite").failed())
+          .contains("a replica", "its primary, %s:%d".formatted(TestCluster.HOST, port + 1));
+    }
   }
 
   @Test
