@@ -59,6 +59,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final Presence presence;
   private final Pipeline pipeline;
   private final WriteHold hold;
+  private final WalkWatch walks;
+  private final EarlyByte early = new EarlyByte();
   private final Intake intake;
   private final Runnable turn = this::turn;
 
@@ -104,6 +106,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             this::wake,
             slow -> session.logSlow(slow, client));
     this.hold = new WriteHold(loop, presence, new Silence(channel), pipeline, this::wake);
+    this.walks = new WalkWatch(loop, presence, pipeline, this::wake);
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
   }
 
@@ -273,6 +276,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       }
       channel.flush();
     }
+    if (inputEnded && walks.isForNobody()) {
+      close();
+    }
     if (!closed) {
       prepareNextTurn();
     }
@@ -300,33 +306,44 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
     if (replies == null) {
       return false;
-    } else if (!hold.trim(replies)) {
+    } else if (!early.trim(replies)) {
       channel.writeAndFlush(replies);
       close();
       return false;
     }
-    send(replies);
+    send(replies, true);
     return true;
   }
 
   private boolean sendOpening() {
-    byte opening = unsentBytes > 0 ? Call.NO_OPENING : hold.ask();
+    if (unsentBytes > 0 || early.isOut()) {
+      return false;
+    }
+    // A walk may end minutes after its first byte was taken, so that vouches for no later write.
+    return sendEarly(hold.ask(), true) || (inputEnded && sendEarly(walks.ask(), false));
+  }
+
+  private boolean sendEarly(byte opening, boolean vouches) {
     if (opening == Call.NO_OPENING) {
       return false;
     }
-    send(channel.alloc().ioBuffer(1).writeByte(opening));
+    early.onSent(opening);
+    send(channel.alloc().ioBuffer(1).writeByte(opening), vouches);
     return true;
   }
 
-  private void send(ByteBuf replies) {
+  /** Taking bytes that {@code vouch} shows that the client still waits for its writes. */
+  private void send(ByteBuf replies, boolean vouch) {
     int bytes = replies.capacity();
     unsentBytes += bytes;
-    stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
+    stalls.write(channel, replies).addListener(write -> onSent(bytes, vouch, write.isSuccess()));
   }
 
-  private void onSent(int bytes, boolean success) {
+  private void onSent(int bytes, boolean vouch, boolean success) {
     unsentBytes -= bytes;
-    presence.onSent();
+    if (vouch) {
+      presence.onSent();
+    }
     linger.onTraffic();
     stalls.moved(bytes);
     ticket.progressed();

@@ -1,6 +1,5 @@
 package io.steadytail.redis;
 
-import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Pipeline;
@@ -27,13 +26,12 @@ final class WriteHold {
   private final Silence silence;
   private final Pipeline pipeline;
   private final Runnable wake;
+  private final Recheck recheck;
   private boolean drawingOut;
   private boolean doubted;
   private long askFromNanos;
   private boolean asking;
   private boolean settled;
-  private boolean recheckDue;
-  private byte sentAhead = Call.NO_OPENING;
 
   WriteHold(Loop loop, Presence presence, Silence silence, Pipeline pipeline, Runnable wake) {
     this.loop = loop;
@@ -41,6 +39,7 @@ final class WriteHold {
     this.silence = silence;
     this.pipeline = pipeline;
     this.wake = wake;
+    this.recheck = new Recheck(loop, RECHECK_NANOS, wake);
   }
 
   void onInput() {
@@ -70,15 +69,7 @@ final class WriteHold {
       doubted = true;
       askFromNanos = loop.nowNanos() + (presence.hasJustEnded() ? UNASKED_NANOS : 0);
     }
-    if (!recheckDue) {
-      recheckDue = true;
-      loop.schedule(
-          RECHECK_NANOS,
-          () -> {
-            recheckDue = false;
-            wake.run();
-          });
-    }
+    recheck.schedule();
     if (presence.hasReplied()) {
       return Hold.ALL;
     }
@@ -105,35 +96,20 @@ final class WriteHold {
     }
   }
 
-  /** The byte to send ahead, if any. Call it when commands have started, and nothing is unsent. */
+  /**
+   * The {@link EarlyByte} to send, if any. Call it when commands have started, and nothing is
+   * unsent.
+   */
   byte ask() {
     if (!asking || presence.hasReplied()) {
       return Call.NO_OPENING;
     }
-    sentAhead = pipeline.opening();
-    if (sentAhead == Call.NO_OPENING && pipeline.holdsHead()) {
+    byte opening = pipeline.opening();
+    if (opening == Call.NO_OPENING && pipeline.holdsHead()) {
       // Nothing can be sent until this write has run, which it does only if it is still trusted.
       settled = true;
       wake.run();
     }
-    return sentAhead;
-  }
-
-  /**
-   * Drops the byte that went ahead from the next replies. False if that promised a success and they
-   * begin with an error. Only its text is then left, with no line end, so no client takes it for an
-   * answer.
-   */
-  boolean trim(ByteBuf replies) {
-    byte promised = sentAhead;
-    sentAhead = Call.NO_OPENING;
-    if (promised == Call.NO_OPENING) {
-      return true;
-    } else if (replies.getByte(replies.readerIndex()) == promised) {
-      replies.skipBytes(1);
-      return true;
-    }
-    replies.writerIndex(replies.readerIndex() + replies.bytesBefore((byte) '\r'));
-    return false;
+    return opening;
   }
 }

@@ -4,7 +4,6 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyspaceTest {
   @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN).withMap();
@@ -38,8 +39,7 @@ class KeyspaceTest {
   @Test
   void aWalkEndsOnceItsClientHasClosed() throws Exception {
     fill(3000);
-    server.store.holdsScans = true;
-    server.onLoop(() -> server.store.hold(true));
+    holdScans();
     var leaving = server.connect();
     leaving.send("KEYS *\r\n");
     while (server.onLoop(server.store::running) == 0) {
@@ -54,10 +54,69 @@ class KeyspaceTest {
       Thread.sleep(5);
     }
 
-    KnownBug.expectFailure(
-        "pages listed for nobody",
-        () ->
-            assertThat(server.store.started.get() - before).as("pages listed for nobody").isZero());
+    assertThat(server.store.started.get() - before).as("pages listed for nobody").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KEYS *", "DBSIZE"})
+  void soDoesOneWhoseClientClosedAtOnce(String command) throws Exception {
+    fill(3000);
+    holdScans();
+    client.send(command + "\r\n");
+    client.socket.close();
+    eventually(() -> assertThat(server.store.started).hasValue(8));
+    eventually(() -> assertThat(server.onLoop(server.front::connections)).isZero());
+    server.onLoop(() -> server.store.hold(false));
+
+    eventually(() -> assertThat(server.onLoop(server.front::workBytes)).isZero());
+    assertThat(server.store.started).hasValue(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void aClientThatHasOnlyEndedItsOutputGetsEveryKey(int pauseMillis) throws Exception {
+    fill(3000);
+    holdScans();
+    client.send("KEYS *\r\nDBSIZE\r\n");
+    Thread.sleep(pauseMillis);
+    client.socket.shutdownOutput();
+    awaitFirstByte();
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.reply().replaceAll("[\\[\\]]", "").split(", ", -1))
+        .containsExactlyInAnyOrderElementsOf(server.store.values.keySet());
+    assertThat(client.rest()).isEqualTo(":3000\r\n");
+  }
+
+  @Test
+  void aListThatHasBegunIsLeftUnfinishedIfItsWalkFails() throws Exception {
+    fill(3000);
+    holdScans();
+    client.send("KEYS *\r\nPING\r\n");
+    client.socket.shutdownOutput();
+    awaitFirstByte();
+    server.store.failures.put(MemoryOperations.SCANS, Failure.REFUSED);
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.rest()).isEqualTo("*-REFUSED not applied: injected");
+  }
+
+  /** The walk may end minutes after its client took that byte. */
+  @Test
+  void takingTheFirstByteOfAListDoesNotVouchForALaterWrite() throws Exception {
+    server.store.asksForCallers = true;
+    holdScans();
+    client.send("KEYS *\r\nSET k abandoned\r\n");
+    Thread.sleep(300);
+    client.socket.shutdownOutput();
+    awaitFirstByte();
+    Thread.sleep(100);
+    server.cut(true);
+    client.socket.close();
+    server.onLoop(() -> server.store.hold(false));
+
+    eventually(() -> assertThat(server.store.callersAskedFor).hasValue(1));
+    assertThat(server.store.values).isEmpty();
   }
 
   @Test
@@ -108,6 +167,15 @@ class KeyspaceTest {
     assertThat(server.store.started).hasValue(9);
     server.store.failures.clear();
     assertThat(client.call("FLUSHDB")).isEqualTo("+OK");
+  }
+
+  private void holdScans() {
+    server.store.holdsScans = true;
+    server.onLoop(() -> server.store.hold(true));
+  }
+
+  private void awaitFirstByte() throws Exception {
+    eventually(() -> assertThat(client.socket.getInputStream().available()).isOne());
   }
 
   private void fill(int keys) {

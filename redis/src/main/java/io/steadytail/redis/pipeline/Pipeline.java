@@ -274,6 +274,16 @@ public final class Pipeline {
     return window.isEmpty() || hasReplies() ? Call.NO_OPENING : window.element().opening();
   }
 
+  /** The walk that is under way, unless it deletes. Its reply is the next. */
+  public @Nullable WalkCall readingWalk() {
+    return window.peek() instanceof WalkCall walk
+            && walk.hadTurn
+            && walk.reply == null
+            && !walk.changesKeys()
+        ? walk
+        : null;
+  }
+
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {

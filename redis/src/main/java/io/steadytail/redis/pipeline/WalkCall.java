@@ -70,7 +70,20 @@ public final class WalkCall extends Call {
 
   @Override
   byte opening() {
-    return changesKeys() ? (byte) '+' : NO_OPENING;
+    return changesKeys() ? firstByte() : NO_OPENING;
+  }
+
+  /** How its reply begins if it succeeds. */
+  public byte firstByte() {
+    return switch (purpose) {
+      case LIST -> '*';
+      case COUNT -> ':';
+      case DELETE -> '+';
+    };
+  }
+
+  public long startedNanos() {
+    return startedNanos;
   }
 
   @Override
