@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.redis.TestServer.Client;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,9 +72,19 @@ class OverloadTest {
     }
     assertThat(server.withMap().connect().call("FLUSHDB")).isEqualTo("+OK");
 
-    KnownBug.expectFailure(
-        "deletes at once",
-        () -> assertThat(server.store.mostAtOnce.get()).as("deletes at once").isLessThan(1000));
+    assertThat(server.store.mostAtOnce.get()).as("deletes at once").isLessThan(1000);
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void aFlushThatLeftAKeyOfALaterSliceSaysSo() throws Exception {
+    for (int i = 1000; i < 3000; i++) {
+      server.store.values.put("{one}" + i, new byte[1]);
+    }
+    server.store.failures.put("{one}2500", Failure.REFUSED);
+
+    assertThat(server.withMap().connect().call("FLUSHDB")).startsWith("-UNCERTAIN only some keys");
+    assertThat(server.store.values).containsKey("{one}2500").doesNotContainKey("{one}2499");
   }
 
   @Test

@@ -169,7 +169,7 @@ public final class WalkCall extends Call {
       List<byte[]> found =
           page.keys().stream().filter(key -> map.partitionOf(key) < end).filter(wanted).toList();
       if (purpose == Purpose.DELETE && !found.isEmpty()) {
-        new Deletes(page).start(found);
+        new Deletes(page, found).startSlice();
         return;
       }
       count += found.size();
@@ -208,21 +208,29 @@ public final class WalkCall extends Call {
       }
     }
 
-    /** One page's. If any fails, the page is listed again. */
+    /**
+     * One page's, a slice at a time, since a page has all keys that share a hash. If any fails, the
+     * page is listed again.
+     */
     private final class Deletes implements Outcome<Boolean> {
       private final ScanPage page;
+      private final List<byte[]> found;
+      private int issued;
       private int running;
       private @Nullable Failure failure;
       private String reason = "";
 
-      Deletes(ScanPage page) {
+      Deletes(ScanPage page, List<byte[]> found) {
         this.page = page;
+        this.found = found;
       }
 
-      void start(List<byte[]> found) {
-        running = found.size();
+      void startSlice() {
+        List<byte[]> slice = found.subList(issued, Math.min(issued + PAGE_KEYS, found.size()));
+        issued += slice.size();
+        running = slice.size();
         long deadlineNanos = pipeline.deadlineNanos();
-        found.forEach(key -> pipeline.operations().delete(key, deadlineNanos, this));
+        slice.forEach(key -> pipeline.operations().delete(key, deadlineNanos, this));
       }
 
       @Override
@@ -252,10 +260,15 @@ public final class WalkCall extends Call {
         if (--running > 0) {
           return;
         }
-        if (failure == null) {
-          turn(page);
-        } else {
+        if (failure != null) {
           Stretch.this.failed(failure, reason);
+        } else if (issued == found.size()) {
+          turn(page);
+        } else if (error != null || pipeline.isStopping() || pipeline.isAbandoned()) {
+          endStep(false); // The next step ends the stretch, and says why.
+        } else {
+          attempts = 0;
+          startSlice();
         }
       }
     }
