@@ -3,10 +3,10 @@ package io.steadytail.redis.command;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
+import io.steadytail.redis.pipeline.KeyFilter;
 import io.steadytail.redis.pipeline.WalkCall;
 import io.steadytail.redis.pipeline.WalkCall.Purpose;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** The commands that visit every key of the cluster. */
 final class KeyspaceCommands {
@@ -17,7 +17,7 @@ final class KeyspaceCommands {
   }
 
   static Call count(Session session) {
-    return walk(session, Purpose.COUNT, _ -> true);
+    return walk(session, Purpose.COUNT, KeyFilter.ALL);
   }
 
   /** {@code ASYNC} waits too: in Redis the keys are gone by the reply either way. */
@@ -26,10 +26,10 @@ final class KeyspaceCommands {
         || (words.count() == 2 && !List.of("sync", "async").contains(words.keyword(1)))) {
       throw Rejected.syntax();
     }
-    return walk(session, Purpose.DELETE, _ -> true);
+    return walk(session, Purpose.DELETE, KeyFilter.ALL);
   }
 
-  private static Call walk(Session session, Purpose purpose, Predicate<byte[]> wanted) {
+  private static Call walk(Session session, Purpose purpose, KeyFilter wanted) {
     ClusterMap map = session.host.maps().current();
     if (map == null) {
       throw new Rejected(Failures.refused("there is no cluster map yet"));

@@ -5,6 +5,7 @@ import io.steadytail.core.Limits;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
+import io.steadytail.redis.pipeline.KeyFilter;
 import io.steadytail.redis.pipeline.ReadCall;
 import io.steadytail.redis.pipeline.ScanCall;
 import io.steadytail.redis.resp.Resp;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that read keys. */
@@ -100,7 +100,7 @@ final class ReadCommands {
         throw Rejected.syntax();
       }
     }
-    Predicate<byte[]> wanted = pattern == 0 ? _ -> true : patternOf(words.bytes(pattern));
+    KeyFilter wanted = pattern == 0 ? KeyFilter.ALL : patternOf(words.bytes(pattern));
     return strings
         ? new ScanCall(cursor, (int) Math.min(count, MAX_SCAN_COUNT), wanted)
         : Call.answered(Resp.array(Resp.of("0"), Resp.EMPTY));
@@ -118,11 +118,11 @@ final class ReadCommands {
     }
   }
 
-  static Glob patternOf(byte[] pattern) {
+  static KeyFilter patternOf(byte[] pattern) {
     if (pattern.length > Limits.MAX_KEY_BYTES) {
       throw new Rejected("ERR pattern is over the limit of 1 KiB");
     }
-    return new Glob(pattern);
+    return new KeyFilter(() -> new Glob(pattern), pattern.length);
   }
 
   private static Call describeExpiry(Arguments words, Function<Found, Resp> expiring) {

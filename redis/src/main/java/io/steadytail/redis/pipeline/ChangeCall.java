@@ -47,7 +47,7 @@ public final class ChangeCall extends Call {
     commands = new ArrayList<>(commandsOf(atoms));
     commandWeight = Commands.weight(commands);
     commandBytes = Commands.bytes(commands);
-    heldBytes += LIST_BYTES + ATOM_BYTES * atoms.size() + (int) commandBytes;
+    heldBytes += bytesOf(atoms) + (int) commandBytes;
   }
 
   public static Call of(byte[] key, Atom atom) {
@@ -69,6 +69,7 @@ public final class ChangeCall extends Call {
             new byte[][] {key},
             Commands.readValue(commands),
             found -> join.apply(replies(atoms, look(commands, found[0]))));
+    read.heldBytes += bytesOf(atoms);
     read.showsExpiry = true;
     read.copies = valuesShownBy(atoms);
     return read;
@@ -177,6 +178,10 @@ public final class ChangeCall extends Call {
     return IntStream.range(0, atoms.size())
         .mapToObj(i -> atoms.get(i).reply(answers.get(i)))
         .toList();
+  }
+
+  private static int bytesOf(List<Atom> atoms) {
+    return LIST_BYTES + ATOM_BYTES * atoms.size();
   }
 
   private static int valuesShownBy(List<Atom> atoms) {

@@ -74,8 +74,12 @@ public final class ReadCall extends KeyByKey {
 
   @Override
   public @Nullable Atom asAtom() {
+    // An atom must not keep this call, whose copy of the key nobody counts any more.
+    Function<@Nullable Found[], Resp> reply = format;
     return keys.length == 1
-        ? new Atom(new Command.Look(withValues), answer -> replyTo(foundBy(answer)))
+        ? new Atom(
+            new Command.Look(withValues),
+            answer -> reply.apply(new @Nullable Found[] {foundBy(answer)}))
         : null;
   }
 

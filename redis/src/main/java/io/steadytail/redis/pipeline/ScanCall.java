@@ -4,19 +4,19 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.redis.resp.Resp;
-import java.util.function.Predicate;
 
 /** One step of a scan. It may name any key, so it runs alone in its connection. */
 public final class ScanCall extends Call {
   private final long cursor;
   private final int count;
-  private final Predicate<byte[]> wanted;
+  private final KeyFilter wanted;
 
-  public ScanCall(long cursor, int count, Predicate<byte[]> wanted) {
+  public ScanCall(long cursor, int count, KeyFilter wanted) {
     super(NO_KEYS, false);
     this.cursor = cursor;
     this.count = count;
     this.wanted = wanted;
+    heldBytes += wanted.heldBytes();
     waitsForHead = true;
     alone = true;
   }
@@ -38,7 +38,9 @@ public final class ScanCall extends Call {
         new Outcome<ScanPage>() {
           @Override
           public void succeeded(ScanPage page) {
-            Resp keys = new Resp.Array(page.keys().stream().filter(wanted).map(Resp::of).toList());
+            Resp keys =
+                new Resp.Array(
+                    page.keys().stream().filter(wanted.forOnePage()).map(Resp::of).toList());
             Resp next = Resp.of(Long.toUnsignedString(page.nextCursor()));
             pipeline.count(ScanCall.this, keys.maxBytes());
             pipeline.finish(ScanCall.this, Resp.array(next, keys));

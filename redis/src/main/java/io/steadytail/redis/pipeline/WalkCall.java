@@ -9,7 +9,6 @@ import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +23,13 @@ public final class WalkCall extends Call {
   private static final int ATTEMPTS = 3;
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final int LISTED_KEY_BYTES = 32;
+  private static final int STRETCH_BYTES = 128;
 
   /** One that has waited so long when another fails is refused, or each would add its timeouts. */
   private static final long WAITING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final Purpose purpose;
-  private final Predicate<byte[]> wanted;
+  private final KeyFilter wanted;
   private final WalkPace pace;
   private final ClusterMap map;
   private final List<Resp> listed = new ArrayList<>();
@@ -48,12 +48,13 @@ public final class WalkCall extends Call {
     DELETE
   }
 
-  public WalkCall(Purpose purpose, Predicate<byte[]> wanted, WalkPace pace, ClusterMap map) {
+  public WalkCall(Purpose purpose, KeyFilter wanted, WalkPace pace, ClusterMap map) {
     super(NO_KEYS, false); // Its pace bounds its deletes, and running alone orders them.
     this.purpose = purpose;
     this.wanted = wanted;
     this.pace = pace;
     this.map = map;
+    heldBytes += WalkPace.STEPS_AT_ONCE * STRETCH_BYTES + wanted.heldBytes();
     waitsForHead = true;
     alone = true;
   }
@@ -167,7 +168,10 @@ public final class WalkCall extends Call {
     @Override
     public void succeeded(ScanPage page) {
       List<byte[]> found =
-          page.keys().stream().filter(key -> map.partitionOf(key) < end).filter(wanted).toList();
+          page.keys().stream()
+              .filter(key -> map.partitionOf(key) < end)
+              .filter(wanted.forOnePage())
+              .toList();
       if (purpose == Purpose.DELETE && !found.isEmpty()) {
         new Deletes(page, found).startSlice();
         return;
