@@ -17,5 +17,14 @@
 
 **Cost.** Two bytes in each request and reply of a scan. Such keys are still slow: the index compares them one by one, and a scan returns them all in one page, within one timeout.
 
-**Still open.** An independent tester (a model) of this fix found that `FLUSHDB` starts all the deletes of such a page at once, overloads the replicas, and ends `UNCERTAIN`.
-Deleting a page in slices has not been tried. `OverloadTest.aFlushDeletesAnOversizePageAFewKeysAtATime` in `redis` is expected to fail.
+## `FLUSHDB` of such keys ended `UNCERTAIN`
+
+**Found by** an independent tester (a model) of that fix.
+
+**Cause.** It started all the deletes of such a page at once, with one deadline, and overloaded the replicas.
+
+**Fix.** A page is deleted 128 keys at a time, each slice with its own deadline. On three real nodes, 6,000 keys with one hash and one tag ended `UNCERTAIN` with 450 left. Now 6,000 are flushed in 5 s, and 9,000 in 8 s. Each ran once.
+
+**Test.** `OverloadTest.aFlushDeletesAnOversizePageAFewKeysAtATime` in `redis`, which fails without the fix.
+
+**Cost.** Such a page takes one of its loop's eight steps until it is deleted. It must still be listed within one timeout.

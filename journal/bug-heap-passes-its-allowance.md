@@ -8,6 +8,8 @@
 | Refusing input turned 95 bytes of a transaction into three calls of 170, which merged only with equal neighbours | Short replies in a row are packed, such a transaction's into 6 bytes (`PackedReplies`). They are unpacked only as the socket takes them | `OverloadTest.clientsWhoseTransactionsAreRefusedStayOpenAndHearEveryReply`, `PackedRepliesTest` |
 | They were charged in the connection's next turn, so one pass over the sockets could do that for every connection | They are charged at once | None of its own |
 | A call was charged 128 bytes, and a conditional one no more, though it takes about 800 | Calls are charged what a heap histogram showed | None of its own |
+| The compiled pattern of a `KEYS` or `SCAN` took up to 90 KiB and was charged 320 bytes, so 8,700 of them passed 836 MiB. An independent tester (a model) found this and the next | A call keeps and is charged the pattern's text, and compiles it for each page (`KeyFilter`). With 4,000 such `KEYS`, a real node's live heap fell from 405 to 58 MiB | `ChargedMemoryTest` |
+| A transaction of reads was charged as one read, and each read in any transaction kept a copy of the key | Each step is charged, and keeps no key | `ChargedMemoryTest` |
 
 **Two failed attempts.** The first (24aac2f) set a limit of 580 MiB before the rest was known. An independent tester (a model) then ended a node with `OutOfMemoryError`, by 1,000 connections that each pipelined 2,000 small transactions.
 The second (4ba5b96) set 836 MiB once those were counted, and [a crowd's scans](bug-scans-start-all-at-once.md) then ended a node, as did [idle connections](bug-idle-connections-keep-tables.md). Those causes are fixed too, but a hard limit turns every byte that nobody has counted into a crash,
@@ -24,10 +26,10 @@ These are of one node of three, with one shard and the limit of 836 MiB, on four
 | 1,000 with 5,000 pairs of `GET` and `ECHO` | 57 | 160 | 760 |
 | 1,000 with 2,000 `INFO`s behind writes | 147 | 272 | 737 |
 
-**Cost.** Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more.
+**Cost.** Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more. A walk compiles its pattern once for each page.
 
-**What is left.** An independent tester (a model) found that the pattern of a `KEYS` takes up to 90 KiB and is charged 320 bytes, so 8,700 of them passed 836 MiB. A transaction of reads is charged as one read.
-Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
+**What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
+Two cures were dropped on paper. If such answers wait for room, their input piles up instead, and refusing it yields the same answers. And they can't all be refused, since some commands, such as `HELLO`, have taken effect once their answer is known.
 
 ## The input of a crowd that has left
 
@@ -43,4 +45,4 @@ The rest was clients that had only sent a FIN. Their input was parsed until a re
 **Cost.** In such a turn, a client that has ended its output, and has not shown in time that it still reads, loses the replies that it is owed. None of its unparsed commands is applied.
 
 **Still open.** A crowd that stays is refused in full in each pass, which can take seconds while its load lasts. `aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn` is expected to fail.
-Putting refusals off to later turns was dropped on paper: the input has been read by then, and has no room. The reading itself must be bounded, which has not been tried.
+Putting refusals off to later turns was dropped on paper: the input has been read by then, and has no room. The reading itself must be bounded, which has not been tried: `Presence` dates a command by when it was read, so reading late could let an abandoned write pass for a new one.
