@@ -9,7 +9,6 @@ import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +23,13 @@ public final class WalkCall extends Call {
   private static final int ATTEMPTS = 3;
   private static final int MAX_REPLY_BYTES = 32 << 20;
   private static final int LISTED_KEY_BYTES = 32;
+  private static final int STRETCH_BYTES = 128;
 
   /** One that has waited so long when another fails is refused, or each would add its timeouts. */
   private static final long WAITING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final Purpose purpose;
-  private final Predicate<byte[]> wanted;
+  private final KeyFilter wanted;
   private final WalkPace pace;
   private final ClusterMap map;
   private final List<Resp> listed = new ArrayList<>();
@@ -48,12 +48,13 @@ public final class WalkCall extends Call {
     DELETE
   }
 
-  public WalkCall(Purpose purpose, Predicate<byte[]> wanted, WalkPace pace, ClusterMap map) {
+  public WalkCall(Purpose purpose, KeyFilter wanted, WalkPace pace, ClusterMap map) {
     super(NO_KEYS, false); // Its pace bounds its deletes, and running alone orders them.
     this.purpose = purpose;
     this.wanted = wanted;
     this.pace = pace;
     this.map = map;
+    heldBytes += WalkPace.STEPS_AT_ONCE * STRETCH_BYTES + wanted.heldBytes();
     waitsForHead = true;
     alone = true;
   }
@@ -70,7 +71,20 @@ public final class WalkCall extends Call {
 
   @Override
   byte opening() {
-    return changesKeys() ? (byte) '+' : NO_OPENING;
+    return changesKeys() ? firstByte() : NO_OPENING;
+  }
+
+  /** How its reply begins if it succeeds. */
+  public byte firstByte() {
+    return switch (purpose) {
+      case LIST -> '*';
+      case COUNT -> ':';
+      case DELETE -> '+';
+    };
+  }
+
+  public long startedNanos() {
+    return startedNanos;
   }
 
   @Override
@@ -154,9 +168,12 @@ public final class WalkCall extends Call {
     @Override
     public void succeeded(ScanPage page) {
       List<byte[]> found =
-          page.keys().stream().filter(key -> map.partitionOf(key) < end).filter(wanted).toList();
+          page.keys().stream()
+              .filter(key -> map.partitionOf(key) < end)
+              .filter(wanted.forOnePage())
+              .toList();
       if (purpose == Purpose.DELETE && !found.isEmpty()) {
-        new Deletes(page).start(found);
+        new Deletes(page, found).startSlice();
         return;
       }
       count += found.size();
@@ -195,21 +212,29 @@ public final class WalkCall extends Call {
       }
     }
 
-    /** One page's. If any fails, the page is listed again. */
+    /**
+     * One page's, a slice at a time, since a page has all keys that share a hash. If any fails, the
+     * page is listed again.
+     */
     private final class Deletes implements Outcome<Boolean> {
       private final ScanPage page;
+      private final List<byte[]> found;
+      private int issued;
       private int running;
       private @Nullable Failure failure;
       private String reason = "";
 
-      Deletes(ScanPage page) {
+      Deletes(ScanPage page, List<byte[]> found) {
         this.page = page;
+        this.found = found;
       }
 
-      void start(List<byte[]> found) {
-        running = found.size();
+      void startSlice() {
+        List<byte[]> slice = found.subList(issued, Math.min(issued + PAGE_KEYS, found.size()));
+        issued += slice.size();
+        running = slice.size();
         long deadlineNanos = pipeline.deadlineNanos();
-        found.forEach(key -> pipeline.operations().delete(key, deadlineNanos, this));
+        slice.forEach(key -> pipeline.operations().delete(key, deadlineNanos, this));
       }
 
       @Override
@@ -239,10 +264,15 @@ public final class WalkCall extends Call {
         if (--running > 0) {
           return;
         }
-        if (failure == null) {
-          turn(page);
-        } else {
+        if (failure != null) {
           Stretch.this.failed(failure, reason);
+        } else if (issued == found.size()) {
+          turn(page);
+        } else if (error != null || pipeline.isStopping() || pipeline.isAbandoned()) {
+          endStep(false); // The next step ends the stretch, and says why.
+        } else {
+          attempts = 0;
+          startSlice();
         }
       }
     }
