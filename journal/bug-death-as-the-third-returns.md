@@ -29,5 +29,18 @@ Nothing is saved. If C starts over, or anyone else starts, it needs both peers a
 
 **What remains.** If B dies before it has answered C's reservation, [the keys wait](bug-outages-with-two-good-nodes.md).
 
-**Still open.** An independent tester (a model) of this fix paused A for 2.5 s after B's death. `CatchUp.mayUseTrustee` counts a trustee only while it is in reach, so C started over, lost its trustee, and waited for B, as before the fix.
-C could wait for a trustee that is only silent. That has not been tried. `aPauseOfTheOnePeerCostsOnlyItsOwnTime` is expected to fail.
+## A silent trustee
+
+**Found by** an independent tester (a model) of the fix above, who paused A for 2.5 s after B's death. The keys waited for B, as before the fix.
+
+**Cause.** A trustee counted only while it was in reach. So C started over, and a new fence has no trustees, since the first one ended the seal.
+
+**Fix.** C keeps its fence while a trustee is only silent (`Reliance`). It starts over once the trustee is removed, or shows that it is none any more.
+Meanwhile it reports that it waits for peers, and shows itself as unheard, so that a pair which it can't call seals it out again.
+
+**Why it is safe.** The wait is no different from a slow answer to a pull. What ends a catch-up is unchanged: an answer at C's fence, from the very process that was sealed.
+Starting over gained nothing, since no fence can be taken without a member that is neither removed nor sealed out.
+
+**Tests.** `aPauseOfTheOnePeerCostsOnlyItsOwnTime` and the six scenarios after it, and four more breaks in `sim/teeth/outages.txt`.
+
+**Cost.** None in speed or format.

@@ -44,7 +44,7 @@ public final class CatchUp {
   private final MissingKeys missing;
   private final Round round;
   private final Salvage salvage;
-  private final Map<Integer, Standing> lastShown;
+  private final Reliance reliance;
 
   private Progress progress;
 
@@ -57,7 +57,6 @@ public final class CatchUp {
   private int unsavedRebuilds;
 
   public CatchUp(Partition partition, Map<Integer, Standing> lastShown) {
-    this.lastShown = lastShown;
     this.partition = partition;
     this.state = partition.state;
     this.shard = partition.shard;
@@ -67,6 +66,7 @@ public final class CatchUp {
     this.behindSinceNanos = shard.now();
     this.round = new Round(partition, coverage);
     this.salvage = new Salvage(partition, coverage);
+    this.reliance = new Reliance(partition, round, lastShown);
     this.progress = firstStep(partition);
   }
 
@@ -123,6 +123,7 @@ public final class CatchUp {
       // A link that closed during a long wait would be too new for the next try, and so for ever.
       partition.sources().forEach(partition::peer);
     }
+    partition.incarnation.noteStalled(isStalled());
     advance();
     int epoch = state.placement.epoch();
     if (progress instanceof Copied && partition.isIntact()) {
@@ -140,9 +141,11 @@ public final class CatchUp {
         switch (progress) {
           case Copying _, Copied _, Whole _ -> new Waiting(stageOnceCopied(), List.of());
           case Unfenced(Waiting waiting) -> waiting;
+          case UnderFence step when isStalled() ->
+              new Waiting(Stage.WAITING_FOR_PEERS, reliance.outOfReach(step.plan()));
           case Sifting(Fenced plan) -> new Waiting(Stage.LISTING_VERSIONS, plan.sources());
           case Listing(Fenced plan) ->
-              new Waiting(Stage.LISTING_VERSIONS, round.remaining(needed(plan)));
+              new Waiting(Stage.LISTING_VERSIONS, round.remaining(reliance.needed(plan)));
           case Fetching(Fenced plan, _) -> whileFetching(plan);
         };
     Store.PartitionSize size = shard.store().size(partition.id);
@@ -158,6 +161,12 @@ public final class CatchUp {
         size.values());
   }
 
+  private boolean isStalled() {
+    return progress instanceof UnderFence step
+        && !step.knowsEveryVersion()
+        && reliance.awaitsTrustee(step.plan());
+  }
+
   private Stage stageOnceCopied() {
     if (!partition.isVoter()) {
       return Stage.MOVING;
@@ -168,7 +177,7 @@ public final class CatchUp {
   }
 
   private Waiting whileFetching(Fenced plan) {
-    List<Integer> left = round.remaining(needed(plan));
+    List<Integer> left = round.remaining(reliance.needed(plan));
     return left.isEmpty()
             && salvage.remaining(plan, round.pulled()).stream().anyMatch(salvage::isSilent)
         ? new Waiting(Stage.WAITING_FOR_OPERATOR, coverage.lostDisks(round.pulled()))
@@ -306,7 +315,7 @@ public final class CatchUp {
     BooleanSupplier wanted = thisAttempt();
     new Sift(
             partition,
-            needed(plan),
+            reliance.needed(plan),
             answered -> stillHolds(plan, answered),
             answered ->
                 plan.throughSeal()
@@ -318,7 +327,7 @@ public final class CatchUp {
               if (clean) {
                 enter(new Fetching(plan, false));
               } else if (wanted.getAsBoolean()) {
-                if (!mayUseTrustee(plan)) {
+                if (!reliance.hasTrustee(plan)) {
                   restart();
                 }
                 backOff();
@@ -357,7 +366,7 @@ public final class CatchUp {
 
   private void pull(UnderFence step, Runnable over) {
     Fenced plan = step.plan();
-    List<Integer> sources = needed(plan);
+    List<Integer> sources = reliance.needed(plan);
     if (round.remaining(sources).stream().anyMatch(shard.peers()::isRemoved)) {
       restart();
       over.run();
@@ -373,23 +382,6 @@ public final class CatchUp {
         new Round.Order(sources, Work.REPAIR, listOnly, plan.rank()),
         () -> onAllPulled(step),
         over);
-  }
-
-  /** With a trustee, a source that is out of reach is not waited for. */
-  private List<Integer> needed(Fenced plan) {
-    return mayUseTrustee(plan)
-        ? plan.sources().stream().filter(partition::reaches).toList()
-        : plan.sources();
-  }
-
-  /** Starting over would throw the trustee away, since the seal that made it one has ended. */
-  private boolean mayUseTrustee(Fenced plan) {
-    return plan.trustees().areAmong(round.pulled())
-        || lastShown.entrySet().stream()
-            .filter(
-                peer ->
-                    !round.pulled().containsKey(peer.getKey()) && partition.reaches(peer.getKey()))
-            .anyMatch(peer -> plan.trustees().includes(peer.getKey(), peer.getValue()));
   }
 
   private boolean stillHolds(Fenced plan, Map<Integer, Standing> answered) {
@@ -440,7 +432,7 @@ public final class CatchUp {
     if (progress instanceof UnderFence step
         && !step.knowsEveryVersion()
         && !partition.reaches(source)
-        && !mayUseTrustee(step.plan())) {
+        && !reliance.hasTrustee(step.plan())) {
       // The others may have sealed since, and status should name whom we wait for.
       restart();
     }

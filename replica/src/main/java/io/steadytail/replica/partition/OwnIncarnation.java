@@ -30,6 +30,8 @@ public final class OwnIncarnation {
   /** From its first fence on, a higher bid is a successor's and not a predecessor's. */
   private boolean established;
 
+  private boolean stalled;
+
   OwnIncarnation(Partition partition) {
     this.partition = partition;
   }
@@ -93,6 +95,11 @@ public final class OwnIncarnation {
     partition.save();
   }
 
+  /** One that has its fence, but waits for a silent peer to vote, is left out as one with none. */
+  public void noteStalled(boolean isStalled) {
+    stalled = isStalled;
+  }
+
   /** Whether the node has taken a fence that this disk never saw, and so ran on another. */
   public boolean ranElsewhere(Standing peer) {
     FenceCount own = partition.state.incarnations.fencesOf(self());
@@ -111,7 +118,7 @@ public final class OwnIncarnation {
         fenced,
         partition.reaches(receiver),
         partition.state.setAside,
-        !fenced && partition.sources().stream().anyMatch(this::isLongSilent),
+        (!fenced || stalled) && partition.sources().stream().anyMatch(this::isLongSilent),
         partition.reservations.proven());
   }
 

@@ -7,7 +7,8 @@ package io.steadytail.replica.peer;
  * @param fenced it has taken a fence since it last started over
  * @param reachesReceiver its own calls get through to the receiver
  * @param setAside its copy is, so it lists nothing and takes no write
- * @param unheard it has yet to fence, and its calls have long failed to get through to a member
+ * @param unheard it has yet to fence or waits for a trustee, and its calls have long failed to get
+ *     through to a member
  * @param proven it holds each version up to this counter that any member has or can yet be sent
  */
 public record Presence(
@@ -17,7 +18,7 @@ public record Presence(
     boolean setAside,
     boolean unheard,
     long proven) {
-  /** Whether it can't fence. */
+  /** Whether it can't come back for now. */
   public boolean mute() {
     return setAside || unheard;
   }

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
 
 /** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
 class TrusteeScenariosTest extends Scene {
@@ -117,20 +118,123 @@ class TrusteeScenariosTest extends Scene {
   }
 
   @Scenario
-  void aPauseOfTheOnePeerCostsOnlyItsOwnTime() throws Exception {
-    put(KEY);
+  void aPauseOfTheOnePeerCostsOnlyItsOwnTime() {
+    String value = put(KEY);
     c.crash();
     dataOf(c).wipe();
+    pauseAAsCReturnsWithoutB();
+    a.resume();
+    pass(3000);
+
+    assertThat(c.behind()).isEmpty();
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void soDoesACutWhileAnOldDiskIsSifted() {
+    String value = put(KEY);
+    Gate cut = cutAOffAsCSiftsWithoutB();
+    cut.lift();
+
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void theDeadOneMayBeRemovedDuringTheCut() {
+    String value = put(KEY);
+    c.crash();
+    dataOf(c).wipe();
+    awaitSeal(a, b);
+    Gate listings = startCUpToItsListing();
+    b.crash();
+    Gate cut = separate(a, c);
+    listings.lift();
+    cluster.operator().remove(b);
+    await(cluster.operator()::isIdle);
+    pass(1000);
+    cut.lift();
+
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
+  }
+
+  @Scenario
+  void aSilentPeerThatComesBackWithAnOldDiskIsNotEnough() {
+    c.crash();
+    awaitSeal(a, b);
+    Snapshot sealedA = dataOf(a).snapshot();
+    String value = put(KEY);
+    pauseAAsCReturnsWithoutB();
+    rollBack(a, sealedA);
+
+    assertCWaitsForB();
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void aSilentPeerThatIsRemovedIsNotAwaited() {
+    String value = put(KEY);
+    c.crash();
+    pauseAAsCReturnsWithoutB();
+    a.crash();
+    b.start();
+    cluster.operator().remove(a);
+
+    assertThat(read(b, c, KEY)).isEqualTo(value);
+  }
+
+  @Scenario
+  void norIsItAwaitedForASift() {
+    put(KEY);
+    cutAOffAsCSiftsWithoutB();
+    a.crash();
+    b.start();
+    cluster.operator().remove(a);
+
+    await(() -> c.behind().getFirst().stage() == Stage.WAITING_FOR_OPERATOR);
+    cluster.operator().acceptLoss(List.of(a, c));
+    awaitWhole(b, c);
+  }
+
+  @Scenario
+  void oneThatCanNoLongerCallThePairIsSealedOutAgain() {
+    c.crash();
+    awaitSeal(a, b);
+    Gate listings = startCUpToItsListing();
+    assertThat(a.isSealed()).isFalse();
+    stop(PeerMessage.Ping.class).from(c);
+    pass(200);
+    listings.lift();
+
+    awaitSeal(a, b);
+  }
+
+  private Gate cutAOffAsCSiftsWithoutB() {
+    awaitWhole(c);
+    Snapshot old = dataOf(c).snapshot();
+    restart(c);
+    awaitWhole(c);
+    c.crash();
+    dataOf(c).rollBack(old);
+    awaitSeal(a, b);
+    Gate sifting = stop(Gate.body(Body.ListVersions.class));
+    c.start();
+    sifting.awaitCatch();
+    b.crash();
+    Gate cut = separate(a, c);
+    sifting.lift();
+    pass(1000);
+    return cut;
+  }
+
+  private void pauseAAsCReturnsWithoutB() {
     awaitSeal(a, b);
     Gate listings = startCUpToItsListing();
     b.crash();
     a.pause();
     listings.lift();
     pass(1000);
-    a.resume();
-    pass(3000);
-
-    KnownBug.expectFailure("WAITING_FOR_PEERS", () -> assertThat(c.behind()).isEmpty());
+    assertThat(c.behind().getFirst().stage()).isEqualTo(Stage.WAITING_FOR_PEERS);
+    assertThat(c.behind().getFirst().nodes()).containsExactlyInAnyOrder(a.id(), b.id());
   }
 
   private Gate startCUpToItsListing() {
