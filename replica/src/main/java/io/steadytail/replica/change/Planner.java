@@ -43,13 +43,14 @@ final class Planner {
    */
   record Opening(byte[] key, Ballot ballot, long agreedMillis, Version knownExpiry) {}
 
-  Planner(Opening opening, Body.Promise one, Body.Promise other, long spanNanos, int mostReceipts) {
+  /** {@code time} is what the two promises say together. */
+  Planner(Opening opening, Body.Promise one, Body.Promise other, Time time, int mostReceipts) {
     Invariant.check(one.stamp().combinesWith(other.stamp()), "promises combine");
     this.opening = opening;
     this.mostReceipts = mostReceipts;
     this.eras = one.eras().inheriting(other.eras());
     this.era = Math.min(one.stamp().era(), other.stamp().era());
-    this.time = one.time().and(other.time(), spanNanos);
+    this.time = time;
     KeyCopy a = one.copy();
     KeyCopy b = other.copy();
     Item higher = (a.rank().isAtLeast(b.rank()) ? a : b).record();
@@ -59,6 +60,14 @@ final class Planner {
     Invariant.check(
         record == null || !record.ballot().isAtLeast(opening.ballot()),
         "a promise is for a ballot above the record's");
+  }
+
+  /** Whether a request may be refused or put off, unless the time is settled. */
+  boolean needsTime(List<Request.Change> requests) {
+    long expiresAtMillis = base().expiresAtMillis();
+    boolean mayHaveExpired = expiresAtMillis != Item.NEVER && expiresAtMillis <= time.millis();
+    return requests.stream()
+        .anyMatch(request -> mayHaveExpired || Commands.countFromNow(request.commands()));
   }
 
   Plan plan(List<Request.Change> requests) {

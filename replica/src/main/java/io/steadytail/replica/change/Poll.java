@@ -6,9 +6,9 @@ import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +24,16 @@ final class Poll {
    */
   record Waits(long patienceNanos, long graceNanos, LongConsumer timing) {}
 
+  /** Two votes that combine, and how long it took to get them. */
+  record Quorum(Body.Vote one, Body.Vote other, long spanNanos) {}
+
   private final Acceptor own;
   private final Partition partition;
   private final Loop loop;
   private final Body.Step step;
   private final Ballot reign;
-  private final BiConsumer<Body.Vote, Body.Vote> carried;
+  private final Predicate<Quorum> wantsThird;
+  private final Consumer<Quorum> carried;
   private final Consumer<Poll> failed;
   private final Map<Integer, Body.Vote> votes = new LinkedHashMap<>();
   private final Waits waits;
@@ -39,18 +43,24 @@ final class Poll {
   private int firstVotes;
   private long highestBid;
   private Loop.@Nullable Timer timer;
+  private @Nullable Quorum fallback;
   private int sends;
   private int unanswered;
   private int refusals;
   private boolean troubled;
   private boolean over;
 
-  /** One of the two tasks runs, once, and never within {@link #send}. */
+  /**
+   * One of the two tasks runs, once, and never within {@link #send}.
+   *
+   * @param wantsThird whether these votes are used only if no others come in the step's usual time
+   */
   Poll(
       Acceptor own,
       Body.Step step,
       Waits waits,
-      BiConsumer<Body.Vote, Body.Vote> carried,
+      Predicate<Quorum> wantsThird,
+      Consumer<Quorum> carried,
       Consumer<Poll> failed) {
     this.own = own;
     this.partition = own.partition;
@@ -60,6 +70,7 @@ final class Poll {
     this.waits = waits;
     this.patienceNanos = waits.patienceNanos();
     this.startNanos = loop.nowNanos();
+    this.wantsThird = wantsThird;
     this.carried = carried;
     this.failed = failed;
   }
@@ -100,11 +111,16 @@ final class Poll {
       votes.remove(node);
       for (Body.Vote earlier : votes.values()) {
         if (earlier.stamp().combinesWith(vote.stamp())) {
-          end();
-          carried.accept(earlier, vote);
-          return;
+          var quorum = new Quorum(earlier, vote, loop.nowNanos() - startNanos);
+          if (!wantsThird.test(quorum)) {
+            end();
+            carried.accept(quorum);
+            return;
+          }
+          fallback = fallback == null ? quorum : fallback;
+        } else {
+          trouble();
         }
-        trouble();
       }
       votes.put(node, vote);
       firstVoteNanos = Math.min(firstVoteNanos, loop.nowNanos() - startNanos);
@@ -120,7 +136,7 @@ final class Poll {
       }
     }
     if (send == sends && (--unanswered == 0 || refusals >= 2)) {
-      fail();
+      giveUp();
     }
   }
 
@@ -145,7 +161,7 @@ final class Poll {
   /** A ballot is promised only once, so a prepare is not worth repeating. */
   private void onSilence() {
     if (troubled || step instanceof Body.Prepare || sends == MOST_SENDS || !partition.votes()) {
-      fail();
+      giveUp();
     } else {
       patienceNanos *= 2;
       send();
@@ -157,9 +173,14 @@ final class Poll {
     timer = loop.schedule(nanos, this::onSilence);
   }
 
-  private void fail() {
+  /** A replica that knows a higher ballot can still give its vote in the next round. */
+  private void giveUp() {
     end();
-    failed.accept(this);
+    if (fallback != null && highestBid == 0) {
+      carried.accept(fallback);
+    } else {
+      failed.accept(this);
+    }
   }
 
   private void end() {

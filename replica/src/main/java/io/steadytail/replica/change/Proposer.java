@@ -10,6 +10,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.partition.Partition;
@@ -23,7 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one key's rounds, one at a time, for as long as requests wait (C4). */
@@ -44,7 +46,6 @@ final class Proposer {
   private final byte[] key;
   private final Runnable idle;
   private final SequencedSet<Waiting> queue = new LinkedHashSet<>();
-  private long preparedNanos;
   private boolean closing;
   private boolean readWaits;
   private Version knownExpiry = Version.ABSENT;
@@ -154,7 +155,6 @@ final class Proposer {
   }
 
   private void prepare() {
-    preparedNanos = shard.now();
     Entry held = shard.store().get(partition.id, key);
     if (held != null && held.version().isExpiry() && held.version().isAtLeast(knownExpiry)) {
       knownExpiry = held.version();
@@ -166,7 +166,8 @@ final class Proposer {
     poll(
         ballot,
         new Body.Prepare(key, ballot),
-        (one, other) -> follow(opening, batch, (Body.Promise) one, (Body.Promise) other));
+        promises -> lacksTime(opening, batch, promises),
+        promises -> follow(opening, batch, promises));
   }
 
   /** Only requests from before the prepare are sure to find every write that preceded them (C4). */
@@ -186,12 +187,28 @@ final class Proposer {
     return batch;
   }
 
-  private void follow(
-      Planner.Opening opening, List<Waiting> batch, Body.Promise one, Body.Promise other) {
-    List<Request.Change> requests = batch.stream().map(waiting -> waiting.request).toList();
-    var planner =
-        new Planner(opening, one, other, shard.now() - preparedNanos, shard.settings().receipts());
-    switch (planner.plan(requests)) {
+  /** Any two promises will do (C5), and the other two may agree on the time (R7). */
+  private boolean lacksTime(Planner.Opening opening, List<Waiting> batch, Poll.Quorum promises) {
+    return !timeOf(promises).settled() && planner(opening, promises).needsTime(requests(batch));
+  }
+
+  private static Time timeOf(Poll.Quorum promises) {
+    Time one = ((Body.Promise) promises.one()).time();
+    return one.and(((Body.Promise) promises.other()).time(), promises.spanNanos());
+  }
+
+  private Planner planner(Planner.Opening opening, Poll.Quorum promises) {
+    var one = (Body.Promise) promises.one();
+    var other = (Body.Promise) promises.other();
+    return new Planner(opening, one, other, timeOf(promises), shard.settings().receipts());
+  }
+
+  private static List<Request.Change> requests(List<Waiting> batch) {
+    return batch.stream().map(waiting -> waiting.request).toList();
+  }
+
+  private void follow(Planner.Opening opening, List<Waiting> batch, Poll.Quorum promises) {
+    switch (planner(opening, promises).plan(requests(batch))) {
       case Plan.Steps plan -> take(opening.ballot(), batch, plan, 0);
       case Plan.Ask ask -> callRoll(opening.ballot(), batch, ask);
       case Plan.PrepareAgain(Version tombstone) -> {
@@ -231,7 +248,7 @@ final class Proposer {
 
   private void take(Ballot ballot, List<Waiting> batch, Plan.Steps plan, int step) {
     if (step < plan.steps().size()) {
-      poll(ballot, plan.steps().get(step), (_, _) -> take(ballot, batch, plan, step + 1));
+      poll(ballot, plan.steps().get(step), _ -> false, _ -> take(ballot, batch, plan, step + 1));
       return;
     }
     shard.counters().add(Event.ROUNDS, 1);
@@ -251,13 +268,18 @@ final class Proposer {
     }
   }
 
-  private void poll(Ballot ballot, Body.Step step, BiConsumer<Body.Vote, Body.Vote> carried) {
+  private void poll(
+      Ballot ballot,
+      Body.Step step,
+      Predicate<Poll.Quorum> wantsThird,
+      Consumer<Poll.Quorum> carried) {
     Lane lane = Objects.requireNonNull(turn).lane();
     poll =
         new Poll(
             own,
             step,
             retries.waits(lane),
+            wantsThird,
             carried,
             failed -> {
               boolean cutIn = step instanceof Body.Accept && failed.highestBid() > ballot.number();

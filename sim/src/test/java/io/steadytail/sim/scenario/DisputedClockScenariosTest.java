@@ -11,7 +11,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,9 +242,8 @@ class DisputedClockScenariosTest extends Scene {
     saved(startPut(new Expiry.After(HOUR_MILLIS)));
   }
 
-  /** Afterwards each node's last word of the others is this old, and has just arrived. */
   @Scenario
-  void oneClockThatKeepsSlippingGetsNoLockRefusedWhileAllThreeRun() throws Exception {
+  void oneClockThatKeepsSlippingGetsNoLockRefusedWhileAllThreeRun() {
     a.setClockErrorMillis(10_000);
     List<Operation> locks = new ArrayList<>();
     for (int i = 0; i < 60; i++) {
@@ -259,10 +257,10 @@ class DisputedClockScenariosTest extends Scene {
     }
     locks.forEach(this::finish);
 
-    KnownBug.expectFailure(
-        "too old", () -> assertThat(locks).allMatch(lock -> lock.result() == Operation.Result.OK));
+    assertThat(locks).allMatch(lock -> lock.result() == Result.OK);
   }
 
+  /** Afterwards each node's last word of the others is this old, and has just arrived. */
   private Gate delayNewsOfTheClocks(int millis) {
     Gate old = stop(PeerMessage.Pong.class);
     pass(22);

@@ -1,0 +1,102 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.sim.history.Operation;
+import java.time.Duration;
+
+/** A round that needs the time waits for the third promise, if the first two leave it open (R7). */
+class RoundClockScenariosTest extends RoundScene {
+  private int declines;
+
+  @Scenario
+  void aLockIsTakenByTheTimeOfTheOtherTwo() {
+    Write lock = holdLock();
+    Gate late = stop(PROMISE).from(c);
+    releaseAsASlips(lock, 30);
+    assertThat(declines).isZero();
+    late.deliver();
+
+    saved(lock.operation());
+    assertThat(entryOn(b, KEY).expiresAtMillis() - cluster.world().wallMillis())
+        .isBetween(1500L, 2100L);
+  }
+
+  @Scenario
+  void aValueThatOnlyTheFastClockCallsExpiredHoldsUpNoWrite() {
+    Write append = holdAppend(a);
+    Operation put = saved(client.put(KEY, 20, new Expiry.After(5000), PATIENT, NOTHING));
+    releaseAsASlips(append, 300);
+
+    assertThat(append.operation().hasEnded()).isTrue();
+    assertThat(foundBy(append)).isEqualTo(lengthOf(put.value()));
+  }
+
+  @Scenario
+  void aThirdThatKnowsAHigherBallotIsAskedAgain() {
+    Write lock = holdLock();
+    Gate unheard = stop(PREPARE).from(c);
+    Write rival = startAppend(c);
+    unheard.awaitCatch();
+    pass(800);
+    rival.client().crash();
+    releaseAsASlips(lock, 300);
+
+    assertThat(declines).isZero();
+    saved(lock.operation());
+  }
+
+  @Scenario
+  void aSilentThirdIsAwaitedForOneStepOnly() {
+    Write lock = holdLock();
+    stop(PROMISE).from(c);
+    releaseAsASlips(lock, 150);
+
+    assertThat(declines).isPositive();
+  }
+
+  @Scenario
+  void whatNeedsNoTimeDoesNotWaitForTheThird() {
+    Write append = holdAppend(a);
+    stop(PROMISE).from(c);
+    releaseAsASlips(append, 70);
+
+    assertThat(append.operation().result()).isEqualTo(Operation.Result.OK);
+  }
+
+  private Write holdLock() {
+    return hold(
+        a,
+        writer ->
+            new Command.Put(
+                writer.newValue(KEY, 20), Life.after(2000), Command.When.ABSENT, null, false));
+  }
+
+  private void releaseAsASlips(Write write, int millis) {
+    a.setClockErrorMillis(10_000);
+    slip(40);
+    cluster
+        .network()
+        .addFilter(
+            (_, to, message, _) -> {
+              if (message instanceof Reply.Declined && to.host().equals(write.client().name())) {
+                declines++;
+              }
+              return true;
+            });
+    write.release();
+    slip(millis);
+  }
+
+  /** A takes each slip for a jump of both other clocks, so it can't tell that they agree. */
+  private void slip(int millis) {
+    for (int passed = 0; passed < millis; passed += 10) {
+      a.leap(Duration.ofMillis(12));
+      pass(10);
+    }
+  }
+}
