@@ -44,6 +44,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   /** How long a client has to come to a pause, once the process is stopping. */
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How long a stop may keep replies back. They must be out well before the process ends. */
+  private static final long MOST_KEPT_BACK_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final String STOPPING = Failures.refused(Failures.STOPPING);
   private static final String OVERLOADED =
       Failures.refused("this server has more commands waiting than it can serve in time");
@@ -68,6 +71,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private long reads;
   private boolean turnDue;
   private boolean leaving;
+  private boolean repliesOverdue;
   private boolean inputEnded;
   private boolean closed;
 
@@ -118,6 +122,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   void leave() {
     leaving = true;
     loop.schedule(GRACE_NANOS, this::refuseTheRest);
+    loop.schedule(MOST_KEPT_BACK_NANOS, this::releaseReplies);
+    wake();
+  }
+
+  private void releaseReplies() {
+    repliesOverdue = true;
     wake();
   }
 
@@ -156,6 +166,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     try {
       if (intake.hasRequests() && isNotWorthRefusing()) {
         close(); // A crowd that has left can leave more input than the loop parses in seconds.
+      } else if (intake.hasRequests() && putsOffRefusals()) {
+        channel.config().setAutoRead(false);
       } else if (!intake.refuse(error)) {
         evict("buffers are full, and it sends commands while it signs in");
       } else {
@@ -176,6 +188,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             && ticket.refusalsHoldUpTheLoop()
             && !presence.isInDoubt()
             && !presence.awaits());
+  }
+
+  /** The writes that have started need turns of the loop to be answered before a stop ends. */
+  private boolean putsOffRefusals() {
+    return leaving && ticket.refusalsHoldUpTheLoop();
   }
 
   /** Every other socket may be read before its next turn, so the answers count at once. */
@@ -291,7 +308,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void startCommands() {
-    if (!isStuck() && !refusesBatch()) {
+    if (!isStuck() && !keepsRepliesBack()) {
       pipeline.resumeHead();
       if (refusal == null && !ticket.isStopped()) {
         intake.admit();
@@ -308,7 +325,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private boolean sendReplies() {
-    long roomBytes = refusesBatch() || awaitsSocket() ? 0 : MAX_UNSENT_BYTES - unsentBytes;
+    long roomBytes = keepsRepliesBack() || awaitsSocket() ? 0 : MAX_UNSENT_BYTES - unsentBytes;
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
     if (replies == null) {
       return false;
@@ -409,6 +426,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     return UNREAD.equals(refusal) || STOPPING.equals(refusal);
   }
 
+  private boolean keepsRepliesBack() {
+    return refusesBatch() && !repliesOverdue;
+  }
+
   /**
    * The client has begun to read, but the last of its batch may still be in the sockets. Its
    * replies are held back until that has been refused too, so that it sends nothing new meanwhile.
@@ -449,14 +470,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     boolean canAdmit = intake.hasRequests() && pipeline.hasRoom() && !ticket.mustRepay();
     return !isStuck()
-        && !refusesBatch()
+        && !keepsRepliesBack()
         && ((pipeline.hasReplies() && !awaitsSocket())
             || (!ticket.isWaiting() && (canAdmit || pipeline.headWaits())));
   }
 
   /** While it waits for a turn it reads ahead, so that what has waited too long is at hand. */
   private boolean wantsInput() {
-    if (!intake.hasRequests() || (deaf && !session.isAnonymous())) {
+    if (!intake.hasRequests() || (deaf && !session.isAnonymous() && !putsOffRefusals())) {
       return true;
     }
     return !ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES;

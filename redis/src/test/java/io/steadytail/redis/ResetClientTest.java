@@ -9,6 +9,7 @@ import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ class ResetClientTest {
   /** Each command that is parsed after a sign-in asks whether that still stands. */
   private static final class Counter implements Authenticator {
     final AtomicInteger commands = new AtomicInteger();
+    volatile long nanosEach;
 
     @Override
     public Rights anonymous() {
@@ -36,7 +38,13 @@ class ResetClientTest {
 
     @Override
     public BooleanSupplier standing(Credentials credentials, Rights rights) {
-      return () -> commands.incrementAndGet() > 0;
+      return () -> {
+        long untilNanos = System.nanoTime() + nanosEach;
+        while (System.nanoTime() - untilNanos < 0) {
+          Thread.onSpinWait();
+        }
+        return commands.incrementAndGet() > 0;
+      };
     }
   }
 
@@ -120,6 +128,41 @@ class ResetClientTest {
       for (Client each : crowd) {
         assertThat(each.rest().lines().count()).isEqualTo(1 + READS.lines().count());
       }
+    }
+  }
+
+  @Test
+  void refusingACrowdDoesNotKeepBackTheRepliesOfItsWritesPastAStop() throws Exception {
+    var counter = new Counter();
+    try (var server = new TestServer(counter)) {
+      List<Client> crowd = signIn(server, 50);
+      server.onLoop(() -> server.store.hold(true));
+      for (int i = 0; i < crowd.size(); i++) {
+        crowd.get(i).send("SET slow" + i + " 1\r\n");
+      }
+      eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(50));
+      CompletableFuture<Boolean> drained = server.front.drain();
+      counter.nanosEach = 50_000;
+      crowd.forEach(each -> Thread.ofPlatform().daemon().start(() -> sendUntil(drained, each)));
+      server.loop.execute(
+          () -> server.loop.schedule(1_200_000_000, () -> server.store.hold(false)));
+
+      for (Client each : crowd) {
+        assertThat(each.reply()).isEqualTo("+OK");
+      }
+      assertThat(drained).as("the time for the stop").isNotDone();
+      drained.complete(false);
+      counter.nanosEach = 0;
+    }
+  }
+
+  private static void sendUntil(CompletableFuture<Boolean> end, Client client) {
+    try {
+      while (!end.isDone()) {
+        client.send(("GET slow" + "k".repeat(1000) + "\r\n").repeat(100));
+      }
+    } catch (IOException _) {
+      // The test judges by the replies.
     }
   }
 
