@@ -105,6 +105,21 @@ class AcceptLossIT {
     }
   }
 
+  @Test
+  void aLoneSurvivorTakesTwoNewNodesAtOnce() throws Exception {
+    try (var cluster = new TestCluster(dir)) {
+      cluster.up("--set", "partitions=16", "--set", "shards=1");
+      cluster.kill(1, 2);
+      cluster.run("node", "remove", "node-1", "node-2").succeeded();
+
+      cluster.up("--nodes", 5, "--no-wait");
+
+      awaitStatus(cluster, "node-3", "node-4", "accept-loss");
+      cluster.run("accept-loss", "--yes", "node-1", "node-2").succeeded();
+      cluster.awaitHealthy();
+    }
+  }
+
   private static void assertValuesStand(SteadytailClient client) {
     for (int key = 0; key < FOLLOWERS; key++) {
       assertThat(client.get(bytes(key))).isEqualTo(bytes("since"));

@@ -104,8 +104,11 @@ public record LocalCluster(
     return true;
   }
 
+  /** Nodes that have yet to join would count against the members, so they are seeds only alone. */
   public List<Endpoint> seeds() {
-    return present().stream().map(LocalNode::control).toList();
+    List<LocalNode> joined =
+        present().stream().filter(node -> node.clusterId().isPresent()).toList();
+    return (joined.isEmpty() ? present() : joined).stream().map(LocalNode::control).toList();
   }
 
   /** Only running nodes can say who was removed, so it is noted while there are some. */
