@@ -7,6 +7,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -15,9 +16,11 @@ class FullLeaverScenariosTest extends Scene {
   private SimNode n;
   private Gate unheard;
   private String value;
+  private SimDisk.Snapshot beforeTheWrite;
 
   @BeforeEach
   void handOver() {
+    beforeTheWrite = dataOf(b).snapshot();
     value = put(KEY);
     n = cluster.addNode();
     unheard =
@@ -74,6 +77,28 @@ class FullLeaverScenariosTest extends Scene {
     fill(c);
 
     assertCKeepsItsCopy();
+  }
+
+  /** B can't learn that its disk is old, and so tells C that it lacks only room. */
+  @Scenario
+  void anOldDiskThatIsStillUncheckedCostsNoWrite() {
+    List<Gate> apart = List.of(separate(b, a), separate(b, n));
+    rollBack(b, beforeTheWrite);
+    await(b::hasStarted);
+    fill(b);
+    fill(c);
+    assertThat(valueOn(b, KEY)).isNotEqualTo(value);
+    assertThat(status().healthy()).isFalse();
+    assertThat(objectionsToStopping(n)).isNotEmpty();
+
+    unheard.lift();
+    await(() -> !c.isRunning());
+
+    assertThat(valueOn(n, KEY)).isEqualTo(value);
+    apart.forEach(Gate::lift);
+    dataOf(b).heal();
+    awaitWhole(a, b, n);
+    assertEveryPairReads(KEY, value);
   }
 
   private void assertNothingIsLostWith(SimNode lost) {
