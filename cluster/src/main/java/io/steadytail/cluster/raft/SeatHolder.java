@@ -50,7 +50,7 @@ public final class SeatHolder {
   public SeatHolder(Loop loop, Disk disk, Host host) {
     this.loop = loop;
     this.host = host;
-    file = new SavedFile<>(loop, disk, "raft", ImageStore.Saved.class);
+    file = SavedFile.withReserve(loop, disk, "raft", ImageStore.Saved.class);
     token = loop.random().nextLong();
   }
 

@@ -24,6 +24,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Layout: the CRC-32C of all that follows, the format version and the length, four bytes each,
  * and then JSON. A file that fails its check counts as missing, since peers can replace it.
+ *
+ * <p>A save writes a draft and renames it, which takes free blocks. A file {@link #withReserve} is
+ * padded with zeros, so that if the draft fails, each half can take a copy in place.
+ *
+ * <p>Invariant: a half is overwritten only while the other is durable and no older than the last
+ * finished save. A save ends once both have it, so damage to one never brings back an old value.
  */
 public final class SavedFile<T> {
   private static final Logger LOG = LoggerFactory.getLogger(SavedFile.class);
@@ -32,14 +38,18 @@ public final class SavedFile<T> {
   private static final int FORMAT_VERSION = 2;
 
   private static final int HEADER_BYTES = 12;
-  private static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_BYTES = 64 << 20;
   private static final int MAX_WAITING = 1024;
+
+  /** While nodes are added, the Raft log gains about 100 KiB from one snapshot to the next. */
+  private static final int LEAST_GROWTH_BYTES = 256 << 10;
 
   private final Loop loop;
   private final Disk disk;
   private final String name;
   private final String draft;
   private final Class<T> type;
+  private final boolean reserves;
   private final List<Runnable> waitingForThisWrite = new ArrayList<>();
   private final List<Runnable> waitingForNextWrite = new ArrayList<>();
   private MemorySegment buffer = MemorySegment.NULL;
@@ -47,12 +57,28 @@ public final class SavedFile<T> {
   private boolean writing;
   private boolean failing;
 
+  /** Zero unless the file is known to have a sound value that lies within one half. */
+  private long halfBytes;
+
+  /** Where that value starts. */
+  private long soundOffset;
+
   public SavedFile(Loop loop, Disk disk, String name, Class<T> type) {
+    this(loop, disk, name, type, false);
+  }
+
+  private SavedFile(Loop loop, Disk disk, String name, Class<T> type, boolean reserves) {
     this.loop = loop;
     this.disk = disk;
     this.name = name;
     draft = name + ".new";
     this.type = type;
+    this.reserves = reserves;
+  }
+
+  /** One that can still be saved, and can grow to twice its size, once its disk is full. */
+  public static <T> SavedFile<T> withReserve(Loop loop, Disk disk, String name, Class<T> type) {
+    return new SavedFile<>(loop, disk, name, type, true);
   }
 
   /** Hands over null if the file is missing or damaged. A read error is neither (R11). */
@@ -109,7 +135,7 @@ public final class SavedFile<T> {
       done.accept(null);
       return;
     }
-    MemorySegment into = aligned((int) Math.min(file.sizeBytes(), MAX_BYTES));
+    MemorySegment into = aligned(Math.min(file.sizeBytes(), MAX_BYTES));
     Consumer<Integer> parse = bytes -> parse(into.asSlice(0, bytes).asByteBuffer(), done);
     file.read(0, into, Work.FOREGROUND, step(parse, unreadable));
     file.close();
@@ -117,9 +143,18 @@ public final class SavedFile<T> {
 
   private void parse(ByteBuffer in, Consumer<@Nullable T> done) {
     failing = false;
+    int half = in.limit() % (2 * disk.alignmentBytes()) == 0 ? in.limit() / 2 : 0;
+    int offset = 0;
     T value = decode(in, name, type);
+    if (value == null && reserves) {
+      offset = half;
+      value = decode(in.slice(half, half), name, type);
+    }
     if (value == null) {
       LOG.warn("The control file '{}' will be replaced from peers: its checksum is wrong", name);
+    } else if (reserves && HEADER_BYTES + in.getInt(offset + 8) <= half) {
+      halfBytes = half;
+      soundOffset = offset;
     }
     done.accept(value);
   }
@@ -148,20 +183,80 @@ public final class SavedFile<T> {
     waitingForThisWrite.addAll(waitingForNextWrite);
     waitingForNextWrite.clear();
     byte[] json = Json.write(value);
-    MemorySegment from = aligned(HEADER_BYTES + json.length);
-    ByteBuffer out = from.asByteBuffer();
-    out.putInt(4, FORMAT_VERSION).putInt(8, json.length).put(HEADER_BYTES, json);
-    out.putInt(0, checksum(out, json.length));
-
     Consumer<IOException> retry = cause -> retry(value, cause);
-    Completion<Boolean> renamed = step(_ -> disk.syncFolder(step(_ -> saved(), retry)), retry);
-    Completion<Boolean> written = step(_ -> disk.rename(draft, name, renamed), retry);
+    Consumer<IOException> noDraft =
+        cause -> {
+          if (HEADER_BYTES + json.length <= halfBytes) {
+            Completion<DiskFile> opened = step(file -> overwrite(file, json, retry), retry);
+            // A draft that stayed would grow old, and yet stand in for a file that went missing.
+            disk.delete(draft, step(_ -> disk.open(name, opened), retry));
+          } else {
+            retry.accept(cause);
+          }
+        };
     Consumer<DiskFile> fill =
         file -> {
-          file.write(0, from, true, Work.FOREGROUND, written);
+          long half = reserves ? halfFor(json, file) : 0;
+          MemorySegment from = encode(json, 2 * half);
+          file.write(0, from, true, Work.FOREGROUND, step(_ -> rename(half, retry), noDraft));
           file.close();
         };
-    disk.open(draft, step(fill, retry));
+    disk.open(draft, step(fill, noDraft));
+  }
+
+  /** A draft that an earlier try left may be longer, and the middle must be the file's. */
+  private long halfFor(byte[] json, DiskFile file) {
+    int wanted = HEADER_BYTES + json.length + Math.max(json.length, LEAST_GROWTH_BYTES);
+    return roundUp(Math.max(wanted, Math.ceilDiv(file.sizeBytes(), 2)));
+  }
+
+  private void rename(long half, Consumer<IOException> failed) {
+    // A rename that fails may have happened, and a power cut may undo one that is not synced.
+    halfBytes = 0;
+    Consumer<Boolean> durable =
+        _ -> {
+          halfBytes = half;
+          soundOffset = 0;
+          saved();
+        };
+    disk.rename(draft, name, step(_ -> disk.syncFolder(step(durable, failed)), failed));
+  }
+
+  private void overwrite(DiskFile file, byte[] json, Consumer<IOException> retry) {
+    Consumer<IOException> failed =
+        cause -> {
+          file.close();
+          retry.accept(cause);
+        };
+    Runnable done =
+        () -> {
+          file.close();
+          saved();
+        };
+    MemorySegment from = encode(json, 0);
+    Runnable second = () -> fillOtherHalf(file, from, done, failed);
+    Completion<Boolean> first = step(_ -> fillOtherHalf(file, from, second, failed), failed);
+    // A process that was killed may have left the sound half, or the file's name, unsynced.
+    disk.syncFolder(step(_ -> file.sync(Work.FOREGROUND, first), failed));
+  }
+
+  private void fillOtherHalf(
+      DiskFile file, MemorySegment from, Runnable then, Consumer<IOException> failed) {
+    long offset = halfBytes - soundOffset;
+    Consumer<Boolean> written =
+        _ -> {
+          soundOffset = offset;
+          then.run();
+        };
+    file.write(offset, from, true, Work.FOREGROUND, step(written, failed));
+  }
+
+  private MemorySegment encode(byte[] json, long leastBytes) {
+    MemorySegment bytes = aligned(Math.max(HEADER_BYTES + json.length, leastBytes)).fill((byte) 0);
+    ByteBuffer out = bytes.asByteBuffer();
+    out.putInt(4, FORMAT_VERSION).putInt(8, json.length).put(HEADER_BYTES, json);
+    out.putInt(0, checksum(out, json.length));
+    return bytes;
   }
 
   private void saved() {
@@ -185,12 +280,16 @@ public final class SavedFile<T> {
     loop.schedule(SECONDS.toNanos(1), this::write);
   }
 
-  private MemorySegment aligned(int bytes) {
-    long size = (long) Math.ceilDiv(bytes, disk.alignmentBytes()) * disk.alignmentBytes();
+  private MemorySegment aligned(long bytes) {
+    long size = roundUp(bytes);
     if (buffer.byteSize() < size) {
       buffer = Arena.ofAuto().allocate(size + size / 2, disk.alignmentBytes());
     }
     return buffer.asSlice(0, size);
+  }
+
+  private long roundUp(long bytes) {
+    return Math.ceilDiv(bytes, disk.alignmentBytes()) * disk.alignmentBytes();
   }
 
   private static int checksum(ByteBuffer file, int length) {

@@ -160,6 +160,20 @@ class FoundingTest {
     centre.grow(1);
   }
 
+  /** Damage at random mostly hits that file's padding. */
+  @Test
+  void soDoesASeatWhoseStateIsDamaged() {
+    Datacentre centre = Datacentre.of(3);
+    for (Machine machine : centre.machines) {
+      machine.kill();
+      machine.controlDisk.flipBit("raft", 1000);
+      machine.start();
+      centre.runFor(10);
+      assertThat(centre.seated()).hasSize(3);
+    }
+    centre.grow(1);
+  }
+
   @Test
   void aFolderOfAnotherNodeOrClusterIsRefused() {
     Datacentre centre = Datacentre.of(3);

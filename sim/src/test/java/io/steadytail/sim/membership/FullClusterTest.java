@@ -146,13 +146,14 @@ class FullClusterTest {
   }
 
   @Test
-  void aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles() throws Exception {
+  void aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles() {
     centre.machines.forEach(node -> node.controlDisk.capacity(0));
     Machine added = centre.build(1).getFirst();
     added.start();
     centre.runFor(60);
 
-    KnownBug.expectFailure("has joined", () -> assertThat(added.started).as("has joined").isTrue());
+    assertThat(added.started).as("has joined").isTrue();
+    assertThat(centre.awaitBalanced().node(added.name).partitions()).isPositive();
   }
 
   @Test
