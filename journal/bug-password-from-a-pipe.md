@@ -7,8 +7,10 @@
 **Cause.** Files of passwords, users and certificates are followed for changes, by comparing their contents. The reading for that drained the pipe.
 
 **Fix.** What is not a regular file is read once, and not followed.
-A second tester found that a gateway read its password twice, to sign in and for its own clients. For a pipe it now uses the one that it has (`SecurityTest.aGatewayDoesNotReadAPipeASecondTime`). A TLS key must still be a file.
+A second tester found that a gateway read its password twice, to sign in and for its own clients. For a pipe it now uses the one that it has (`SecurityTest.aGatewayDoesNotReadAPipeASecondTime`).
+The first fix stopped following all the TLS files if one was a pipe, so with an authority from a pipe a renewed certificate was silently never taken up. A developer (a model) confirmed that lead. The others are followed now.
+A process's own certificate and key must be files. A pipe there is refused by name, where a named one hung the start.
 
-**Test.** `ReloadedTest.aPipeIsReadOnceAndWhatItSaidStands`, which fails without the fix.
+**Tests.** `ReloadedTest.aPipeIsReadOnceAndWhatItSaidStands`, and the two for pipes in `DiallerTrustTest`. Each fails without its fix.
 
 **Cost.** None.

@@ -39,9 +39,9 @@ public final class Reloaded<T> {
   private volatile T value;
   private volatile @Nullable String problem;
 
+  /** Pipes are not followed. One that stands beside files must be read through {@link #bytesOf}. */
   public Reloaded(List<Path> files, Reader<T> reader) throws IOException {
-    this.files =
-        files.stream().anyMatch(Reloaded::isPipe) ? List.of() : files.stream().distinct().toList();
+    this.files = files.stream().filter(file -> !isPipe(file)).distinct().toList();
     this.reader = reader;
     tried = contents();
     value = reader.read();
@@ -50,6 +50,15 @@ public final class Reloaded<T> {
   /** What it said is gone once read, so the first reading must stand. */
   public static boolean isPipe(Path file) {
     return Files.exists(file) && !Files.isRegularFile(file);
+  }
+
+  /** Reads a file each time, but a pipe only now. */
+  static Reader<byte[]> bytesOf(Path file) throws IOException {
+    if (!isPipe(file)) {
+      return () -> Files.readAllBytes(file);
+    }
+    byte[] said = Files.readAllBytes(file);
+    return () -> said;
   }
 
   public T get() {

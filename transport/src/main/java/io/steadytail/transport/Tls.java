@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -27,9 +28,22 @@ public final class Tls {
 
   private final Reloaded<TlsContexts> contexts;
 
-  private Tls(List<Path> files, Reloaded.Reader<TlsContexts> reader) {
+  private interface Setup {
+    TlsContexts trusting(List<X509Certificate> authorities) throws IOException;
+  }
+
+  private Tls(Path authority, List<Path> own, Setup setup) {
     try {
-      contexts = new Reloaded<>(files, reader);
+      for (Path file : own) {
+        if (Reloaded.isPipe(file)) {
+          throw new IOException(file + " must be a regular file, since it is read more than once");
+        }
+      }
+      Reloaded.Reader<byte[]> pem = Reloaded.bytesOf(authority);
+      contexts =
+          new Reloaded<>(
+              Stream.concat(Stream.of(authority), own.stream()).toList(),
+              () -> setup.trusting(TlsContexts.certificatesIn(authority, pem.read())));
     } catch (NoSuchFileException missing) {
       throw new IllegalArgumentException(missing.getFile() + " does not exist", missing);
     } catch (IOException cause) {
@@ -39,21 +53,23 @@ public final class Tls {
 
   /** For a client, which has no certificate of its own. The file is read before each connection. */
   public static Tls trusting(Path authority) {
-    return new Tls(List.of(authority), () -> TlsContexts.trusting(authority));
+    return new Tls(authority, List.of(), TlsContexts::trusting);
   }
 
   /** For a gateway. The key is PKCS #8, without a passphrase. */
   public static Tls serving(Path authority, Path certificate, Path key) {
     return new Tls(
-        List.of(authority, certificate, key),
-        () -> TlsContexts.serving(authority, certificate, key).checkedAsServer());
+        authority,
+        List.of(certificate, key),
+        trusted -> TlsContexts.serving(trusted, certificate, key).checkedAsServer());
   }
 
   /** The same for a node that is reached at {@code host}. */
   public static Tls ofNode(Path authority, Path certificate, Path key, String host) {
     return new Tls(
-        List.of(authority, certificate, key),
-        () -> TlsContexts.serving(authority, certificate, key).checkedAsNodeAt(host));
+        authority,
+        List.of(certificate, key),
+        trusted -> TlsContexts.serving(trusted, certificate, key).checkedAsNodeAt(host));
   }
 
   /** Reads the files again, so it may block. Returns false if it had to keep earlier ones. */

@@ -43,19 +43,18 @@ record TlsContexts(
   private static final Pattern PEM_CERTIFICATE =
       Pattern.compile("-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----");
 
-  static TlsContexts trusting(Path authority) throws IOException {
-    List<X509Certificate> trusted = certificatesIn(authority);
+  static TlsContexts trusting(List<X509Certificate> trusted) throws IOException {
     return new TlsContexts(build(forDialling(), trusted), null, trusted, List.of());
   }
 
-  static TlsContexts serving(Path authority, Path certificate, Path key) throws IOException {
-    List<X509Certificate> trusted = certificatesIn(authority);
+  static TlsContexts serving(List<X509Certificate> trusted, Path certificate, Path key)
+      throws IOException {
     var server = SslContextBuilder.forServer(certificate.toFile(), key.toFile());
     return new TlsContexts(
         build(forDialling().keyManager(certificate.toFile(), key.toFile()), trusted),
         build(server.clientAuth(ClientAuth.OPTIONAL), trusted),
         trusted,
-        certificatesIn(certificate));
+        certificatesIn(certificate, Files.readAllBytes(certificate)));
   }
 
   /** Finds a wrong key, host or authority, or an expired certificate, before puzzled peers do. */
@@ -147,9 +146,9 @@ record TlsContexts(
     return builder.trustManager(authorities).protocols("TLSv1.3", "TLSv1.2").build();
   }
 
-  private static List<X509Certificate> certificatesIn(Path file) throws IOException {
+  static List<X509Certificate> certificatesIn(Path file, byte[] contents) throws IOException {
     // A file may hold a key beside its certificates, which the JDK's parser would refuse.
-    String pem = Files.readString(file, ISO_8859_1);
+    String pem = new String(contents, ISO_8859_1);
     List<X509Certificate> found = new ArrayList<>();
     try {
       for (Matcher block = PEM_CERTIFICATE.matcher(pem); block.find(); ) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.testkit.process.Shell;
 import io.steadytail.transport.Access;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
@@ -17,17 +18,22 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Who gets to hear a client's password. */
 class DiallerTrustTest implements Authenticator {
   private static final Credentials SECRET = new Credentials("matcher", "open sesame");
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   @TempDir Path dir;
   private final List<Credentials> heard = new CopyOnWriteArrayList<>();
@@ -78,6 +84,37 @@ class DiallerTrustTest implements Authenticator {
     assertThat(node.refresh()).isTrue();
   }
 
+  @Test
+  void anAuthorityFromAPipeDoesNotKeepANewCertificateOut() throws Exception {
+    certified("127.0.0.2", true);
+    Path pipe = pipe();
+    String authority = Files.readString(dir.resolve("ca.pem"));
+    var _ = inBackground(() -> Files.writeString(pipe, authority));
+    Tls served = Tls.serving(pipe, dir.resolve("it.pem"), dir.resolve("it.key"));
+
+    Authority.in(dir).issue("other", List.of("127.0.0.1"), true);
+    for (String kind : List.of(".pem", ".key")) {
+      Files.copy(
+          dir.resolve("other" + kind),
+          dir.resolve("it" + kind),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    assertThat(inBackground(served::refresh)).succeedsWithin(PATIENCE).isEqualTo(true);
+    dial(served, true, "password is wrong");
+  }
+
+  @Test
+  void aKeyFromAPipeIsRefusedByName() throws Exception {
+    certified("127.0.0.1", true);
+    Path pipe = pipe();
+
+    assertThat(inBackground(() -> Tls.serving(dir.resolve("ca.pem"), dir.resolve("it.pem"), pipe)))
+        .failsWithin(PATIENCE)
+        .withThrowableThat()
+        .withMessageContaining(pipe + " must be a regular file");
+  }
+
   @Override
   public Rights anonymous() {
     return null;
@@ -88,6 +125,18 @@ class DiallerTrustTest implements Authenticator {
       Credentials credentials, Visitor visitor) {
     heard.add(credentials);
     return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private Path pipe() throws Exception {
+    Shell.run("mkfifo", dir.resolve("pipe")).succeeded();
+    return dir.resolve("pipe");
+  }
+
+  /** Reading a pipe that nobody writes never ends. */
+  private static <T> Future<T> inBackground(Callable<T> work) {
+    var task = new FutureTask<>(work);
+    Thread.ofPlatform().daemon().start(task);
+    return task;
   }
 
   private Tls certified(String host, boolean node) throws Exception {
