@@ -1,5 +1,6 @@
 package io.steadytail.cluster.admin;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toCollection;
@@ -57,8 +58,13 @@ public final class AdminClient {
 
   /** Why a call failed, fit to show an operator. */
   public static String reason(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return String.valueOf(cause == null ? failure : cause.getMessage());
+    return String.valueOf(causeOf(failure).getMessage());
+  }
+
+  private static Throwable causeOf(Throwable failure) {
+    return failure instanceof CompletionException
+        ? requireNonNullElse(failure.getCause(), failure)
+        : failure;
   }
 
   /** Takes about two seconds if a node is frozen. It fails only if no node answers. */
@@ -230,7 +236,13 @@ public final class AdminClient {
         throw new IllegalStateException(
             "a node that was silent answers again: nothing was removed");
       }
-      asked = MapRebuild.run(inquiry.loop(), inquiry.network(), now.map, List.of(), dead);
+      asked =
+          MapRebuild.run(inquiry.loop(), inquiry.network(), now.map, List.of(), dead)
+              .exceptionallyCompose(
+                  failure ->
+                      causeOf(failure) instanceof MapRebuild.Needless
+                          ? completedFuture(now.map)
+                          : failedFuture(failure));
     } else if (now.bestLed().isPresent()) {
       Control.Remove request = new Control.Remove(givenUp ? live : dead, !givenUp, false);
       asked = inquiry.ask(List.of(now.member(now.bestLed().get().node())), request, Report.class);

@@ -42,6 +42,15 @@ public final class MapRebuild {
   private final SortedMap<Integer, Recalled> answers = new TreeMap<>();
   private ClusterMap newest;
 
+  /** A rebuild was called off, and changed nothing. */
+  static final class Needless extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    Needless(String node) {
+      super("it is not rebuilt, since " + node + " knows of a leader or of an election");
+    }
+  }
+
   private MapRebuild(Inquiry inquiry, ClusterMap start, List<Member> moved, Set<Integer> gone) {
     this.inquiry = inquiry;
     this.start = start;
@@ -85,7 +94,7 @@ public final class MapRebuild {
       return;
     }
     if (answer.led()) {
-      throw new IllegalStateException(answer.self().name() + " has a leader");
+      throw new Needless(answer.self().name());
     }
     newest = map.version() > newest.version() ? map : newest;
     map.members().values().forEach(this::learn);

@@ -1,5 +1,6 @@
 package io.steadytail.sim.membership;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import io.steadytail.cluster.wire.Control.Envelope;
 import io.steadytail.cluster.wire.Control.Invite;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -169,6 +171,24 @@ class MapQuorumTest {
     assertThat(dead).doesNotContain(centre.leader());
     dead.forEach(Machine::start);
     centre.awaitBalanced();
+  }
+
+  /** Its nodes are not led yet, but object to a second rebuild. */
+  @Test
+  void aRemovalWaitsForTheElectionInAGroupThatWasJustRebuilt() {
+    Datacentre centre = Datacentre.of(7);
+    List<Machine> dead = centre.seated().subList(0, 3);
+    dead.forEach(Machine::kill);
+    centre.runFor(10);
+    Machine leaver = centre.machines.stream().filter(m -> !dead.contains(m)).findFirst().get();
+    SimNetwork.Filter noVotes = (_, _, message, _) -> !(message instanceof Envelope);
+    centre.network.addFilter(noVotes);
+    centre.world.newLoop().schedule(SECONDS.toNanos(5), () -> centre.network.removeFilter(noVotes));
+
+    centre.remove(leaver);
+
+    assertThat(centre.status().node(leaver.name).state()).isEqualTo(Member.Status.LEAVING);
+    assertThat(Generation.of(centre.map().version())).isEqualTo(1);
   }
 
   @Test
