@@ -11,6 +11,9 @@ import picocli.CommandLine.Option;
 /** Runs one node. */
 @Command(name = "server", description = "Run one node in the foreground.")
 public final class ServerCommand implements Subcommand {
+  /** The exit status after which the systemd unit does not restart a node. */
+  static final int DISMISSED = 78;
+
   @Option(names = "--config", paramLabel = "FILE", required = true, description = "Its settings.")
   private Path file = Path.of("");
 
@@ -31,7 +34,8 @@ public final class ServerCommand implements Subcommand {
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
     var process = new NodeProcess(config, found, Steadytail::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process), "stop"));
-    throw new CommandFailure(process.awaitFailure());
+    NodeProcess.Failure failure = process.awaitFailure();
+    throw new CommandFailure(failure.reason(), failure.dismissed() ? DISMISSED : 1);
   }
 
   private static void stop(NodeProcess process) {

@@ -65,7 +65,7 @@ public final class Steadytail {
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command.getErr().println("steadytail: " + explain(failure));
-              return 1;
+              return failure instanceof CommandFailure known ? known.status : 1;
             });
   }
 

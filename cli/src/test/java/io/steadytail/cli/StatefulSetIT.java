@@ -70,7 +70,9 @@ class StatefulSetIT {
     admin("node", "remove", "steadytail-3").succeeded();
     pods.get(3).waitFor();
     schedule(3);
-    assertThat(pods.get(3).waitFor()).as("a removed pod that is restarted").isOne();
+    assertThat(pods.get(3).waitFor())
+        .as("a removed pod that is restarted")
+        .isEqualTo(ServerCommand.DISMISSED);
 
     // Scaling up again brings the same pod name, with a new volume.
     deleteVolume(3);

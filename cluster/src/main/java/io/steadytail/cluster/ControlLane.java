@@ -1,6 +1,7 @@
 package io.steadytail.cluster;
 
 import io.steadytail.cluster.join.Admission;
+import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.raft.MapLog;
@@ -213,8 +214,8 @@ public final class ControlLane implements Receiver {
     }
 
     @Override
-    public void refused(String reason, boolean removed) {
-      site.end(reason, removed);
+    public void refused(String reason, Ending ending) {
+      site.end(reason, ending);
     }
   }
 

@@ -41,4 +41,7 @@ public interface LocalNode {
 
   /** The node must end, for a reason that is fit to show an operator. */
   void fail(String reason);
+
+  /** The same, but it was removed or replaced, and should not be started again. */
+  void dismiss(String reason);
 }

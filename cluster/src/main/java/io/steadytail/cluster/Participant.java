@@ -3,6 +3,7 @@ package io.steadytail.cluster;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.lead.Leader;
 import io.steadytail.cluster.lead.RollCall;
@@ -203,9 +204,9 @@ final class Participant {
       if (listed == null) {
         site.node().onMap(map);
       }
-      end(Doorman.removedMessage(self.name()), true);
+      end(Doorman.removedMessage(self.name()), Ending.REMOVED);
     } else if (listed != null && !listed.address().equals(self.address())) {
-      end(self.name() + " has since been started at " + listed.address(), false);
+      end(self.name() + " has since been started at " + listed.address(), Ending.REPLACED);
     } else {
       seats.onMap(self.id(), map);
       site.node().onMap(map);
@@ -215,14 +216,14 @@ final class Participant {
   private void retire() {
     ended = true;
     seats.stop();
-    Runnable end = () -> site.end(Doorman.removedMessage(self.name()), true);
+    Runnable end = () -> site.end(Doorman.removedMessage(self.name()), Ending.REMOVED);
     new Retirement(site, maps.current(), condition::isStarted, end).check();
   }
 
-  private void end(String reason, boolean removed) {
+  private void end(String reason, Ending ending) {
     ended = true;
     seats.stop();
-    site.end(reason, removed);
+    site.end(reason, ending);
   }
 
   /** A node that nobody calls may be cut off, removed or leaderless, so it asks around. */

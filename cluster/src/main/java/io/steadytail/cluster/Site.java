@@ -2,6 +2,7 @@ package io.steadytail.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.wire.Links;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
@@ -41,13 +42,15 @@ record Site(
   }
 
   /** Ends the node. A removed one leaves a file, so that tools know not to start it again. */
-  void end(String reason, boolean removed) {
-    if (removed) {
-      SavedFile<String> marker = new SavedFile<>(loop, disk, "removed", String.class);
-      marker.save(reason);
-      afterSaving(marker, () -> node.fail(reason));
-    } else {
-      node.fail(reason);
+  void end(String reason, Ending ending) {
+    switch (ending) {
+      case REFUSED -> node.fail(reason);
+      case REPLACED -> node.dismiss(reason);
+      case REMOVED -> {
+        SavedFile<String> marker = new SavedFile<>(loop, disk, "removed", String.class);
+        marker.save(reason);
+        afterSaving(marker, () -> node.dismiss(reason));
+      }
     }
   }
 }

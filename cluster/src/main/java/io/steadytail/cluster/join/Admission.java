@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +45,7 @@ public final class Admission {
   public interface Verdict {
     void admitted(Identity identity, @Nullable Charter charter, boolean founding);
 
-    void refused(String reason, boolean removed);
+    void refused(String reason, Ending ending);
   }
 
   private final Loop loop;
@@ -99,10 +98,12 @@ public final class Admission {
           if (saved == null) {
             startAsking();
           } else if (!saved.name().equals(self.name())) {
-            refuse("this folder belongs to " + saved.name() + ", not to " + self.name(), false);
+            refuse(
+                "this folder belongs to " + saved.name() + ", not to " + self.name(),
+                Ending.REFUSED);
           } else if (saved.isRemoved()
               && !(saved.isListed() && saved.member().isPlacedLike(self))) {
-            refuse(Doorman.removedMessage(self.name()), true);
+            refuse(Doorman.removedMessage(self.name()), Ending.REMOVED);
           } else {
             admitUnlessMisplaced(saved);
           }
@@ -152,7 +153,9 @@ public final class Admission {
     }
     hellosAtLastRefusal = hellos;
     if (asking && (refusal.kind() != Refusal.Kind.PASSING || ++refusals > REFUSALS_BORNE)) {
-      refuse(refusal.reason(), refusal.kind() == Refusal.Kind.REMOVED);
+      refuse(
+          refusal.reason(),
+          refusal.kind() == Refusal.Kind.REMOVED ? Ending.REMOVED : Ending.REFUSED);
     }
   }
 
@@ -166,7 +169,6 @@ public final class Admission {
 
   /** Seeds that are down don't hold a start up, but are still heeded when they come. */
   private void admitUnlessMisplaced(Identity saved) {
-    Consumer<String> refused = objection -> refuse(objection, false);
     if (!saved.member().isPlacedLike(self)) {
       LOG.info("This folder is from another address or zone, so a seed must confirm its cluster");
     }
@@ -175,7 +177,10 @@ public final class Admission {
         informant -> {
           if (saved.member().isPlacedLike(self)) {
             new SuccessorCheck(loop, network, saved, token)
-                .start(informant, () -> admit(saved, null, false), refused);
+                .start(
+                    informant,
+                    () -> admit(saved, null, false),
+                    objection -> refuse(objection, Ending.REPLACED));
           } else {
             // It may be a copy of a running node's folder, so the leader has to agree first.
             moved = saved;
@@ -183,7 +188,7 @@ public final class Admission {
             startAsking();
           }
         },
-        refused);
+        objection -> refuse(objection, Ending.REFUSED));
   }
 
   private void startAsking() {
@@ -240,21 +245,21 @@ public final class Admission {
     int needed = identity.member().shards();
     // With its own folder a removed node goes on, to see whether its copies are needed.
     if (identity.isRemoved() && charter != null) {
-      refuse(Doorman.removedMessage(self.name()), true);
+      refuse(Doorman.removedMessage(self.name()), Ending.REMOVED);
     } else if (self.shards() < needed) {
       refuse(
           "%s joined with %d shards, and can't run with %d"
               .formatted(self.name(), needed, self.shards()),
-          false);
+          Ending.REFUSED);
     } else if (!cancelled) {
       self = identity.member();
       verdict.admitted(identity, charter, founding);
     }
   }
 
-  private void refuse(String reason, boolean removed) {
+  private void refuse(String reason, Ending ending) {
     stopAsking();
     cancelled = true;
-    verdict.refused(reason, removed);
+    verdict.refused(reason, ending);
   }
 }

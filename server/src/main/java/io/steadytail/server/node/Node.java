@@ -309,9 +309,18 @@ public final class Node {
 
     @Override
     public void fail(String reason) {
+      endOnce(() -> listener.failed(reason));
+    }
+
+    @Override
+    public void dismiss(String reason) {
+      endOnce(() -> listener.dismissed(reason));
+    }
+
+    private void endOnce(Runnable tell) {
       if (!failed) {
         failed = true;
-        listener.failed(reason);
+        tell.run();
       }
     }
 
@@ -327,6 +336,7 @@ public final class Node {
 
     @Override
     public void superseded() {
+      // No dismissal: it may be the rightful one that lost, which its next start finds out.
       loop.execute(() -> fail(settings.name() + " has since been started as another process"));
     }
   }

@@ -12,4 +12,9 @@ public interface NodeListener {
 
   /** The node can't go on, for a reason that is fit to show an operator. The caller ends it. */
   void failed(String reason);
+
+  /** The same, but it was removed or replaced, and should not be started again. */
+  default void dismissed(String reason) {
+    failed(reason);
+  }
 }

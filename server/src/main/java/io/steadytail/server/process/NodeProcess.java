@@ -51,13 +51,20 @@ public final class NodeProcess {
   private final ClusterId clusterId = ClusterId.unknown();
   private final Map<Integer, NettyNetwork> networks = new HashMap<>();
   private final List<RedisFront> fronts = new ArrayList<>();
-  private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private final CompletableFuture<Failure> failure = new CompletableFuture<>();
   private final Cores cores;
   private final Security security;
   private final DataFolder folder;
   private final Node node;
   private final Listener listener;
   private final Observer observer;
+
+  /**
+   * Why a node can't go on.
+   *
+   * @param dismissed whether it was removed or replaced, and should not be started again
+   */
+  public record Failure(String reason, boolean dismissed) {}
 
   /**
    * Starts the node.
@@ -108,7 +115,7 @@ public final class NodeProcess {
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
     openShardPorts(address, entrances);
     observer = Observer.start(httpAddress, node, control, security, config.experiments());
-    folder.watch().start(failure::complete);
+    folder.watch().start(reason -> failure.complete(new Failure(reason, false)));
     Provenance files = folder.provenance();
     if (files == Provenance.COPIED) {
       LOG.warn(
@@ -120,7 +127,7 @@ public final class NodeProcess {
   }
 
   /** Waits until the node can't go on, and says why. */
-  public String awaitFailure() {
+  public Failure awaitFailure() {
     return failure.join();
   }
 
@@ -249,7 +256,12 @@ public final class NodeProcess {
 
     @Override
     public void failed(String reason) {
-      failure.complete(reason);
+      failure.complete(new Failure(reason, false));
+    }
+
+    @Override
+    public void dismissed(String reason) {
+      failure.complete(new Failure(reason, true));
     }
   }
 }
