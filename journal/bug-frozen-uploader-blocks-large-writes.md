@@ -26,3 +26,6 @@ Only connections that were taking in a value had a stall timer. So twenty Java c
 
 The memory goes to whoever came first. Thirteen clients that upload 4 MiB slowly but steadily hold it all, and other clients' large writes through that shard then time out. By reading, so do slow readers.
 Room kept for outgoing values would not be enough, since the value then waits in the other replicas' lines, behind the same uploaders. `slowUploadersLeaveRoomForAValueThatGoesOut` is expected to fail.
+
+Two cures were dropped on paper. Letting one outgoing value always pass would satisfy that test, but only move the limit from ten uploaders to twelve.
+A line of their own for slow senders needs their speed, which is known only once they hold a value's whole memory. Taking memory piece by piece instead could leave every value unfinished.

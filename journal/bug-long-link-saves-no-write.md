@@ -1,6 +1,6 @@
 # Behind a link of 280 ms, an idle cluster saved no write
 
-**Fixed** for a link that is long from the start, or becomes steady. **Open** for one that goes on wavering.
+**Fixed** for a link that is steady, or wavers below about 270 ms. **Open** for one that often stays longer than that.
 
 **Found by** an independent tester (a model) of [the fix for overload](bug-crowd-swamps-replicas.md), which made it worse.
 
@@ -21,8 +21,30 @@ A write is refused if less time is left than the quicker of its first two steps 
 A client that had once seen a quick reply had one chance to take a delay for distance: the round after its first cut. It now has one after every cut of about half, if all of that round's replies took as long as the last round's.
 That takes two or three seconds of a steady link. The tests are `CrowdTest.norIsOneThatWaversAsItGrows` and `norIsOneThatGrowsByDegrees`.
 
-**Still open.** A link that goes on wavering by tens of milliseconds is taken for a queue. At 200 puts a second and 100 to 250 ms, scripted replicas get about 5% refused from a new client, and 75% from one that has known a short link.
-At 60 to 120 ms it is none and 20%. Reads fare no better. `CrowdTest.norIsOneThatGoesOnWavering` is expected to fail.
+## A link that goes on wavering
+
+**How it showed.** At 200 puts a second behind a link of 100 to 250 ms, idle real nodes had about 87% refused, and a third at 60 to 120 ms. Reads fared no better. Release 0.2.0 served such a client.
+
+**Cause.** A window took whatever exceeded the quickest reply ever for a queue, unless that was steady.
+
+**Fix.** A loop keeps up if it has found all its sockets empty in the last 30 ms (`Loop.keepsUp`). Nothing that it reads can then have waited longer, even for a core. A shard says so in its `Load`.
+If both loops kept up for most of a round's replies, the client takes the quickest of them, less 30 ms and up to 200, for time in the network (`Transit`). On a short link that is zero, and nothing changes.
+The network may have a queue of its own, which grows once it is excused. So a delay that outgrows its excuse gets none for 2 s, and then for 8 and 32.
+
+**Result.** On real processes behind a TCP proxy, none was refused at 60 to 120 ms. At 100 to 250 ms, five runs of 3,000 puts had 0, 0, 21, 24 and 794 refused, nearly all in the first six seconds. The 794 were not traced, and look like a doubt.
+In the tester's flood, 6 of 2,961 slow rounds were excused. Three runs saved 23,131, 20,103 and 20,484 and left 840, 34 and 206 uncertain. Without the fix they saved 23,828, 21,603 and 12,862 and left 238, 78 and 382. The machine was busy.
+Since such a round could widen the window for stores for good, that now takes four in a row. One run after that change saved 25,100 and left 807.
+
+**Tests.** In `CrowdTest`, `norIsOneThatGoesOnWavering`, `norIsOneThatWaversSlowly` and `aBusyWriterIsServedSoonAfterItsLinkHasGrown`, with `aQueueInTheNetworkIsFoundThoughTheNodesKeepUp` and `aSpikeBehindAWaveringLinkIsSavedOrRefused` as guards.
+Also `StarvationTest.idleNodesServeAClientWhoseLinkWavers` and `NettyLoopTest.itKeepsUpOnlyWhileItSoonFindsItsSocketsEmpty`.
+
+**Cost.** A reply has one more flag, in a spare bit. Where the network is overloaded and the nodes are not, 12 scripted clients save up to two fifths fewer writes in the first six seconds, and about a tenth fewer later.
+With 256 clients, such a spike left up to 66 of 9,000 writes uncertain in its first three seconds, and timed out up to 3 more, where none was before.
+
+**Still open.** A link that wavers between 200 and 350 ms, for a quarter of a second at a time, still gets nearly all writes refused. One that often stays above 270 ms for a whole round is doubted, and fares as before.
+`CrowdTest.norIsOneThatWaversAroundTheLongestThatAWriteCanCross` is expected to fail.
+
+**Failed attempt.** Excusing only a delay that had lasted half a second. Writes were refused for up to six seconds on a wavering link, and a queue in the network timed more of them out.
 
 **Failed attempt.** A lasting delay was excused on trial, and the excuse withdrawn if the delay then rose. That cured such links within four seconds. But crowds excused their own queue, saved as little as a third as much, and left writes uncertain.
 Replies' times alone don't tell the two apart.
@@ -41,4 +63,4 @@ But [the tester's flood](bug-crowd-swamps-replicas.md) saved less in all six pai
 | 50,403 | 42,038 | 2,823 | 2,677 |
 | 145,985 | 106,150 | 5,542 | 14,505 |
 
-The machine was overloaded with other work, and the loss was not traced. Left to try: repeat that on a quiet machine, and count how often nodes that share a core set the flag, since waiting for the core counted as sleep.
+The machine was overloaded with other work, and the loss was not traced. Waiting for a core counted as sleep, and the client's own loop was not asked.

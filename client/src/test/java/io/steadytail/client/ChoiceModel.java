@@ -285,7 +285,8 @@ final class ChoiceModel {
             if (timed) {
               meter.readEnded(beganNanos, world.nowNanos());
             }
-            var load = meter.load((int) (lagNanos / MICRO), lagNanos > 3 * MILLI, world.nowNanos());
+            var load =
+                meter.load((int) (lagNanos / MICRO), lagNanos > 3 * MILLI, false, world.nowNanos());
             var version = new Version(1, 1, 0);
             link.send(
                 new Reply.Held(

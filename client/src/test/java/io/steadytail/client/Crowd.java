@@ -100,6 +100,7 @@ final class Crowd {
 
   private Coordinator newClient(int number) {
     SimLoop loop = rig.world.newLoop();
+    loop.assumeNoQueue();
     var links = rig.network.attach(loop, "client-" + number);
     return new Coordinator(loop, links, rig.maps, CoordinatorSettings.defaults());
   }

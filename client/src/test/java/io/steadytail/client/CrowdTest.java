@@ -183,9 +183,8 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
-  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
   @Test
-  void norIsOneThatGoesOnWavering() throws Exception {
+  void norIsOneThatGoesOnWavering() {
     Crowd crowd = new Crowd(1);
     crowd.offer(200, 1, () -> crowd.put(_ -> {}));
     var random = new Random(1);
@@ -193,10 +192,67 @@ class CrowdTest {
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
     assertThat(crowd.uncertain).isZero();
+    assertThat(crowd.refused).as("refused by idle nodes").isZero();
+  }
+
+  /** No reply overtakes another for long, so each spell looks just like a standing queue. */
+  @Test
+  void norIsOneThatWaversSlowly() {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    crowd.moveAway(() -> crowd.rig.world.nowNanos() / (400 * MILLI) % 2 == 0 ? 120 : 220);
+    crowd.offer(200, 6, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
+  @Test
+  void norIsOneThatWaversAroundTheLongestThatAWriteCanCross() throws Exception {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    crowd.moveAway(() -> crowd.rig.world.nowNanos() / (250 * MILLI) % 2 == 0 ? 220 : 310);
+    crowd.offer(200, 5, () -> crowd.put(_ -> {}));
+    crowd.offer(200, 5, () -> crowd.put(_ -> {}));
 
     KnownBug.expectFailure(
         "refused by idle nodes",
         () -> assertThat(crowd.refused).as("refused by idle nodes").isZero());
+  }
+
+  /** The first 64 writes leave the next no time for a first step, unless the window widens. */
+  @Test
+  void aBusyWriterIsServedSoonAfterItsLinkHasGrown() {
+    Crowd crowd = new Crowd(1);
+    crowd.offer(200, 1, () -> crowd.put(_ -> {}));
+    crowd.moveAway(250);
+    crowd.offer(800, 2, () -> crowd.put(_ -> {}));
+    crowd.offer(800, 1, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
+  void aQueueInTheNetworkIsFoundThoughTheNodesKeepUp() {
+    Crowd crowd = new Crowd(12);
+    crowd.rig.voters().forEach(node -> node.hidesQueue = true);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    crowd.offer(2 * WRITES_A_SECOND, 16, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.uncertain + crowd.timedOut).isZero();
+    assertThat(crowd.served).isGreaterThan(16 * WRITES_A_SECOND * 3 / 4);
+  }
+
+  @Test
+  void aSpikeBehindAWaveringLinkIsSavedOrRefused() {
+    Crowd crowd = new Crowd(12);
+    var random = new Random(1);
+    crowd.moveAway(() -> random.nextInt(60, 120));
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    crowd.offer(2 * WRITES_A_SECOND, 3, () -> crowd.put(_ -> {}));
+
+    assertThat(crowd.uncertain + crowd.timedOut).isZero();
+    assertThat(crowd.served).isGreaterThan(3 * WRITES_A_SECOND / 2);
   }
 
   @Test

@@ -57,7 +57,11 @@ final class ScriptedReplica implements Receiver {
   /** Requests are served in turn, and the replica never notices its queue. */
   long nanosPerRequest;
 
+  /** Its queue is then in the network, where its loop can't feel it. */
+  boolean hidesQueue;
+
   private long freeAtNanos;
+  private long drainedNanos;
 
   private final Loop loop;
   private final IntFunction<ScriptedReplica> peers;
@@ -97,13 +101,18 @@ final class ScriptedReplica implements Receiver {
   @Override
   public void onMessage(Link link, Message message) {
     Request request = (Request) message;
+    long now = loop.nowNanos();
+    drainedNanos = now >= freeAtNanos ? now : drainedNanos;
     if (nanosPerRequest == 0) {
       serve(link, request);
       return;
     }
-    long now = loop.nowNanos();
     freeAtNanos = Math.max(freeAtNanos, now) + nanosPerRequest;
     loop.schedule(freeAtNanos - now, () -> serve(link, request));
+  }
+
+  private boolean keepsUp() {
+    return hidesQueue || loop.nowNanos() - drainedNanos < Loop.KEEPS_UP_NANOS;
   }
 
   private void serve(Link link, Request request) {
@@ -237,7 +246,7 @@ final class ScriptedReplica implements Receiver {
   }
 
   private Load load() {
-    return meter.load(0, dropsHedges, loop.nowNanos());
+    return meter.load(0, dropsHedges, keepsUp(), loop.nowNanos());
   }
 
   private Reply.Held held(long id, byte[] key, boolean withValue) {

@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
  * <p>Nothing that runs on a loop blocks. Only {@link #execute} may be called from elsewhere.
  */
 public interface Loop {
+  /** See {@link #keepsUp}. */
+  long KEEPS_UP_NANOS = 30_000_000;
+
   /** Monotonic time. Only differences mean anything. */
   long nowNanos();
 
@@ -23,6 +26,14 @@ public interface Loop {
   void execute(Runnable task);
 
   Timer schedule(long delayNanos, Runnable task);
+
+  /**
+   * Whether the input at hand has surely waited less than {@link #KEEPS_UP_NANOS} for this loop.
+   * False if it can't tell.
+   */
+  default boolean keepsUp() {
+    return false;
+  }
 
   /** A scheduled task. */
   interface Timer {

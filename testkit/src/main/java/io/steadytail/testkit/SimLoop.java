@@ -11,6 +11,7 @@ public final class SimLoop implements Loop {
   private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
   private long clockErrorMillis;
   private long leaptNanos;
+  private boolean keepsUp;
   private boolean paused;
   private boolean alive = true;
 
@@ -42,6 +43,16 @@ public final class SimLoop implements Loop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return world.add(delayNanos, this, task);
+  }
+
+  @Override
+  public boolean keepsUp() {
+    return keepsUp && backlog.isEmpty();
+  }
+
+  /** It can't tell otherwise, since a test may keep its queue in a filter of the network. */
+  public void assumeNoQueue() {
+    keepsUp = true;
   }
 
   /** Makes the wall clock jump to this far from the right time. */

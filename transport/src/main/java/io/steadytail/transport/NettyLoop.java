@@ -45,6 +45,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long lentNanos = System.nanoTime() - BURST_NANOS;
   private @Nullable Datagrams datagrams;
   private long turn;
+  private long drainedNanos = System.nanoTime();
   private volatile boolean abandoned;
   private Gate gate = ignored -> true;
 
@@ -108,6 +109,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
     Future<?> timer = turns.schedule(safely, delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  /** Whatever it reads came after it last found all its sockets empty. */
+  @Override
+  public boolean keepsUp() {
+    return System.nanoTime() - drainedNanos < KEEPS_UP_NANOS;
   }
 
   /** Like {@link #execute}, but a loop that sleeps is left asleep. */
@@ -339,6 +346,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
       }
       int ready = super.runIo();
       endLoan();
+      if (ready == 0) {
+        drainedNanos = System.nanoTime();
+      }
       return ready;
     }
 

@@ -2,6 +2,15 @@ package io.steadytail.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.steadytail.core.Loop;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +53,52 @@ class NettyLoopTest {
       loop.schedule(5_000_000, () -> fired.complete(true));
       assertThat(fired.get()).isTrue();
     }
+  }
+
+  @Test
+  void itKeepsUpOnlyWhileItSoonFindsItsSocketsEmpty() throws Exception {
+    try (var loop = new NettyLoop("test", fatal::complete);
+        var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      while (!keepsUpAtATimer(loop)) {
+        assertThat(fatal).isNotDone();
+      }
+
+      // Each turn is short, and reads one byte of the many that wait.
+      var keptUp = new CompletableFuture<Boolean>();
+      int bytes = (int) (2 * Loop.KEEPS_UP_NANOS / 1_000_000);
+      new Bootstrap()
+          .group(loop.eventLoop())
+          .channelFactory(Sockets::newClient)
+          .option(
+              ChannelOption.RECVBUF_ALLOCATOR,
+              new FixedRecvByteBufAllocator(1).maxMessagesPerRead(1))
+          .handler(
+              new SimpleChannelInboundHandler<ByteBuf>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, ByteBuf one)
+                    throws InterruptedException {
+                  Thread.sleep(1);
+                  if (one.readByte() == 1) {
+                    keptUp.complete(loop.keepsUp());
+                  }
+                }
+              })
+          .connect(server.getLocalSocketAddress())
+          .sync();
+      try (var peer = server.accept()) {
+        byte[] backlog = new byte[bytes];
+        backlog[bytes - 1] = 1;
+        peer.getOutputStream().write(backlog);
+        assertThat(keptUp.get()).isFalse();
+      }
+    }
+  }
+
+  /** It comes later than a loop that has just started could claim to keep up. */
+  private static boolean keepsUpAtATimer(NettyLoop loop) throws Exception {
+    var keptUp = new CompletableFuture<Boolean>();
+    loop.schedule(2 * Loop.KEEPS_UP_NANOS, () -> keptUp.complete(loop.keepsUp()));
+    return keptUp.get();
   }
 
   @Test

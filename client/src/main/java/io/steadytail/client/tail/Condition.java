@@ -22,7 +22,7 @@ public final class Condition {
   /** A slow disk explains the silence of a few calls. Among more, some would be cached. */
   private static final int EXCUSED_CALLS = 3;
 
-  private static final Load COLD = new Load(0, 0, 0, false, false);
+  private static final Load COLD = new Load(0, 0, 0, false, false, false);
   private static final long NEVER = Long.MIN_VALUE;
 
   private final Patience patience;

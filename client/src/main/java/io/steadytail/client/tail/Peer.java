@@ -20,8 +20,9 @@ public final class Peer {
   private static final int SWAMPED_MICROS = 1_000_000;
 
   public final Condition condition;
-  final Window requests = new Window(Window.Tuning.REQUESTS);
-  final Window stores = new Window(Window.Tuning.STORES);
+  private final Transit transit = new Transit();
+  final Window requests = new Window(Window.Tuning.REQUESTS, transit);
+  final Window stores = new Window(Window.Tuning.STORES, transit);
   final Endpoint endpoint;
 
   private final int nodeId;
@@ -187,7 +188,7 @@ public final class Peer {
       stores.follow(requests);
       stores.record(call.tookNanos, now);
     } else if (reply instanceof Reply.Reserved) {
-      stores.widenForLink(requests, call.tookNanos);
+      stores.widenForLink(requests, call.tookNanos, now);
     }
     if (call.caller != null) {
       call.caller.answered(call, reply, now);
@@ -218,6 +219,12 @@ public final class Peer {
         && held.valueBytes() >= Bulky.LARGE_BYTES) {
       return;
     }
+    transit.hear(
+        waitNanos,
+        reply instanceof Reply.Held held
+            && held.load().keepsUp()
+            && !held.load().shortOfDisk()
+            && loop.keepsUp());
     requests.record(waitNanos, now);
     if (reply instanceof Reply.Held) {
       condition.waited(call, waitNanos, now);

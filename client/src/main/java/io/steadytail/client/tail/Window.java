@@ -48,6 +48,7 @@ final class Window {
    * @param longestBaseNanos the longest delay that its own replies can show to be no queue
    * @param heedsSlowest whether a round's slowest reply counts too, once a queue stands. A node
    *     that is short of CPU answers in bursts
+   * @param showsTransit whether its replies wait for nothing but the network and the loops
    */
   record Tuning(
       double firstLimit,
@@ -55,17 +56,19 @@ final class Window {
       long targetNanos,
       long wholeTargetNanos,
       long longestBaseNanos,
-      boolean heedsSlowest) {
+      boolean heedsSlowest,
+      boolean showsTransit) {
     /** What waits here can still be refused, so a burst may be tried. */
     static final Tuning REQUESTS =
-        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, NONE, false);
+        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, NONE, false, true);
 
     /** A value that is late leaves its write uncertain, so this one starts small: at 64 writes. */
     static final Tuning STORES =
-        new Tuning(192, 24, 150 * MILLI, 450 * MILLI, FIRST_BASE_NANOS, true);
+        new Tuning(192, 24, 150 * MILLI, 450 * MILLI, FIRST_BASE_NANOS, true, false);
   }
 
   private final Tuning tuning;
+  private final Transit transit;
   private int open;
   private int waiting;
   private double usualWeight = 1;
@@ -98,7 +101,8 @@ final class Window {
   /** Whether the last round called for about half the window, or less. */
   private boolean deepCut;
 
-  Window(Tuning tuning) {
+  Window(Tuning tuning, Transit transit) {
+    this.transit = transit;
     this.tuning = tuning;
     limit = tuning.firstLimit();
   }
@@ -129,7 +133,11 @@ final class Window {
    * How long a reply may take for the queue that the last one showed, or zero if it showed none.
    */
   long dueNanos(long now) {
-    long queueNanos = latestNanos - baseNanos;
+    return dueNanos(baseNanos, now);
+  }
+
+  private long dueNanos(long unqueuedNanos, long now) {
+    long queueNanos = latestNanos - unqueuedNanos;
     return queueNanos >= LEAST_QUEUE_NANOS && now - heardNanos < MEMORY_NANOS
         ? latestNanos + queueNanos
         : 0;
@@ -138,11 +146,14 @@ final class Window {
   /**
    * The same, but zero once that queue has had time to drain. Only a new request can tell then. A
    * queue that is too short to limit anything counts too, but only as far as a whole round bore it
-   * out, since one slow reply may tell of a pause that is over.
+   * out, since one slow reply may tell of a pause that is over. A transit may yet prove to be a
+   * queue, so it counts as one here.
    */
   long freshDueNanos(long now) {
-    long dueNanos = now - heardNanos < latestNanos ? dueNanos(now) : 0;
-    return isLimited(now) ? dueNanos : Math.min(dueNanos, ROUND_SPREAD * lastRoundNanos);
+    long dueNanos = now - heardNanos < latestNanos ? dueNanos(unqueuedNanos(now), now) : 0;
+    return Math.max(
+        isLimited(now) ? dueNanos : Math.min(dueNanos, ROUND_SPREAD * lastRoundNanos),
+        2 * transit.nanos(now) - baseNanos);
   }
 
   /** An operation was refused, since it had waited in line too long or would have. */
@@ -194,10 +205,13 @@ final class Window {
     baseNanos = Math.max(baseNanos, earlier.baseNanos);
   }
 
-  /** A reply that takes just what the quickest did shows a long link, which holds more at once. */
-  void widenForLink(Window earlier, long tookNanos) {
-    if (!limited && Math.abs(tookNanos - earlier.baseNanos) < earlier.baseNanos / 16) {
-      limit = Math.max(limit, tuning.firstLimit() * earlier.baseNanos / SHORT_LINK_NANOS);
+  /** A long link holds more at once. A reply that takes just what the quickest did shows one. */
+  void widenForLink(Window earlier, long tookNanos, long now) {
+    boolean steady = Math.abs(tookNanos - earlier.baseNanos) < earlier.baseNanos / 16;
+    long linkNanos =
+        Math.max(steady ? earlier.baseNanos : 0, earlier.limited ? 0 : transit.sureNanos(now));
+    if (!limited && linkNanos > 0) {
+      limit = Math.max(limit, tuning.firstLimit() * linkNanos / SHORT_LINK_NANOS);
     }
   }
 
@@ -208,7 +222,8 @@ final class Window {
     baseNanos = Math.min(baseNanos, delayNanos);
     leastNanos = Math.min(leastNanos, delayNanos);
     if (!isLimited(now)) {
-      boolean prompt = Math.max(delayNanos, slowestNanos) - baseNanos < tuning.targetNanos() / 2;
+      boolean prompt =
+          Math.max(delayNanos, slowestNanos) - unqueuedNanos(now) < tuning.targetNanos() / 2;
       limit += prompt && 2 * open > limit ? usualWeight : 0;
     } else if (now - delayNanos - changedNanos < 0) {
       return; // It was sent under the limit before this one.
@@ -230,6 +245,13 @@ final class Window {
     return isLimited(now) ? Math.max(limit, usualWeight) : limit;
   }
 
+  /** One window's cut is enough to try a doubt. Two would be slow to recover from a false one. */
+  private long unqueuedNanos(long now) {
+    return tuning.showsTransit() && transit.isDoubted(now)
+        ? baseNanos
+        : Math.max(baseNanos, transit.nanos(now));
+  }
+
   private void endRound(long delayNanos, long now) {
     boolean neverQuicker = delayNanos > FIRST_BASE_NANOS && isAbout(delayNanos, leastNanos);
     // A crowd's queue may be steady too, but not while all are halving their windows.
@@ -245,9 +267,12 @@ final class Window {
     firstCut = false;
 
     double used = Math.max(tuning.leastLimit(), Math.min(limit, open));
+    if (tuning.showsTransit()) {
+      transit.endRound(delayNanos, latestNanos, targetNanos(used), now);
+    }
     long judgedNanos =
         limited && tuning.heedsSlowest() ? (delayNanos + slowestNanos) / 2 : delayNanos;
-    double ratio = targetNanos(used) / Math.max(1, judgedNanos - baseNanos);
+    double ratio = targetNanos(used) / Math.max(1, judgedNanos - unqueuedNanos(now));
     if (!tuning.heedsSlowest() && usualWeight > 1.5 && judgedNanos < BEARABLE_NANOS) {
       ratio = Math.max(ratio, Math.min(MOST_GROWTH, MODEST_LIMIT / used));
     }

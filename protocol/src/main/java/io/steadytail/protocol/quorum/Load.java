@@ -8,9 +8,15 @@ package io.steadytail.protocol.quorum;
  * @param diskMicros what a value that is not cached would wait for the disk
  * @param warmth the share of its usual reads that it wants, out of {@link #WARM}
  * @param shortOfDisk whether its disk stalls again and again, on reads or syncs
+ * @param keepsUp whether the request surely found no queue in its sockets
  */
 public record Load(
-    int loopMicros, int diskMicros, int warmth, boolean dropsHedges, boolean shortOfDisk) {
+    int loopMicros,
+    int diskMicros,
+    int warmth,
+    boolean dropsHedges,
+    boolean shortOfDisk,
+    boolean keepsUp) {
   public static final int WARM = 255;
-  public static final Load NONE = new Load(0, 0, WARM, false, false);
+  public static final Load NONE = new Load(0, 0, WARM, false, false, false);
 }

@@ -40,7 +40,7 @@ public final class LoadMeter {
     setBackNanos = now;
   }
 
-  public Load load(int loopMicros, boolean dropsHedges, long now) {
+  public Load load(int loopMicros, boolean dropsHedges, boolean keepsUp, long now) {
     turnsNanos = 2 * 1000L * loopMicros;
     double progress = 1 - (double) Math.max(0, warmAtNanos - now) / WARM_UP_NANOS;
     return new Load(
@@ -48,7 +48,8 @@ public final class LoadMeter {
         diskMicros(now),
         (int) (Load.WARM * progress * progress),
         dropsHedges,
-        stalls.hasLasted(now));
+        stalls.hasLasted(now),
+        keepsUp);
   }
 
   /** The longest recent wait for a value, or how long the disk has given none if that is longer. */

@@ -55,6 +55,7 @@ public final class QuorumCodec implements Codec {
   private static final int DROPS_HEDGES = 2;
   private static final int SHORT_OF_DISK = 4;
   private static final int HAS_RESERVED = 8;
+  private static final int KEEPS_UP = 16;
 
   private static final Want[] WANTS = Want.values();
   private static final Pending.Stage[] STAGES = Pending.Stage.values();
@@ -225,7 +226,8 @@ public final class QuorumCodec implements Codec {
             (held.sealed() ? SEALED : 0)
                 | (hasReserved ? HAS_RESERVED : 0)
                 | (load.dropsHedges() ? DROPS_HEDGES : 0)
-                | (load.shortOfDisk() ? SHORT_OF_DISK : 0));
+                | (load.shortOfDisk() ? SHORT_OF_DISK : 0)
+                | (load.keepsUp() ? KEEPS_UP : 0));
     writeStamp(out, held.stamp());
     Wire.writeVersion(out, held.version());
     out.writeLong(held.expiresAtMillis()).writeInt(held.valueBytes());
@@ -261,7 +263,8 @@ public final class QuorumCodec implements Codec {
             in.readInt(),
             in.readUnsignedByte(),
             (flags & DROPS_HEDGES) != 0,
-            (flags & SHORT_OF_DISK) != 0));
+            (flags & SHORT_OF_DISK) != 0,
+            (flags & KEEPS_UP) != 0));
   }
 
   private static Declined readDeclined(ByteBuf in) {

@@ -23,11 +23,11 @@ class LoadMeterTest {
 
   private static Load afterReadsOf15Millis(int loopMicros) {
     var meter = new LoadMeter(0);
-    Load load = meter.load(loopMicros, false, 0);
+    Load load = meter.load(loopMicros, false, false, 0);
     for (long now = 0; now < 600 * MILLI; now += 15 * MILLI) {
       meter.readBegan(now);
       meter.readEnded(now, now + 15 * MILLI);
-      load = meter.load(loopMicros, false, now + 15 * MILLI);
+      load = meter.load(loopMicros, false, false, now + 15 * MILLI);
     }
     return load;
   }

@@ -40,7 +40,7 @@ class QuorumCodecTest {
   private final QuorumCodec codec = new QuorumCodec();
 
   static List<Message> messages() {
-    var load = new Load(16, 17, 200, true, true);
+    var load = new Load(16, 17, 200, true, true, true);
     var held =
         new Reply.Held(
             6,

@@ -67,7 +67,12 @@ final class Voice {
       Version reserved,
       Time time) {
     if (load == null) {
-      load = meter.load(shard.pacer().lagMicros(), shard.pacer().dropsHedges(), nowNanos);
+      load =
+          meter.load(
+              shard.pacer().lagMicros(),
+              shard.pacer().dropsHedges(),
+              shard.loop().keepsUp(),
+              nowNanos);
     }
     return new Reply.Held(
         id,

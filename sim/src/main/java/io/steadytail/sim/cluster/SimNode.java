@@ -162,6 +162,11 @@ public final class SimNode {
     destroyed = true;
   }
 
+  /** See {@link SimLoop#assumeNoQueue}. It holds until the node next starts. */
+  public void assumeNoQueue() {
+    loops.forEach(SimLoop::assumeNoQueue);
+  }
+
   public void pause() {
     loops.forEach(SimLoop::pause);
   }

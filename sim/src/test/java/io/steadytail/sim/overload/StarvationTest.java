@@ -70,6 +70,23 @@ class StarvationTest {
     assertThat(uncertain).as("uncertain writes").isZero();
   }
 
+  /** See journal/bug-long-link-saves-no-write.md. */
+  @Test
+  void idleNodesServeAClientWhoseLinkWavers() {
+    StarvedCluster idle = new StarvedCluster(1);
+    SimClient client = idle.newClient();
+    client.loop().assumeNoQueue();
+    idle.cluster.members().forEach(SimNode::assumeNoQueue);
+    List<Operation> puts = new ArrayList<>();
+    idle.offer(200, 1, () -> puts.add(idle.put(client, NOTHING)));
+    assertThat(failures(puts)).isZero();
+
+    idle.delayRequests(100, 250);
+    idle.offer(200, 5, () -> puts.add(idle.put(client, NOTHING)));
+    idle.pass(2);
+    assertThat(puts).allMatch(put -> put.hasEnded() && put.result() == Result.OK);
+  }
+
   @Test
   void droppedWritesGetTheirThirdCopyThoughClientsAreFarAway() {
     assertThat(lackingAfterABurst(1)).isZero();

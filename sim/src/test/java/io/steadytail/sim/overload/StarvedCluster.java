@@ -5,6 +5,7 @@ import io.steadytail.client.Expiry;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimClient;
@@ -13,6 +14,7 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 
 /**
  * Three nodes at the default pace, which may have to share one core. Messages then wait for it in
@@ -55,6 +57,22 @@ final class StarvedCluster {
 
   void shareOneCore(int microsPerMessage) {
     cluster.network().addFilter((_, to, _, release) -> passes(to, microsPerMessage, release));
+  }
+
+  /** Each request of a client takes so much longer to arrive. */
+  void delayRequests(int leastMillis, int mostMillis) {
+    var random = new Random(1);
+    cluster
+        .network()
+        .addFilter(
+            (_, _, message, release) -> {
+              if (message instanceof Request) {
+                cluster
+                    .world()
+                    .schedule(random.nextInt(leastMillis, mostMillis) * 1_000_000L, release);
+              }
+              return !(message instanceof Request);
+            });
   }
 
   SimClient newClient() {
