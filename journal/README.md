@@ -167,15 +167,17 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`import` made a full Redis evict keys](bug-import-evicts-source-keys.md)
 - [`import` reported success without one primary's keys](bug-import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bug-import-misses-open-slot.md)
+- [`import` from a replica that lagged reported success](bug-import-reads-lagging-replica.md)
 - [Keys imported from a stalling Redis expired early](bug-import-shortens-lives.md)
 - [ioredis's cluster mode loses the order of commands after a node restarts (open)](bug-ioredis-forgets-a-restarted-node.md)
 - [On a slow link, a failed write held its key's conditional writes for half a minute](bug-lapse-waits-for-routine-repair.md)
 - [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
 - [Conditional writes of many large values swamped the cluster](bug-large-rounds-collapse.md)
 - [A read failed that had to copy a large value to a full disk (partly open)](bug-large-write-back-refused.md)
-- [No node can join while the disks are full to their last byte (open)](bug-last-byte-blocks-new-nodes.md)
+- [No node could join while the disks were full to their last byte](bug-last-byte-blocks-new-nodes.md)
 - [A failed conditional write was applied after later writes](bug-late-conditional-write.md)
 - [Three limits that were known by reading or by simulation](bug-leads-in-repair-and-the-map.md)
+- [The simulator's checker overlooked the leap of a clock that was behind](bug-leap-of-a-slow-clock-in-simulator.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (open)](bug-lettuce-reorders-at-failover.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bug-locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bug-lock-file-shuts-out-owner.md)
@@ -190,7 +192,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
 - [One node added to three full ones left some full](bug-one-new-node-leaves-cluster-full.md)
 - [A node that connects in one direction only stopped every key](bug-one-way-node.md)
-- [One wrong clock gets locks refused, with all three nodes up (open)](bug-one-wrong-clock-refuses-locks.md)
+- [One wrong clock got locks refused, with all three nodes up](bug-one-wrong-clock-refuses-locks.md)
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
 - [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)
@@ -200,7 +202,9 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Prompt Redis clients were closed for memory that others held](bug-prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bug-proposers-duel.md)
 - [Requests are refused while background work still runs](bug-refusals-out-of-order.md)
+- [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes](bug-refusals-outlast-a-stop.md)
 - [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
+- [`node remove` failed with "a has a leader"](bug-remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
 - [Two removed nodes that start again or thaw serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
@@ -221,15 +225,18 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
+- [A stop reset clients that had ended their output, and lost their replies](bug-stop-resets-half-closed-clients.md)
 - [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bug-stored-infinity-wrong-error.md)
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bug-stranded-writes-hold-every-key.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
+- [The systemd unit restarted removed and replaced nodes for ever](bug-systemd-restarts-removed-nodes.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
 - [Nothing named the keys that no node could read](bug-unreadable-keys-not-named.md)
+- [With one node left, `up` could not add two](bug-up-cannot-regrow.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)
-- [`KEYS` of clients that have closed keep others out (open)](bug-walks-outlive-their-clients.md)
+- [`KEYS` of clients that had closed kept others out](bug-walks-outlive-their-clients.md)
 - [Retired passwords and removed users kept their access](bug-withdrawn-users-keep-access.md)
 - [After a spell of slow disks, every write was refused for 3 s more](bug-writes-refused-after-disks-heal.md)
 - [A node took one word for which cluster it is in](bug-wrong-cluster.md)
