@@ -40,6 +40,9 @@ final class HeldMap {
 
   private boolean rivalled;
 
+  /** The followers that have shown a map of this version or a later one. */
+  private final Set<Link> upToDate = new HashSet<>();
+
   HeldMap(Loop loop, SavedFile<Identity> file, Identity identity, Consumer<ClusterMap> onChange) {
     this.loop = loop;
     this.file = file;
@@ -80,6 +83,7 @@ final class HeldMap {
             || Generation.of(map.version()) != Generation.of(current().version());
     identity = new Identity(identity.id(), identity.name(), map);
     rivals.clear();
+    upToDate.clear();
     rivalled = false;
     if (!unsaved) {
       unsaved = true;
@@ -130,12 +134,26 @@ final class HeldMap {
 
   void serve(Link link, Follow follow) {
     feed.follow(link, follow);
+    if (follow.version() >= current().version()) {
+      upToDate.add(link);
+    }
     if (follow.version() > current().version() && link.rights().include(Rights.NODE)) {
       // It may be a node that joined after our map, which nobody here would think of asking.
       link.send(position());
     } else if (follow.version() == current().version() && !follow.equals(position())) {
       rivals.add(link);
     }
+  }
+
+  /**
+   * Whether this map lists the claimant at another address, and may be news to it. It ends once it
+   * has the map, so to give it its address back would only end its successor too.
+   */
+  boolean isOutdated(Link claimant, Member node) {
+    Member listed = current().named(node.name());
+    return listed != null
+        && !listed.address().equals(node.address())
+        && !upToDate.contains(claimant);
   }
 
   /** No roll reaches a removed node, so it can't itself ask the leader to outbid its map. */
@@ -151,6 +169,7 @@ final class HeldMap {
 
   void forget(Link link) {
     rivals.remove(link);
+    upToDate.remove(link);
     feed.forget(link);
   }
 }

@@ -122,6 +122,7 @@ final class Participant {
       }
       case Present present -> rollCall.onPresent(present);
       case Control.Envelope envelope -> seats.onEnvelope(envelope);
+      case Control.Claim(Member node) when maps.isOutdated(link, node) -> {}
       case Control.Claim(Member node) when !isListed(node) ->
           tellLeader(new Control.Hello(node, 0, true));
       case Control.Claim(Member node) -> maps.onClaim(link, node);

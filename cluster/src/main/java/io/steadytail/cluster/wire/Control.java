@@ -100,8 +100,8 @@ public sealed interface Control extends Message {
   record Envelope(Seat to, RaftMessage message) implements Control {}
 
   /**
-   * From a node that no leader calls, in case the map has forgotten it or its address. Not
-   * answered.
+   * From a node that no leader calls, in case the map has forgotten it or its address. It follows
+   * the position of the sender's map, on the same link. Not answered.
    */
   record Claim(Member self) implements Control {}
 

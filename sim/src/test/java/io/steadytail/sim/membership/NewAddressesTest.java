@@ -2,6 +2,7 @@ package io.steadytail.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.net.Endpoint;
@@ -72,6 +73,32 @@ class NewAddressesTest {
     centre.world.await(() -> centre.node(0).started && centre.node(1).started);
     centre.node(2).start();
     centre.runFor(10);
+    assertAllAreWhereTheyRun(centre);
+  }
+
+  /** The old process asks for its place before it can hear that the map has moved on. */
+  @ParameterizedTest
+  @CsvSource({"3,1,true", "3,2,false", "3,3,false", "5,1,true", "5,2,false"})
+  void aReplacedNodeThatThawsLeavesItsSilentSuccessorAlone(int nodes, long seed, boolean leads) {
+    Datacentre centre = Datacentre.of(seed, nodes, ClusterSettings.defaults().withPartitions(16));
+    Machine old = leads ? centre.leader() : centre.allBut(centre.leader()).getFirst();
+    old.freeze();
+    Machine successor = new Machine(centre, old.name, old.zone);
+    successor.host = "elsewhere";
+    centre.machines.set(centre.machines.indexOf(old), successor);
+    successor.start();
+    centre.world.await(() -> successor.started);
+    centre.awaitHealthy();
+
+    successor.freeze();
+    centre.runFor(5);
+    old.thaw();
+    centre.runFor(6);
+    successor.thaw();
+    centre.runFor(10);
+
+    assertThat(successor.failure).isNull();
+    assertThat(old.failure).contains("has since been started");
     assertAllAreWhereTheyRun(centre);
   }
 
