@@ -40,6 +40,7 @@ Also `StarvationTest.idleNodesServeAClientWhoseLinkWavers` and `NettyLoopTest.it
 
 **Cost.** A reply has one more flag, in a spare bit. Where the network is overloaded and the nodes are not, 12 scripted clients save up to two fifths fewer writes in the first six seconds, and about a tenth fewer later.
 With 256 clients, such a spike left up to 66 of 9,000 writes uncertain in its first three seconds, and timed out up to 3 more, where none was before.
+`CrowdTest.aLargeCrowdsSpikeThatQueuesInTheNetworkIsSavedOrRefused` is expected to fail.
 
 **Still open.** A link that wavers between 200 and 350 ms, for a quarter of a second at a time, still gets nearly all writes refused. One that often stays above 270 ms for a whole round is doubted, and fares as before.
 `CrowdTest.norIsOneThatWaversAroundTheLongestThatAWriteCanCross` is expected to fail.

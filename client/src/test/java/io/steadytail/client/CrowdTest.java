@@ -243,6 +243,17 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThan(16 * WRITES_A_SECOND * 3 / 4);
   }
 
+  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
+  @Test
+  void aLargeCrowdsSpikeThatQueuesInTheNetworkIsSavedOrRefused() throws Exception {
+    assertThat(spikeOfALargeCrowd(false).uncertain).as("with the queue in the nodes").isZero();
+
+    Crowd crowd = spikeOfALargeCrowd(true);
+    assertThat(crowd.refused).isPositive();
+    KnownBug.expectFailure(
+        "uncertain writes", () -> assertThat(crowd.uncertain).as("uncertain writes").isZero());
+  }
+
   @Test
   void aSpikeBehindAWaveringLinkIsSavedOrRefused() {
     Crowd crowd = new Crowd(12);
@@ -396,6 +407,15 @@ class CrowdTest {
     crowd.offer(2 * WRITES_A_SECOND, 2, put);
     crowd.offer(WRITES_A_SECOND / 2, 4, put);
     crowd.offer(WRITES_A_SECOND / 2, 1, put);
+  }
+
+  /** Leaves the counts of the spike's three seconds. */
+  private static Crowd spikeOfALargeCrowd(boolean queuesInNetwork) {
+    Crowd crowd = new Crowd(256);
+    crowd.rig.voters().forEach(node -> node.hidesQueue = queuesInNetwork);
+    crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
+    crowd.offer(2 * WRITES_A_SECOND, 3, () -> crowd.put(_ -> {}));
+    return crowd;
   }
 
   /** A new client starts as many writes at once as the replicas can save in 0.8 s. */
