@@ -38,8 +38,12 @@ Since such a round could widen the window for stores for good, that now takes fo
 **Tests.** In `CrowdTest`, `norIsOneThatGoesOnWavering`, `norIsOneThatWaversSlowly` and `aBusyWriterIsServedSoonAfterItsLinkHasGrown`, with `aQueueInTheNetworkIsFoundThoughTheNodesKeepUp` and `aSpikeBehindAWaveringLinkIsSavedOrRefused` as guards.
 Also `StarvationTest.idleNodesServeAClientWhoseLinkWavers` and `NettyLoopTest.itKeepsUpOnlyWhileItSoonFindsItsSocketsEmpty`.
 
+**A regression, found** by an independent tester (a model) of this fix. A short link grew to a steady 150 ms, and a client with a timeout of 500 ms saved none of 4,000 puts.
+The excused delay brought no cut, so it was never learnt as the link's length, and a write kept asking for twice that time. It no longer does once the delay has stayed level for a second. Learning such a delay as well got a busy writer refused, and was dropped. The test is `CrowdTest.norIsOneThatGrowsToNearlyAThirdOfAShortTimeout`.
+
 **Cost.** A reply has one more flag, in a spare bit. Where the network is overloaded and the nodes are not, 12 scripted clients save up to two fifths fewer writes in the first six seconds, and about a tenth fewer later.
 With 256 clients, such a spike left up to 66 of 9,000 writes uncertain in its first three seconds, and timed out up to 3 more, where none was before.
+On real processes, one client that flooded a link of 10 Mbit/s left 118, 50, 87 and 0 writes uncertain, against 12, 0, 0 and 0, some of them 9 s into the flood. The fix stays, since the bug hit idle clusters.
 `CrowdTest.aLargeCrowdsSpikeThatQueuesInTheNetworkIsSavedOrRefused` is expected to fail.
 
 **Still open.** A link that wavers between 200 and 350 ms, for a quarter of a second at a time, still gets nearly all writes refused. One that often stays above 270 ms for a whole round is doubted, and fares as before.

@@ -35,7 +35,12 @@ final class Crowd {
 
   /** Puts a new key through the next client, and tells whether it was saved. */
   void put(Consumer<Boolean> then) {
-    next().put(key(), new byte[1], Expiry.NEVER, rig.deadline(), counted(then));
+    put(rig.deadline() - rig.world.nowNanos(), then);
+  }
+
+  void put(long timeoutNanos, Consumer<Boolean> then) {
+    long deadline = rig.world.nowNanos() + timeoutNanos;
+    next().put(key(), new byte[1], Expiry.NEVER, deadline, counted(then));
   }
 
   void read() {

@@ -158,6 +158,18 @@ class CrowdTest {
   }
 
   @Test
+  void norIsOneThatGrowsToNearlyAThirdOfAShortTimeout() {
+    Crowd crowd = new Crowd(1);
+    Runnable put = () -> crowd.put(500 * MILLI, _ -> {});
+    crowd.offer(200, 1, put);
+    crowd.moveAway(150);
+    crowd.offer(200, 3, put);
+    crowd.offer(200, 3, put);
+
+    assertThat(crowd.refused + crowd.uncertain).isZero();
+  }
+
+  @Test
   void norIsOneThatWaversAsItGrows() {
     Crowd crowd = new Crowd(1);
     crowd.offer(200, 1, () -> crowd.put(_ -> {}));

@@ -31,7 +31,12 @@ final class Transit {
   /** One slow turn of this client's loop, before its requests left, can pass for a round or two. */
   private static final int SURE_ROUNDS = 4;
 
+  /** A queue that is excused grows by far more than a sixteenth in this time. */
+  private static final long STEADY_NANOS = 1_000 * MILLI;
+
   private long nanos;
+  private long levelNanos;
+  private long levelSinceNanos;
   private int roundsShown;
   private long shownNanos;
   private long doubtNanos;
@@ -50,6 +55,11 @@ final class Transit {
     return roundsShown == SURE_ROUNDS ? nanos(now) : 0;
   }
 
+  /** Whether the delay has stayed the same for so long that it is the link's own. */
+  boolean isSteady(long now) {
+    return sureNanos(now) > 0 && now - levelSinceNanos >= STEADY_NANOS;
+  }
+
   boolean isDoubted(long now) {
     return doubtNanos > 0 && now - doubtedNanos < doubtNanos;
   }
@@ -61,6 +71,10 @@ final class Transit {
 
   /** {@code targetNanos} is the queue that the window would leave standing. */
   void endRound(long quickestNanos, long latestNanos, double targetNanos, long now) {
+    if (!Window.isAbout(quickestNanos, levelNanos)) {
+      levelNanos = quickestNanos;
+      levelSinceNanos = now;
+    }
     boolean inNetwork = lead > 0;
     lead = 0;
     if (!inNetwork || isDoubted(now)) {

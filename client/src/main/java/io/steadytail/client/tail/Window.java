@@ -147,13 +147,13 @@ final class Window {
    * The same, but zero once that queue has had time to drain. Only a new request can tell then. A
    * queue that is too short to limit anything counts too, but only as far as a whole round bore it
    * out, since one slow reply may tell of a pause that is over. A transit may yet prove to be a
-   * queue, so it counts as one here.
+   * queue, so it counts as one here until it is steady.
    */
   long freshDueNanos(long now) {
     long dueNanos = now - heardNanos < latestNanos ? dueNanos(unqueuedNanos(now), now) : 0;
     return Math.max(
         isLimited(now) ? dueNanos : Math.min(dueNanos, ROUND_SPREAD * lastRoundNanos),
-        2 * transit.nanos(now) - baseNanos);
+        transit.isSteady(now) ? 0 : 2 * transit.nanos(now) - baseNanos);
   }
 
   /** An operation was refused, since it had waited in line too long or would have. */
@@ -292,7 +292,7 @@ final class Window {
     wasFull = false;
   }
 
-  private static boolean isAbout(long nanos, long otherNanos) {
+  static boolean isAbout(long nanos, long otherNanos) {
     return Math.abs(nanos - otherNanos) < nanos / 16;
   }
 
