@@ -13,8 +13,11 @@ The file `node` has no reserve. It may lag, and every node has one.
 
 **A design that was dropped.** Keeping the earlier file as the next draft needs a rename that swaps two names. With plain renames the file is missing for a moment, and a node that sees that ends.
 
+**A regression, found** by an independent tester (a model) of this fix. After an upgrade with 400 KiB free, the map had no leader, since only the padded draft was tried. A value that fits no half now falls back on a draft without padding
+(`ReservedFileTest.withNoRoomToGetOneItIsStillSaved`).
+
 **Tests.** `FullClusterTest.aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles`, and `ReservedFileTest`, which cuts the power during saves.
 
 **Cost.** With the default 2,048 partitions, each change of the map writes 0.6 to 0.8 MB on each of up to five seats, where it wrote 0.05 to 0.16 MB.
 
-**What remains.** A seat has its reserve from its first save with this release, which needs about 1 MiB free. Rebuilding a map whose seats are lost needs free space too, as does any save on a file system that never overwrites in place.
+**What remains.** A seat has its reserve from the first save with this release that finds about 1 MiB free. Rebuilding a map whose seats are lost needs free space too, as does any save on a file system that never overwrites in place.

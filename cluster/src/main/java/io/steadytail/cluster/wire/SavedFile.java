@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * and then JSON. A file that fails its check counts as missing, since peers can replace it.
  *
  * <p>A save writes a draft and renames it, which takes free blocks. A file {@link #withReserve} is
- * padded with zeros, so that if the draft fails, each half can take a copy in place.
+ * padded with zeros, so that if the draft fails, each half can take a copy in place. If the value
+ * fits no half, a draft without padding is tried.
  *
  * <p>Invariant: a half is overwritten only while the other is durable and no older than the last
  * finished save. A save ends once both have it, so damage to one never brings back an old value.
@@ -190,13 +191,20 @@ public final class SavedFile<T> {
             Completion<DiskFile> opened = step(file -> overwrite(file, json, retry), retry);
             // A draft that stayed would grow old, and yet stand in for a file that went missing.
             disk.delete(draft, step(_ -> disk.open(name, opened), retry));
+          } else if (reserves) {
+            disk.delete(draft, step(_ -> writeDraft(json, false, retry, retry), retry));
           } else {
             retry.accept(cause);
           }
         };
+    writeDraft(json, reserves, noDraft, retry);
+  }
+
+  private void writeDraft(
+      byte[] json, boolean padded, Consumer<IOException> noDraft, Consumer<IOException> retry) {
     Consumer<DiskFile> fill =
         file -> {
-          long half = reserves ? halfFor(json, file) : 0;
+          long half = padded ? halfFor(json, file) : 0;
           MemorySegment from = encode(json, 2 * half);
           file.write(0, from, true, Work.FOREGROUND, step(_ -> rename(half, retry), noDraft));
           file.close();

@@ -55,6 +55,19 @@ class ReservedFileTest {
   }
 
   @Test
+  void withNoRoomToGetOneItIsStillSaved() {
+    file = new SavedFile<>(loop, disk.mount(loop), NAME, String.class);
+    save("of an earlier release");
+    disk.capacity(disk.usedBytes() + (400 << 10));
+    afterPowerCut();
+
+    for (String value : List.of("second", "third")) {
+      assertThat(save(value)).isTrue();
+      assertThat(afterPowerCut()).isEqualTo(value);
+    }
+  }
+
+  @Test
   void damageNeverBringsBackAnOldValue() {
     saveAndFill("first");
     save("second");
