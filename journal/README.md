@@ -202,7 +202,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Prompt Redis clients were closed for memory that others held](bug-prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bug-proposers-duel.md)
 - [Requests are refused while background work still runs](bug-refusals-out-of-order.md)
-- [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes](bug-refusals-outlast-a-stop.md)
+- [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bug-refusals-outlast-a-stop.md)
 - [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
 - [`node remove` failed with "a has a leader"](bug-remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
@@ -230,6 +230,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bug-stranded-writes-hold-every-key.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [The systemd unit restarted removed and replaced nodes for ever](bug-systemd-restarts-removed-nodes.md)
+- [A replaced node that thawed ended its successor, and itself](bug-thawed-node-ends-successor.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
 - [Nothing named the keys that no node could read](bug-unreadable-keys-not-named.md)

@@ -1,4 +1,4 @@
-# Refusing long pipelines outlasted a stop, and kept back the replies of applied writes
+# Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -7,10 +7,11 @@ Sending the rest again, as the manual allows, would have counted those twice.
 
 **Cause.** A stop keeps a connection's replies back until the rest of its batch has been refused, so that the client starts no new one. That wait was counted in turns of the loop, and each turn parsed all the input that had arrived.
 
-**Fix.** Replies are kept back for the first 3 s of a stop at most. And a stopping loop refuses about 4 MiB in a turn and leaves the rest unread, so the writes that have started get their turns.
+**Fix.** Replies are kept back for the first 3 s of a stop at most. The test is `LeavingTest.aBusyLoopKeepsNoReplyBackPastTheStop`. It costs nothing in a stop that ends sooner.
+
+**Still open.** A loop that is so short of CPU that one turn takes seconds may still not answer in time. Nor is a client answered that reads only once it has sent more than the server can take in 7 s, such as 200 clients with 60 MB each.
+`ResetClientTest.writesAreAnsweredThoughACrowdsInputTakesLongerToParseThanAStop` is expected to fail.
+
+**Failed attempt.** A stopping loop refused only 4 MiB in a turn, and left the rest unread. A second tester showed that this was worse. Of 400 clients that sent 10 MB before reading, about 50 never got to read, where all had before. And the input that was put off took 240 KiB for each client.
 
 **Not chosen:** keeping nothing back. A client that sends its next batch as soon as one is answered would then get a second's worth of refusals in every stop.
-
-**Test.** `ResetClientTest.refusingACrowdDoesNotKeepBackTheRepliesOfItsWritesPastAStop`. The tester's case passes on a gateway and on a node.
-
-**Cost.** None in a stop that ends within 3 s. Input that can't be refused within 7 s stays unanswered, and none of it is applied.

@@ -166,8 +166,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     try {
       if (intake.hasRequests() && isNotWorthRefusing()) {
         close(); // A crowd that has left can leave more input than the loop parses in seconds.
-      } else if (intake.hasRequests() && putsOffRefusals()) {
-        channel.config().setAutoRead(false);
       } else if (!intake.refuse(error)) {
         evict("buffers are full, and it sends commands while it signs in");
       } else {
@@ -188,11 +186,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             && ticket.refusalsHoldUpTheLoop()
             && !presence.isInDoubt()
             && !presence.awaits());
-  }
-
-  /** The writes that have started need turns of the loop to be answered before a stop ends. */
-  private boolean putsOffRefusals() {
-    return leaving && ticket.refusalsHoldUpTheLoop();
   }
 
   /** Every other socket may be read before its next turn, so the answers count at once. */
@@ -477,7 +470,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** While it waits for a turn it reads ahead, so that what has waited too long is at hand. */
   private boolean wantsInput() {
-    if (!intake.hasRequests() || (deaf && !session.isAnonymous() && !putsOffRefusals())) {
+    if (!intake.hasRequests() || (deaf && !session.isAnonymous())) {
       return true;
     }
     return !ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES;

@@ -9,6 +9,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,30 @@ class LeavingTest {
     assertThat(rest.stream().skip(saved).distinct())
         .containsExactly("-REFUSED not applied: this server is stopping");
     assertThat(server.store.values.size()).isEqualTo(saved + 1);
+  }
+
+  @Test
+  void aBusyLoopKeepsNoReplyBackPastTheStop() throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    client.send("SET slow 1\r\n");
+    eventually(() -> assertThat(server.store.started).hasPositiveValue());
+    CompletableFuture<Boolean> drained = server.front.drain();
+    server.loop.execute(() -> server.loop.schedule(1_200_000_000, () -> server.store.hold(false)));
+    server.loop.execute(() -> slowTurnsUntil(drained));
+
+    while (client.socket.getInputStream().available() == 0 && !drained.isDone()) {
+      client.send("PING\r\n");
+      Thread.sleep(10);
+    }
+    assertThat(drained.complete(false)).as("answered in time").isTrue();
+    assertThat(client.reply()).isEqualTo("+OK");
+  }
+
+  private void slowTurnsUntil(CompletableFuture<Boolean> end) {
+    if (!end.isDone()) {
+      LockSupport.parkNanos(400_000_000);
+      server.loop.schedule(5_000_000, () -> slowTurnsUntil(end));
+    }
   }
 
   /** Lettuce would send the rest on a new connection, where it would run without the first part. */

@@ -131,32 +131,35 @@ class ResetClientTest {
     }
   }
 
+  /** An open bug. See journal/bug-refusals-outlast-a-stop.md. */
   @Test
-  void refusingACrowdDoesNotKeepBackTheRepliesOfItsWritesPastAStop() throws Exception {
+  void writesAreAnsweredThoughACrowdsInputTakesLongerToParseThanAStop() throws Exception {
+    int clients = 100;
     var counter = new Counter();
     try (var server = new TestServer(counter)) {
-      List<Client> crowd = signIn(server, 50);
+      List<Client> crowd = signIn(server, clients);
       server.onLoop(() -> server.store.hold(true));
-      for (int i = 0; i < crowd.size(); i++) {
+      for (int i = 0; i < clients; i++) {
         crowd.get(i).send("SET slow" + i + " 1\r\n");
       }
-      eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(50));
+      eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(clients));
       CompletableFuture<Boolean> drained = server.front.drain();
-      counter.nanosEach = 50_000;
-      crowd.forEach(each -> Thread.ofPlatform().daemon().start(() -> sendUntil(drained, each)));
+      counter.nanosEach = 1_000_000;
+      var over = drained.thenRun(() -> counter.nanosEach = 0);
+      crowd.forEach(each -> Thread.ofPlatform().daemon().start(() -> sendUntil(over, each)));
       server.loop.execute(
           () -> server.loop.schedule(1_200_000_000, () -> server.store.hold(false)));
 
       for (Client each : crowd) {
         assertThat(each.reply()).isEqualTo("+OK");
       }
-      assertThat(drained).as("the time for the stop").isNotDone();
-      drained.complete(false);
-      counter.nanosEach = 0;
+      boolean inTime = drained.complete(false);
+      KnownBug.expectFailure(
+          "answered in time", () -> assertThat(inTime).as("answered in time").isTrue());
     }
   }
 
-  private static void sendUntil(CompletableFuture<Boolean> end, Client client) {
+  private static void sendUntil(CompletableFuture<?> end, Client client) {
     try {
       while (!end.isDone()) {
         client.send(("GET slow" + "k".repeat(1000) + "\r\n").repeat(100));
