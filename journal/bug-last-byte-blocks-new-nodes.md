@@ -19,5 +19,6 @@ The file `node` has no reserve. It may lag, and every node has one.
 **Tests.** `FullClusterTest.aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles`, and `ReservedFileTest`, which cuts the power during saves.
 
 **Cost.** With the default 2,048 partitions, each change of the map writes 0.6 to 0.8 MB on each of up to five seats, where it wrote 0.05 to 0.16 MB.
+The larger buffers of ended seeds also took all of a machine's memory in a long sweep, so the simulator now has a limit on memory off the heap.
 
 **What remains.** A seat has its reserve from the first save with this release that finds about 1 MiB free. Rebuilding a map whose seats are lost needs free space too, as does any save on a file system that never overwrites in place.
