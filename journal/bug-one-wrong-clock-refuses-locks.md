@@ -1,4 +1,4 @@
-# One wrong clock gets locks refused, with all three nodes up
+# One wrong clock got locks refused, with all three nodes up
 
 **Found by** an independent tester (a model) of the fixes to expiry.
 

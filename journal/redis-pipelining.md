@@ -56,9 +56,7 @@ The links to the replicas had the same fault, and worse, since Netty rounds a bu
 value up to 8 MiB. They now have a budget of their own, size large buffers exactly, and hold large
 writes back from 36 MiB.
 
-**Still open.** The receiving end of a native link does not wait. If about 15 links carry 4 MiB
-values to or from one shard at the same moment, one is closed and dialled again, and its operations
-are retried within their deadlines. That figure is arithmetic, not a measurement.
+Large values on native links [wait in line too](bug-many-large-values-close-a-link.md).
 
 ## What the port cost at first
 
