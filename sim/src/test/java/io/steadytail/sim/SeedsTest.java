@@ -67,7 +67,7 @@ class SeedsTest {
 
   /** An open bug. See journal/bug-thawed-newcomer-outbids-successor.md. */
   @Test
-  void aNewcomerThatThawsDoesNotCostItsSuccessorItsDisk() {
+  void aNewcomerThatThawsDoesNotCostItsSuccessorItsDisk() throws Exception {
     SeedRun run = SeedRun.of(26_405_750, true);
     KnownBug.expectFailure(
         "WAITING_FOR_OPERATOR",
