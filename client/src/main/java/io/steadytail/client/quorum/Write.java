@@ -144,8 +144,7 @@ public final class Write extends Operation<Boolean> {
     } else if (item != null && reply instanceof Reply.Stored stored) {
       acknowledge(seat, stored, now);
     } else if (item != null && copies != null && reply instanceof Held held) {
-      // A vote shows only what is durable (R2), so it says all that an acknowledgement does.
-      if (held.version().isAtLeast(item.version())) {
+      if (standsForAStore(held, item.version())) {
         acknowledge(seat, held, now);
       } else {
         copies.lacks(seat);
@@ -227,6 +226,15 @@ public final class Write extends Operation<Boolean> {
       copies.sent(seat);
     }
     return taken;
+  }
+
+  /**
+   * A vote shows only what is durable (R2). But once a store would be too old, a higher version may
+   * come from a conditional write that never saw this one (C9).
+   */
+  private boolean standsForAStore(Held held, Version own) {
+    return held.version().equals(own)
+        || (held.version().isAtLeast(own) && held.stamp().admits(era));
   }
 
   private void acknowledge(Seat seat, Stamped vote, long now) {

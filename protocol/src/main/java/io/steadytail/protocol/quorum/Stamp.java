@@ -11,4 +11,13 @@ public record Stamp(int epoch, long fence, int era) {
   public boolean combinesWith(Stamp other) {
     return epoch == other.epoch && fence == other.fence && Math.abs(era - other.era) <= 1;
   }
+
+  /** Whether the replica would take a store that is based on replies of that era (R7). */
+  public boolean admits(int storeEra) {
+    return admits(era, storeEra);
+  }
+
+  public static boolean admits(int replicaEra, int storeEra) {
+    return storeEra >= replicaEra - 1;
+  }
 }

@@ -52,8 +52,13 @@ final class Pull {
 
   private boolean rescanning;
   private boolean onlyDeletes;
-  private boolean alsoSmaller;
   private List<Integer> lenders = List.of();
+
+  /** Only for a replica that is left out. */
+  private @Nullable SecondCopies secondCopies;
+
+  /** Whether something that makes room was not on both of the pair yet. */
+  private boolean cameEarly;
 
   /** If the source is no member: which of its entries may be taken. */
   private @Nullable Predicate<Entry> salvageable;
@@ -132,8 +137,8 @@ final class Pull {
    * The same, and values that replace larger ones. Those draw on the reserve, so this is only for a
    * replica that is left out, whose reserve no read needs.
    */
-  void takeWhatMakesRoom() {
-    alsoSmaller = true;
+  void takeWhatMakesRoom(SecondCopies ofPartner) {
+    secondCopies = ofPartner;
     takeDeletes();
   }
 
@@ -178,7 +183,7 @@ final class Pull {
       }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (onlyDeletes) {
-        storeAll(deletesIn(listing), page.standing(), () -> fetchSmaller(page));
+        makeRoom(page);
       } else if (listOnly == null) {
         fetchNext(page);
       } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)
@@ -190,9 +195,26 @@ final class Pull {
     }
   }
 
+  private void makeRoom(Page page) {
+    Runnable take =
+        () -> storeAll(deletesIn(page.listing()), page.standing(), () -> fetchSmaller(page));
+    if (secondCopies == null) {
+      take.run();
+    } else {
+      secondCopies.ask(page.left().stream().filter(this::makesRoom).map(Entry::key).toList(), take);
+    }
+  }
+
+  private boolean mayTakeYet(byte[] key, Version version) {
+    boolean may = secondCopies == null || secondCopies.cover(key, version);
+    cameEarly |= !may;
+    return may;
+  }
+
   private List<Item> deletesIn(Body.Listing listing) {
     return listing.entries().stream()
-        .filter(entry -> entry.isTombstone() && lacks(entry) && !isNew(entry))
+        .filter(entry -> entry.isTombstone() && makesRoom(entry))
+        .filter(entry -> mayTakeYet(entry.key(), entry.version()))
         .map(entry -> Item.tombstone(entry.key(), entry.version()))
         .toList();
   }
@@ -206,10 +228,10 @@ final class Pull {
         && keys.size() < Body.Fetch.MAX_KEYS
         && bytes < FETCH_BYTES) {
       Entry entry = page.left().remove();
-      if (!entry.isTombstone() && lacks(entry) && makesRoom(entry.key(), entry.valueBytes())) {
+      if (!entry.isTombstone() && makesRoom(entry)) {
         keys.add(entry.key());
         bytes += entry.key().length + entry.valueBytes();
-        skipped = !alsoSmaller;
+        skipped = secondCopies == null;
       }
     }
     if (skipped || keys.isEmpty()) {
@@ -230,6 +252,7 @@ final class Pull {
     List<Item> items =
         fetched.items().stream()
             .filter(item -> item.value() != null && makesRoom(item.key(), item.value().length))
+            .filter(item -> mayTakeYet(item.key(), item.version()))
             .toList();
     Runnable put =
         () -> {
@@ -245,6 +268,11 @@ final class Pull {
     }
   }
 
+  private boolean makesRoom(Entry listed) {
+    return lacks(listed)
+        && (listed.isTombstone() ? !isNew(listed) : makesRoom(listed.key(), listed.valueBytes()));
+  }
+
   /** With less of a gain, cleaning would never give back what the value takes. */
   private boolean makesRoom(byte[] key, int valueBytes) {
     Entry held = store.get(partition.id, key);
@@ -252,7 +280,7 @@ final class Pull {
   }
 
   private void endPageOfDeletes(Body.Listing listing) {
-    if (!skipped) {
+    if (!skipped && !cameEarly) {
       partition.deletesTaken.put(source, listing.next());
     }
     if (listing.last()) {

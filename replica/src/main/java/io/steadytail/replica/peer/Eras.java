@@ -1,5 +1,7 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.protocol.quorum.Stamp;
+
 /**
  * What a replica knows of purging (R7, R8).
  *
@@ -44,7 +46,7 @@ public record Eras(int admission, int clean, int purged, long floor, long settle
   }
 
   public boolean admits(int era) {
-    return era >= admission - 1;
+    return Stamp.admits(admission, era);
   }
 
   /** Takes on everything that a peer knows. Being clean can't be inherited. */

@@ -2,9 +2,12 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.Placement.Phase;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -153,6 +156,28 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void aFullNodeThatIsLeftOutTakesNoFailedPutFromOneOfThePair() {
+    assertTheFullNodeUndoesNothingAfter(() -> putOnlyOn(a, KEY));
+  }
+
+  @Scenario
+  void norAFailedDelete() {
+    assertTheFullNodeUndoesNothingAfter(this::deleteOnlyOnA);
+  }
+
+  @Scenario
+  void itTakesThatDeleteOnceBothHoldIt() {
+    put(KEY);
+    Gate repair = leaveOutFullC();
+    deleteOnlyOnA();
+    pass(2000);
+    repair.lift();
+    await(() -> valueOn(c, KEY) == null);
+
+    assertThat(List.of(a, b)).allMatch(SimNode::isSealed);
+  }
+
+  @Scenario
   void aNodeThatIsAwayDuringAnUpgradeIsWaitedFor() {
     Gate repair = stopRepair();
     String failed = putOnlyOn(c, KEY);
@@ -219,6 +244,41 @@ class LapsedWriteScenariosTest extends Scene {
     await(() -> placement().members().contains(n.id()));
 
     assertEveryoneEndsWith(later);
+  }
+
+  private void assertTheFullNodeUndoesNothingAfter(Runnable failedWriteOnA) {
+    saved(client.put(KEY, 400, Expiry.NEVER, PATIENT, NOTHING));
+    Gate repair = leaveOutFullC();
+    failedWriteOnA.run();
+    pass(2000);
+    c.crash();
+    wipe(a);
+    repair.lift();
+    awaitWhole(a, b);
+    assertThat(saved(appendTo(KEY)).found().valueBytes()).isEqualTo(400);
+    Version appended = entryOn(a, KEY).version().orNewer(entryOn(b, KEY).version());
+    dataOf(c).capacity(Long.MAX_VALUE);
+    c.start();
+    awaitWhole(c);
+    pass(500);
+
+    assertThat(List.of(a, b, c))
+        .allSatisfy(node -> assertThat(entryOn(node, KEY).version()).isEqualTo(appended));
+  }
+
+  /** Returns what keeps the other two from repairing each other. */
+  private Gate leaveOutFullC() {
+    dataOf(c).capacity(0);
+    awaitSeal(a, b);
+    pass(2000);
+    return stopRepair();
+  }
+
+  private void deleteOnlyOnA() {
+    Gate lost = stop(Request.Write.class).to(b, c);
+    finish(client.delete(KEY, Duration.ofMillis(120), NOTHING));
+    lost.lift();
+    assertThat(valueOn(a, KEY)).isNull();
   }
 
   /** Returns what keeps it so. */

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
@@ -11,6 +12,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Conditional writes stay right while their records and tombstones are purged (C9, C10). */
@@ -31,6 +33,24 @@ class RecordPurgeScenariosTest extends RoundScene {
     awaitNoRecords();
 
     assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void aLargePutFromBeforeAPurgeIsNotAcknowledgedByAVersionThatNeverSawIt() {
+    SimClient slow = newClient();
+    Gate upload = stop(Request.Write.class).from(slow);
+    Operation large = slow.put(KEY, 70_000, Expiry.NEVER, Duration.ofMinutes(10), NOTHING);
+    upload.awaitCatch();
+    slow.loop().pause();
+    delete("other");
+    pass(125_000);
+    awaitPurge("other");
+    assertThat(foundBy(append(a))).isLessThanOrEqualTo(0);
+    upload.lift();
+    cluster.network().reset(slow.name());
+    slow.loop().resume();
+
+    assertThat(finish(large).result()).isEqualTo(Operation.Result.UNCERTAIN);
   }
 
   @Scenario("model: purge,absent_is_zero")
