@@ -196,6 +196,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
 - [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)
+- [`--password-file` without `--user` was ignored](bug-password-file-ignored.md)
 - [A password from a pipe was taken for empty](bug-password-from-a-pipe.md)
 - [A command saw a key that the one before it had given a past expiry](bug-past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bug-plain-writes-starve-pins.md)

@@ -28,6 +28,9 @@ public final class SignInOptions {
 
   /** What the options say, and {@code usual} for what they leave out. */
   public Access access(Access usual) {
+    if (user == null && passwordFile != null) {
+      throw new CommandFailure("--password-file needs --user");
+    }
     Access access = user == null ? usual : signIn(usual.tls(), user);
     if (authority != null) {
       access = access.over(Tls.trusting(authority));
