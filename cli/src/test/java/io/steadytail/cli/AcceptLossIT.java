@@ -110,7 +110,8 @@ class AcceptLossIT {
     try (var cluster = new TestCluster(dir)) {
       cluster.up("--set", "partitions=16", "--set", "shards=1");
       cluster.kill(1, 2);
-      cluster.run("node", "remove", "node-1", "node-2").succeeded();
+      assertThat(cluster.run("node", "remove", "node-1", "node-2").failed())
+          .contains("have lost two copies", "accept-loss node-1 node-2");
 
       cluster.up("--nodes", 5, "--no-wait");
 

@@ -52,8 +52,11 @@ final class RemoveCommand implements Callable<Integer> {
       }
       if (removed
           && status.nodes().stream().filter(n -> n.state() == Member.Status.ACTIVE).count() < 3) {
-        System.out.println("Removed. Its partitions lack a copy until another node is added.");
-        break;
+        failIfTwoCopiesAreGone(status);
+        if (status.unavailablePartitions() == 0) {
+          System.out.println("Removed. Its partitions lack a copy until another node is added.");
+          break;
+        }
       }
       long nowNanos = System.nanoTime();
       if (watch.note(left, status, nowNanos)) {
@@ -67,6 +70,20 @@ final class RemoveCommand implements Callable<Integer> {
       Admin.pause();
     }
     return 0;
+  }
+
+  /** If removed nodes held more copies than there are partitions, they held two of some. */
+  private static void failIfTwoCopiesAreGone(ClusterStatus status) {
+    List<NodeStatus> gone =
+        status.nodes().stream()
+            .filter(node -> node.state() == Member.Status.REMOVED && node.partitions() > 0)
+            .toList();
+    if (gone.stream().mapToInt(NodeStatus::partitions).sum() > status.partitions()) {
+      throw new CommandFailure(
+          "removed, but partitions that have lost two copies are unavailable: add nodes until there"
+              + " are three, and then run: steadytail accept-loss "
+              + String.join(" ", gone.stream().map(NodeStatus::name).toList()));
+    }
   }
 
   /** Keeps {@code up} from starting them, even if their folders are gone. */
