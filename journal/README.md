@@ -110,6 +110,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 
 - [Abandoned scrapes of the HTTP port piled up](bug-abandoned-scrapes-pile-up.md)
 - [A write from a closed connection undid a later one](bug-abandoned-write.md)
+- [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bug-accept-loss-before-newcomers.md)
 - [`accept-loss` dropped conditional writes that a disk still held](bug-accept-loss-drops-conditional-writes.md)
 - [`accept-loss --yes` reported success though a node had not heard](bug-accept-loss-hides-a-missed-order.md)
 - [One wrong clock, or a slow network, changed an answer](bug-answers-rest-on-one-clock.md)

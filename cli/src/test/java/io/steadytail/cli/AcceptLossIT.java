@@ -112,6 +112,8 @@ class AcceptLossIT {
       cluster.kill(1, 2);
       assertThat(cluster.run("node", "remove", "node-1", "node-2").failed())
           .contains("have lost two copies", "accept-loss node-1 node-2");
+      assertThat(cluster.run("accept-loss", "--yes", "node-1", "node-2").failed())
+          .contains("nothing was changed", "add nodes first");
 
       cluster.up("--nodes", 5, "--no-wait");
 

@@ -3,7 +3,10 @@ package io.steadytail.cli.admin;
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.cluster.admin.AdminClient;
+import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.LossCost;
+import io.steadytail.protocol.map.Member;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,10 +38,20 @@ public final class AcceptLossCommand implements Subcommand {
     if (!cost.endsAWait()) {
       throw new CommandFailure("nothing was changed: that would end no partition's wait");
     }
+    if (hasOneNodeLeft(admin.call(AdminClient::status))) {
+      throw new CommandFailure(
+          "nothing was changed: one node can't serve alone, so add nodes first, until there are"
+              + " three, and then repeat the command");
+    }
     if (!yes) {
       throw new CommandFailure("nothing was changed: to go ahead, repeat the command with --yes");
     }
     System.out.println(StatusText.of(admin.call(client -> client.acceptLoss(names))));
     return 0;
+  }
+
+  /** Only newcomers could end the wait then, and one that joins later never hears the order. */
+  private static boolean hasOneNodeLeft(ClusterStatus status) {
+    return status.nodes().stream().filter(n -> n.state() != Member.Status.REMOVED).count() == 1;
   }
 }
