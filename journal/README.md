@@ -209,6 +209,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`node remove` failed with "a has a leader"](bug-remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
 - [`node remove` reported success while no key was served](bug-remove-hides-an-outage.md)
+- [`node remove` fails late and vaguely if the node returns meanwhile (open)](bug-remove-misses-a-return.md)
 - [Two removed nodes that start again or thaw serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
 - [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
