@@ -227,6 +227,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A node with slow syncs never rejoined](bug-slow-syncs-never-rejoin.md)
 - [Stale seeds kept a sound member from restarting](bug-stale-seeds-lock-out-a-member.md)
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
+- [After restarts in a network cut, `status` says that the wait ends by itself (open)](bug-status-misses-a-cut-after-restarts.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
 - [A stop reset clients that had ended their output, and lost their replies](bug-stop-resets-half-closed-clients.md)
