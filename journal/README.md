@@ -110,6 +110,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 
 - [Abandoned scrapes of the HTTP port piled up](bug-abandoned-scrapes-pile-up.md)
 - [A write from a closed connection undid a later one](bug-abandoned-write.md)
+- [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bug-accept-loss-before-newcomers.md)
 - [`accept-loss` dropped conditional writes that a disk still held](bug-accept-loss-drops-conditional-writes.md)
 - [`accept-loss --yes` reported success though a node had not heard](bug-accept-loss-hides-a-missed-order.md)
 - [One wrong clock, or a slow network, changed an answer](bug-answers-rest-on-one-clock.md)
@@ -196,6 +197,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
 - [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)
+- [`--password-file` without `--user` was ignored](bug-password-file-ignored.md)
 - [A password from a pipe was taken for empty](bug-password-from-a-pipe.md)
 - [A command saw a key that the one before it had given a past expiry](bug-past-expiry-in-one-request.md)
 - [Plain writes with an expiry starved conditional writes of their key](bug-plain-writes-starve-pins.md)
@@ -206,6 +208,8 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
 - [`node remove` failed with "a has a leader"](bug-remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
+- [`node remove` reported success while no key was served](bug-remove-hides-an-outage.md)
+- [`node remove` fails late and vaguely if the node returns meanwhile (open)](bug-remove-misses-a-return.md)
 - [Two removed nodes that start again or thaw serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
 - [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
@@ -223,6 +227,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A node with slow syncs never rejoined](bug-slow-syncs-never-rejoin.md)
 - [Stale seeds kept a sound member from restarting](bug-stale-seeds-lock-out-a-member.md)
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
+- [After restarts in a network cut, `status` says that the wait ends by itself (open)](bug-status-misses-a-cut-after-restarts.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
 - [A stop reset clients that had ended their output, and lost their replies](bug-stop-resets-half-closed-clients.md)
