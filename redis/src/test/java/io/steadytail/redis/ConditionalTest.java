@@ -42,6 +42,18 @@ class ConditionalTest {
     assertThat(server.store.started).hasValue(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SET", "APPEND"})
+  void nothingIsAppliedOfATransactionWithTooLargeAValue(String command) throws IOException {
+    client.pipeline("SET k old", "MULTI", "DEL k");
+    assertThat(client.call(command, "k", "v".repeat((1 << 20) + 1))).contains("at most 1 MiB");
+    assertThat(firstWords("EXEC", "GET k")).containsExactly("-EXECABORT", "old");
+
+    client.pipeline("MULTI", "DEL k");
+    assertThat(client.call(command, "k", "v".repeat(1 << 20))).isEqualTo("+QUEUED");
+    assertThat(client.pipeline("EXEC", "STRLEN k")).endsWith(":" + (1 << 20));
+  }
+
   @Test
   void aTransactionThatReadsAnExpiryIsNotAnsweredByTheSetBeforeIt() throws IOException {
     client.pipeline("SET k v EX 100", "MULTI", "GET k", "TTL k", "EXEC");

@@ -60,6 +60,9 @@ final class Transaction {
     if (atom == null || (key != null && !Arrays.equals(key, call.firstKey()))) {
       throw notOnOneKey();
     }
+    if (atom.isTooLarge()) {
+      throw Rejected.unlikeRedis(Atom.TOO_LARGE);
+    }
     key = call.firstKey();
     if (abortedBy == null) {
       weight += atom.command().weight();

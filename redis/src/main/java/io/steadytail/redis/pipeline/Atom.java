@@ -1,5 +1,6 @@
 package io.steadytail.redis.pipeline;
 
+import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.redis.resp.Resp;
@@ -13,6 +14,8 @@ import java.util.function.ToLongFunction;
  * @param opening the first byte of whatever {@code format} gives, or {@link Call#NO_OPENING}
  */
 public record Atom(Command command, Function<Answer, Resp> format, byte opening) {
+  public static final String TOO_LARGE = "ERR a conditional write takes values of at most 1 MiB";
+
   public Atom(Command command, Function<Answer, Resp> format) {
     this(command, format, Call.NO_OPENING);
   }
@@ -32,8 +35,19 @@ public record Atom(Command command, Function<Answer, Resp> format, byte opening)
               command instanceof Command.Add
                   ? "ERR increment or decrement would overflow"
                   : "ERR increment would produce NaN or Infinity");
-      case TOO_LARGE -> Resp.error("ERR a conditional write takes values of at most 1 MiB");
+      case TOO_LARGE -> Resp.error(TOO_LARGE);
     };
+  }
+
+  /** Whether what it would store is over the limit, whatever the key holds. */
+  public boolean isTooLarge() {
+    int bytes =
+        switch (command) {
+          case Command.Put put -> put.value().length;
+          case Command.Append append -> append.suffix().length;
+          default -> 0;
+        };
+    return bytes > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
   /** Whether the reply may hold the key's value. */
