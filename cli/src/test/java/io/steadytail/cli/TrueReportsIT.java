@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +89,24 @@ class TrueReportsIT {
       assertThat(cluster.run("status", "--json").output()).doesNotContainPattern(draining);
     } finally {
       waiting.destroyForcibly();
+    }
+  }
+
+  @Test
+  void upFoundsTheClusterThoughSomeNodesHadStartedBefore() throws Exception {
+    try (var cluster = new TestCluster(scratch)) {
+      int shardPortOfTheLast = cluster.port + 5;
+      try (var _ =
+          new ServerSocket(shardPortOfTheLast, 1, InetAddress.getByName(TestCluster.HOST))) {
+        cluster
+            .run("up", "--port", cluster.port, "--set", "shards=2", "--set", "shard-port-step=3")
+            .failed();
+        Shell.eventually(() -> assertThat(cluster.folder(0).resolve("control/node")).exists());
+        cluster.run("down").succeeded();
+      }
+      cluster.up("--set", "partitions=16");
+
+      assertThat(cluster.redis(0, "set", "fare", "12.50")).isEqualTo("OK");
     }
   }
 

@@ -125,7 +125,7 @@ record LocalNode(LocalCluster cluster, int index) {
     File[] parts = file("").toFile().listFiles(File::isDirectory);
     for (File part : parts == null ? new File[0] : parts) {
       try (var files = Files.list(part.toPath())) {
-        if (files.findAny().isPresent()) {
+        if (files.anyMatch(each -> each.toFile().length() > 0)) {
           return true;
         }
       }
