@@ -12,7 +12,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Whether a node can stop now without costing any partition its quorum. */
-final class StopCheck {
+public final class StopCheck {
+  private static final String NOT_RESTORED = "is gone, and its copies are not restored yet";
+
   private StopCheck() {}
 
   /** The reasons against it, which are none if it is safe. */
@@ -39,10 +41,15 @@ final class StopCheck {
         .toList();
   }
 
+  /** Whether some objection stands until moves that have yet to hand over are done. */
+  public static boolean awaitsMoves(List<String> objections) {
+    return objections.stream().anyMatch(objection -> objection.contains(NOT_RESTORED));
+  }
+
   private static String fault(Census census, int stopping, int peer, int partition) {
     Report report = census.reports.get(peer);
     if (census.map.isRemoved(peer)) {
-      return "is gone, and its copies are not restored yet";
+      return NOT_RESTORED;
     } else if (report == null) {
       return "doesn't answer";
     } else if (report.outOfService() || (lacksRoom(report) && hasRoom(census, stopping))) {

@@ -23,6 +23,14 @@ public record NodeReport(
     List<Shard> shards,
     boolean warming) {
 
+  /** Whether its map has no place for it, and its open shards have no replica. */
+  public boolean isRemovedAndEmpty() {
+    return map != null
+        && (map.member(id) == null || map.isRemoved(id))
+        && shards.stream()
+            .allMatch(shard -> shard.status().whole() == 0 && shard.status().behind().isEmpty());
+  }
+
   /** One shard's replicas and store. */
   public record Shard(
       ShardStatus status, EngineStats engine, List<HotKey> hotKeys, List<byte[]> unreadableKeys) {}

@@ -58,6 +58,7 @@ public final class NodeProcess {
   private final Node node;
   private final Listener listener;
   private final Observer observer;
+  private volatile boolean started;
 
   /**
    * Why a node can't go on.
@@ -137,6 +138,9 @@ public final class NodeProcess {
    */
   public void stop() throws InterruptedException {
     if (failure.isDone()) {
+      if (failure.join().dismissed() && hasHandedOver()) {
+        finishRedisCommands();
+      }
       return;
     }
     LOG.info("stopping");
@@ -147,13 +151,24 @@ public final class NodeProcess {
       System.err.println(
           "stopping before the others have sealed: restart no other node until this one is back");
     }
-    fronts.stream().map(RedisFront::drain).toList().forEach(CompletableFuture::join);
+    finishRedisCommands();
     var stopped = new CountDownLatch(1);
     observer.close();
     listener.close();
     node.stop(stopped::countDown);
     LOG.info(
         stopped.await(13, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
+  }
+
+  private void finishRedisCommands() {
+    fronts.stream().map(RedisFront::drain).toList().forEach(CompletableFuture::join);
+  }
+
+  /** Whether it was removed and is empty. Any other must end at once, since it may still vote. */
+  private boolean hasHandedOver() {
+    var empty = new CompletableFuture<Boolean>();
+    node.report(report -> empty.complete(started && report.isRemovedAndEmpty()));
+    return empty.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
   }
 
   private void openShardPorts(InetSocketAddress own, List<Listener.Front> entrances)
@@ -239,6 +254,7 @@ public final class NodeProcess {
 
     @Override
     public void started() {
+      started = true;
       NodeConfig.Addresses addresses = config.addresses();
       int joinedWith = requireNonNull(requireNonNull(node.map()).member(node.id())).shards();
       if (joinedWith < shards) {
