@@ -38,6 +38,7 @@ In those seconds the node also asks up to eight of its seeds and members each se
 They serve if no call gets through in those 3 s, either way: across a split, or while every seat and every node that they know is down. Two that were replaced under their names get no calls, and depend on a node that they know.
 Two also serve that were cut off and never paused,
 or whose pause the monotonic clock did not count, as when a machine is suspended. So wipe or disable a node that you give up.
+`RemovedPairTest.aPairWhoseClocksDidNotCountThePause` is expected to fail: such a pair answers until it is told.
 
 No design closes that and keeps the promise that a sealed pair serves after both restart. In one history A and B seal, lose power and start, and C is still down. They hold every write, and must serve.
 In the other they were given up meanwhile, and the calls are late. Their disks, clocks and messages are the same in both, for as long as the calls are late.

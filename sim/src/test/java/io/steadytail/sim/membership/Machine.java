@@ -41,6 +41,7 @@ final class Machine implements NodeListener {
 
   private final Datacentre centre;
   private final List<SimLoop> loops = new ArrayList<>();
+  private long frozenAtNanos;
 
   Machine(Datacentre centre, String name, String zone) {
     this.centre = centre;
@@ -102,11 +103,18 @@ final class Machine implements NodeListener {
   }
 
   void freeze() {
+    frozenAtNanos = centre.world.nowNanos();
     loops.forEach(SimLoop::pause);
   }
 
   void thaw() {
     loops.forEach(SimLoop::resume);
+  }
+
+  /** Thaws it with its monotonic clock where it froze. Its overdue timers still run at once. */
+  void wakeFromSuspension() {
+    loops.forEach(loop -> loop.leap(frozenAtNanos - centre.world.nowNanos()));
+    thaw();
   }
 
   long mapVersion() {

@@ -201,6 +201,28 @@ class RemovedPairTest {
         reason, () -> assertThat(pair).as(reason).noneMatch(RemovedPairTest::isWholeOnAny));
   }
 
+  /**
+   * An open bug. Only the clocks differ from {@link #aPairThatThawsAnswersNothingUntilItIsTold}.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aPairWhoseClocksDidNotCountThePause(int seed) throws Exception {
+    Datacentre centre = Datacentre.of(seed, 3, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
+
+    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
+    pair.forEach(Machine::wakeFromSuspension);
+    boolean answered = reader.isAnsweredWithin(Duration.ofMillis(1500));
+    centre.network.heal();
+    centre.runFor(10);
+
+    assertThat(pair)
+        .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
+    String reason = "an answer from removed nodes";
+    KnownBug.expectFailure(reason, () -> assertThat(answered).as(reason).isFalse());
+  }
+
   private static List<Machine> firstMembers(Datacentre centre) {
     return centre.map().placements().getFirst().members().stream()
         .map(id -> centre.named(centre.map().member(id).name()))
