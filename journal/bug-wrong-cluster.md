@@ -18,6 +18,7 @@ to make two clusters, and a node that both name joins one. If a founder dies bef
 [they go on without it](bug-founder-dies-during-init.md).
 
 **Tests.** `WrongClusterTest`, `FoundingTest.aNodeMayDieAsSoonAsInitHasEnded`.
+In the former, `twoStaleSeedsOfANodeThatWaitsForInit` and `twoStaleSeedsOfANewNodeWhoseClusterIsSilent` are expected to fail.
 
 **Cost.** An empty node fetches the map from each seed, and waits up to a second for silent ones. A new node waits, and logs why, if only one of several seeds is in a cluster
 and that lists too few of the rest. A node at a new address needs a seed that answers.
