@@ -31,7 +31,8 @@ Only a replica that holds an open record draws on the reserve for a round. If ev
 ## Tests
 
 `EmptyingTest` fills disks with seeded mixes of sizes and deletes nine keys in ten, across power cuts. `FullDiskScenariosTest` has the write-back and the pin.
-The simulated disk has no copy-on-write, so `BtrfsTest` mounts a real one, where it may.
+`BtrfsTest` mounts a real btrfs, where it may.
+`EmptyingTest.aFullDiskThatCopiesOnWrite` is expected to fail. Its simulated disk needs free room for an overwrite, and another program takes whatever the store frees.
 
 ## Cost
 

@@ -162,6 +162,25 @@ class EmptyingTest {
     deleteMost();
   }
 
+  /** An open bug: the reserve is blank files, which such a disk has no room to overwrite. */
+  @Test
+  void aFullDiskThatCopiesOnWrite() throws Exception {
+    store(1, 2000, _ -> 1000);
+    rig.disk.copyOnWrite();
+    fillDisk(true);
+    KnownBug.expectFailure(
+        "diskFull=true, trouble=DISK_FAILING",
+        () -> {
+          rig.await(() -> rig.store.room(false, true) == Put.ACCEPTED);
+          rig.put(1, name(1), null);
+          rig.sync();
+        });
+
+    rig.disk.capacity(2 * rig.disk.usedBytes());
+    rig.await(() -> !rig.store.trouble().stopsLog());
+    deleteMost();
+  }
+
   /** The image then holds the blank files, and counts only once the removals are in the log. */
   @Test
   void aPurgeThatBeginsAsAnImageEnds() {

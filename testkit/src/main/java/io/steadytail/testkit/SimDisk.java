@@ -25,6 +25,7 @@ public final class SimDisk {
   double writeErrorRate;
   double syncErrorRate;
   boolean hung;
+  boolean copiesOnWrite;
 
   private final TreeMap<String, SimFile> syncedFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimFile>>> unsyncedNames = new ArrayList<>();
@@ -180,6 +181,11 @@ public final class SimDisk {
   /** A write that would grow the files past this size fails. */
   public void capacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** From now on an overwrite needs free room too, as on ZFS. It frees as much once it is done. */
+  public void copyOnWrite() {
+    copiesOnWrite = true;
   }
 
   public void latency(long minNanos, long maxNanos) {

@@ -141,7 +141,8 @@ final class SimMount implements Disk {
 
     boolean fits() {
       long growth = offset + from.byteSize() - file.size();
-      return growth <= 0 || disk.usedBytes() + growth <= disk.capacityBytes;
+      long needed = disk.copiesOnWrite ? Math.max(growth, from.byteSize()) : growth;
+      return needed <= 0 || disk.usedBytes() + needed <= disk.capacityBytes;
     }
   }
 
