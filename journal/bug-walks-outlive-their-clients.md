@@ -18,3 +18,4 @@ On three real nodes with 20,000 keys, a second after 4,500 such clients had clos
 **Cost.** If the walk of a client that has ended its output fails after 0.2 s, the error has no line end and the connection closes, so the commands behind it are not run.
 
 **Limits.** There is only one byte to send. A walk runs to its end if its client ends its output, reads that byte and closes only then, or if a proxy takes the byte and hides the reset.
+`KeyspaceTest.aWalkWhoseClientTakesTheFirstByteAndThenCloses` shows the former, and is expected to fail.

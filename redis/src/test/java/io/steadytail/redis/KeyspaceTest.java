@@ -4,6 +4,7 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -70,6 +71,26 @@ class KeyspaceTest {
 
     eventually(() -> assertThat(server.onLoop(server.front::workBytes)).isZero());
     assertThat(server.store.started).hasValue(8);
+  }
+
+  /** An open bug: that close sends nothing, and no second byte goes ahead to draw a reset. */
+  @Test
+  void aWalkWhoseClientTakesTheFirstByteAndThenCloses() throws Exception {
+    fill(3000);
+    holdScans();
+    client.send("KEYS *\r\n");
+    client.socket.shutdownOutput();
+    awaitFirstByte();
+    assertThat(client.socket.getInputStream().read()).isEqualTo('*');
+    eventually(() -> assertThat(server.store.started).hasValue(8));
+    client.socket.close();
+    Thread.sleep(1000); // Time for a cure to notice. The failure doesn't depend on it.
+    server.onLoop(() -> server.store.hold(false));
+    eventually(() -> assertThat(server.onLoop(server.front::workBytes)).isZero());
+
+    String reason = "pages listed for nobody";
+    KnownBug.expectFailure(
+        reason, () -> assertThat(server.store.started.get() - 8).as(reason).isZero());
   }
 
   @ParameterizedTest
