@@ -136,11 +136,13 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A member's disk that returned after `accept-loss` undid later conditional writes](bug-disk-returns-after-accepted-loss.md)
 - [django-redis counted one call twice](bug-django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bug-django-incr-loses-counts.md)
+- [A drain held up the rebuild that it waited for](bug-drain-blocks-rebuild.md)
 - [With no quorum, pipelined commands on one key failed 1.5 s apart](bug-errors-come-one-by-one.md)
 - [A full heap or a stack overflow in the application wedged the Java client](bug-errors-wedge-the-java-client.md)
 - [A failed SET undid a later conditional write](bug-failed-set-undoes-conditional.md)
 - [A failed write undid a later one when clocks differed](bug-failed-write-outranks-later.md)
 - [One clock that ran fast deleted live keys on all three nodes](bug-fast-running-clock-expires-keys.md)
+- [After a first `up` that failed late, no later one founded the cluster](bug-first-up-never-founds.md)
 - [A client kept a partition's old voters after a fork of the map](bug-forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
 - [A founder that died during `init` blocked its partitions](bug-founder-dies-during-init.md)
@@ -152,11 +154,13 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A full disk stopped deletes and reads](bug-full-disk-stops-deletes.md)
 - [A disk too full for large values dropped them all, and was called healthy](bug-full-disk-unseen-with-large-values.md)
 - [A full node ended the seal when a peer restarted](bug-full-node-ends-seal-at-restart.md)
+- [A full node that was left out brought a failed write back](bug-full-node-keeps-failed-write.md)
 - [A full node that missed deletes stayed full for good](bug-full-node-misses-deletes.md)
 - [A power cut that garbled the end of the log counted as damage](bug-garbled-tail-counts-as-damage.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bug-gateway-flushes-without-admin-rights.md)
 - [Wrong passwords kept right ones out](bug-guesses-keep-right-passwords-out.md)
 - [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bug-half-closed-client-refused.md)
+- [A node that keeps restarting, or one broken link, stops purging (open)](bug-half-present-node-stalls-purge.md)
 - [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
 - [A flood takes a node past its stated memory (narrowed)](bug-heap-passes-its-allowance.md)
@@ -173,7 +177,9 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [ioredis's cluster mode loses the order of commands after a node restarts (open)](bug-ioredis-forgets-a-restarted-node.md)
 - [On a slow link, a failed write held its key's conditional writes for half a minute](bug-lapse-waits-for-routine-repair.md)
 - [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
+- [A large put was acknowledged though no node had stored it](bug-large-put-falsely-acknowledged.md)
 - [Conditional writes of many large values swamped the cluster](bug-large-rounds-collapse.md)
+- [A value of 1 to 2 MiB got a transaction applied in part](bug-large-value-halves-transaction.md)
 - [A read failed that had to copy a large value to a full disk (partly open)](bug-large-write-back-refused.md)
 - [No node could join while the disks were full to their last byte](bug-last-byte-blocks-new-nodes.md)
 - [A failed conditional write was applied after later writes](bug-late-conditional-write.md)
@@ -206,6 +212,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Requests are refused while background work still runs](bug-refusals-out-of-order.md)
 - [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bug-refusals-outlast-a-stop.md)
 - [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
+- [`node remove` dropped the replies of applied writes](bug-removal-drops-replies.md)
 - [`node remove` failed with "a has a leader"](bug-remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
 - [`node remove` reported success while no key was served](bug-remove-hides-an-outage.md)

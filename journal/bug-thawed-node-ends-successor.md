@@ -17,7 +17,8 @@ Three more runs with such a restart reached their time limit on an overloaded ma
 
 **Cost.** None in speed, format or messages.
 
-**Limits**, from reading the code. None was seen, and each costs only availability.
+**Limits.** Each costs only availability. A later tester saw the first: the thawed process exited with 1 in 7 rounds of 26, and 1 of 6 restarts then took the name. That cluster was not healthy 90 s later, with CPU short,
+and its logs were lost. Two deliberate takeovers healed in 18 s. The other two come from reading the code.
 
 - An old folder that has saved the newer map looks like a node that has moved. If it is started again while the successor is silent, it takes the name, and the successor ends with 78.
   That takes an operator, unless the map is saved in the moment between being superseded and exiting with 1.
