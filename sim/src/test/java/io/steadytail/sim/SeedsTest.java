@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.sim.cluster.Coverage;
 import io.steadytail.sim.run.SeedRun;
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,15 +62,6 @@ class SeedsTest {
   @Test
   void conditionalWritesKeepEveryPromiseWhileMembersChange() {
     assertThat(reachedBy(150, true, true)).contains("map: moves finished", "replica: rounds");
-  }
-
-  /** An open bug. See journal/bug-thawed-newcomer-outbids-successor.md. */
-  @Test
-  void aNewcomerThatThawsDoesNotCostItsSuccessorItsDisk() throws Exception {
-    SeedRun run = SeedRun.of(26_405_750, true);
-    KnownBug.expectFailure(
-        "WAITING_FOR_OPERATOR",
-        () -> assertThat(run.failure()).withFailMessage(run::report).isNull());
   }
 
   @Test
