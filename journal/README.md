@@ -230,7 +230,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bug-stranded-writes-hold-every-key.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [The systemd unit restarted removed and replaced nodes for ever](bug-systemd-restarts-removed-nodes.md)
-- [A newcomer that thawed outbid its successor (open)](bug-thawed-newcomer-outbids-successor.md)
+- [A newcomer that thawed outbid its successor (open if a clock is wrong)](bug-thawed-newcomer-outbids-successor.md)
 - [A replaced node that thawed ended its successor, and itself](bug-thawed-node-ends-successor.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)

@@ -27,7 +27,7 @@ public final class OwnIncarnation {
   private final Partition partition;
   private int fencedAttempt = NEVER;
 
-  /** From its first fence on, a higher bid is a successor's and not a predecessor's. */
+  /** From its first fence on, a higher bid is a successor's, whatever the clocks say. */
   private boolean established;
 
   private boolean stalled;
@@ -49,7 +49,7 @@ public final class OwnIncarnation {
       established = true;
     } else {
       state.foundedUnder = null;
-      // The time only helps an empty disk to outbid predecessors of which it has not heard.
+      // The time helps an empty disk to outbid predecessors of which it has not heard.
       number = Math.max(partition.shard.birth().number(), last == null ? 0 : last.number() + 1);
     }
     state.incarnations = state.incarnations.with(self(), new Incarnation(number, life()));
@@ -108,7 +108,21 @@ public final class OwnIncarnation {
 
   public boolean isSupersededBy(Standing peer) {
     Incarnation own = partition.state.incarnations.of(self());
-    return established && own != null && peer.incarnations().outrank(self(), own);
+    Incarnation shown = peer.incarnations().of(self());
+    if (shown == null || (own != null && !shown.outranks(own))) {
+      return false;
+    }
+    return (established && own != null) || startedLater(shown);
+  }
+
+  /**
+   * Whether, by the clocks, another process made that bid on starting while this one ran. If wrong
+   * clocks make a predecessor seem so, that costs one restart: the next process is born after it.
+   */
+  private boolean startedLater(Incarnation bid) {
+    return bid.life() != life()
+        && bid.number() > partition.shard.birth().number()
+        && bid.number() <= partition.shard.loop().wallMillis();
   }
 
   Presence presenceFor(int receiver) {

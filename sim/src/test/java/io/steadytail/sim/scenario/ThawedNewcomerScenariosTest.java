@@ -2,11 +2,11 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
@@ -32,16 +32,14 @@ class ThawedNewcomerScenariosTest extends Scene {
   }
 
   @Scenario
-  void itDoesNotEndASuccessorWhosePongsAreLost() throws Exception {
+  void itDoesNotEndASuccessorWhosePongsAreLost() {
     int starts = n.starts();
     stop(PeerMessage.Pong.class).from(n);
     pass(120);
 
     thawForAWhile();
 
-    KnownBug.expectFailure(
-        "the successor's starts",
-        () -> assertThat(n.starts()).as("the successor's starts").isEqualTo(starts));
+    assertThat(n.starts()).as("the successor's starts").isEqualTo(starts);
   }
 
   @Scenario
@@ -54,8 +52,8 @@ class ThawedNewcomerScenariosTest extends Scene {
   }
 
   @Scenario
-  void itDoesNotCostARestartingSuccessorItsDisk() throws Exception {
-    put(KEY);
+  void itDoesNotCostARestartingSuccessorItsDisk() {
+    String value = put(KEY);
     n.crash();
     thawForAWhile();
 
@@ -65,15 +63,29 @@ class ThawedNewcomerScenariosTest extends Scene {
     await(() -> cluster.map().isRemoved(b.id()));
     pass(2000);
 
-    KnownBug.expectFailure("WAITING_FOR_OPERATOR", () -> assertThat(n.behind()).isEmpty());
-    cluster.operator().acceptLoss(List.of(b, n));
+    assertThat(n.behind()).isEmpty();
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
   }
 
   @Scenario
-  void aWriteSurvivesTheRollbackOfItsOtherCopy() throws Exception {
+  void aWriteSurvivesTheRollbackOfItsOtherCopy() {
     String value = leaveAWriteOnlyOnTheCrashedSuccessor();
 
     thawForAWhile();
+    n.start();
+    awaitWhole(a, b, n);
+
+    assertThat(read(a, n, KEY)).as("the acknowledged write").isEqualTo(value);
+  }
+
+  /** An open bug: to that clock the successor looks like a predecessor whose clock was ahead. */
+  @Scenario
+  void aWriteSurvivesThoughTheThawedClockIsBehind() throws Exception {
+    String value = leaveAWriteOnlyOnTheCrashedSuccessor();
+
+    n.setClockErrorMillis(-60_000);
+    thawForAWhile();
+    n.setClockErrorMillis(0);
     n.start();
     awaitWhole(a, b, n);
 
@@ -82,6 +94,38 @@ class ThawedNewcomerScenariosTest extends Scene {
         () -> assertThat(read(a, n, KEY)).as("the acknowledged write").isEqualTo(value));
     cluster.history().excuseLoss(KEY);
     put(KEY);
+  }
+
+  @Scenario
+  void anEmptyDiskThatMistakesItsPredecessorForASuccessorStartsOnceMore() {
+    assertThat(startsAfterABidFromAhead(1000, () -> wipe(n))).isEqualTo(2);
+  }
+
+  @Scenario
+  void aBidFromTheFutureIsNoSuccessors() {
+    assertThat(startsAfterABidFromAhead(10_000, () -> wipe(n))).isEqualTo(1);
+  }
+
+  @Scenario
+  void norIsOneThatTheDiskRemembers() {
+    assertThat(startsAfterABidFromAhead(1000, () -> restart(n))).isEqualTo(1);
+  }
+
+  /** The next process has the right time, and hears of no bid for two seconds. */
+  private int startsAfterABidFromAhead(int millis, Runnable startNext) {
+    n.killTwin();
+    n.setClockErrorMillis(millis);
+    restart(n);
+    awaitWhole(n);
+    n.setClockErrorMillis(0);
+    int before = n.starts();
+    Gate unheard = stop(Gate.body(Body.class)).across(n);
+    startNext.run();
+    pass(2000);
+    unheard.lift();
+    pass(500);
+    awaitWhole(n);
+    return n.starts() - before;
   }
 
   private String leaveAWriteOnlyOnTheCrashedSuccessor() {
