@@ -119,10 +119,13 @@ class ThawedNewcomerScenariosTest extends Scene {
     awaitWhole(n);
     n.setClockErrorMillis(0);
     int before = n.starts();
-    Gate unheard = stop(Gate.body(Body.class)).across(n);
+    Gate inbound = stop(Gate.body(Body.class)).to(n);
+    Gate outbound = stop(Gate.body(Body.class)).from(n);
     startNext.run();
     pass(2000);
-    unheard.lift();
+    inbound.lift();
+    pass(2000);
+    outbound.lift();
     pass(500);
     awaitWhole(n);
     return n.starts() - before;
