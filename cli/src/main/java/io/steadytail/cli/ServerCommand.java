@@ -3,6 +3,7 @@ package io.steadytail.cli;
 import io.steadytail.server.config.ConfigWriter;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.process.NodeProcess;
+import io.steadytail.transport.Sockets;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -31,6 +32,7 @@ public final class ServerCommand implements Subcommand {
       System.out.print(ConfigWriter.text(config));
       return 0;
     }
+    Sockets.requireEpollOnLinux();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
     var process = new NodeProcess(config, found, Steadytail::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process), "stop"));

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import org.jspecify.annotations.Nullable;
 
@@ -149,7 +150,10 @@ public final class Presence {
 
   private boolean seemsToAwait() {
     if (!(channel instanceof EpollSocketChannel socket)) {
-      return channel.isActive();
+      // Nothing here can tell a half-close from a close.
+      return channel.isActive()
+          && !alerted
+          && !(channel instanceof DuplexChannel duplex && duplex.isInputShutdown());
     }
     EpollTcpInfo info = infoOf(socket);
     if (info == null || info.state() != CLOSE_WAIT) {

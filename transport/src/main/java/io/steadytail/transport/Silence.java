@@ -43,7 +43,8 @@ public final class Silence {
   private long silentNanos = Long.MAX_VALUE;
 
   private int rounds;
-  private int segments;
+  private int reads;
+  private int arrivals;
 
   public Silence(Channel channel) {
     this.channel = channel;
@@ -55,6 +56,7 @@ public final class Silence {
       silentNanos = Math.max(silentNanos, now - inputNanos);
     }
     inputNanos = now;
+    reads++;
   }
 
   public boolean mayHideAClose() {
@@ -65,8 +67,7 @@ public final class Silence {
   public long drawOut() {
     long waitNanos;
     try {
-      waitNanos =
-          channel instanceof EpollSocketChannel socket && socket.isOpen() ? beginRound(socket) : 0;
+      waitNanos = channel.isOpen() ? beginRound() : 0;
     } catch (ChannelException closed) {
       waitNanos = 0;
     }
@@ -77,23 +78,33 @@ public final class Silence {
     return waitNanos;
   }
 
-  private long beginRound(EpollSocketChannel socket) {
+  private long beginRound() {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return nextWaitNanos(0, reads); // A close shows only once it is read.
+    }
     ByteBuffer info = socket.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
     // The mean would count the client's delayed acknowledgements. With no sample this is -1.
     long tripNanos = MICROSECONDS.toNanos(Math.max(0, info.getInt(MIN_RTT_AT)));
-    long waitNanos = Math.min(tripNanos * 3 / 2 + SLACK_NANOS, LONGEST_WAIT_NANOS);
     // Bytes would miss a segment that comes out of order, as the close itself may.
-    int before = segments;
-    segments = info.getInt(SEGMENTS_IN_AT);
+    long waitNanos = nextWaitNanos(tripNanos, info.getInt(SEGMENTS_IN_AT));
+    if (waitNanos > 0) {
+      socket.config().setTcpQuickAck(true);
+    }
+    return waitNanos;
+  }
+
+  private long nextWaitNanos(long tripNanos, int arrivalsNow) {
+    long waitNanos = Math.min(tripNanos * 3 / 2 + SLACK_NANOS, LONGEST_WAIT_NANOS);
+    int before = arrivals;
+    arrivals = arrivalsNow;
     boolean over =
         rounds == 0
             ? silentNanos - tripNanos < LEAST_NANOS
-            : segments == before || rounds == MOST_ROUNDS || rounds * waitNanos >= ALL_ROUNDS_NANOS;
+            : arrivals == before || rounds == MOST_ROUNDS || rounds * waitNanos >= ALL_ROUNDS_NANOS;
     if (over) {
       return 0;
     }
     rounds++;
-    socket.config().setTcpQuickAck(true);
     return waitNanos;
   }
 }

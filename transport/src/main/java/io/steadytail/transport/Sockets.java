@@ -17,6 +17,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -29,6 +30,23 @@ public final class Sockets {
   private static final AtomicBoolean WARNED = new AtomicBoolean();
 
   private Sockets() {}
+
+  /** A server calls this first. Without epoll, {@link Presence} can't ask the kernel. */
+  public static void requireEpollOnLinux() throws IOException {
+    if (System.getProperty("os.name").equals("Linux") && !Epoll.isAvailable()) {
+      Throwable cause = Epoll.unavailabilityCause();
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new IOException(
+          "can't load Netty's epoll library, which a server needs to tell that a client has closed: "
+              + cause.getMessage()
+              + ". It needs x86-64 or ARM64, and the release's lib/*.so on a mount without noexec."
+              + " Or name a writable folder on such a mount, to use in place of /tmp:"
+              + " STEADYTAIL_JAVA_OPTS=-Dio.netty.native.workdir=FOLDER",
+          cause);
+    }
+  }
 
   static IoHandlerFactory ioHandlers(UnaryOperator<IoHandle> guard) {
     return Epoll.isAvailable()

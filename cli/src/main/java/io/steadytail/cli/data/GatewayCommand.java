@@ -12,6 +12,7 @@ import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.server.cores.Cores;
 import io.steadytail.server.observe.GatewayObserver;
 import io.steadytail.transport.Listener;
+import io.steadytail.transport.Sockets;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class GatewayCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Sockets.requireEpollOnLinux();
     var access = cluster.access();
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
