@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.testkit.KnownBug;
@@ -88,12 +89,48 @@ class GoneClientTest {
   }
 
   @Test
+  void norIsOneThatClosedLateByTakingTheReplyToARead() throws Exception {
+    client.call("PING");
+    server.onLoop(() -> server.store.hold(true));
+    var pause = pause();
+    client.send("GET k\r\nSET slow abandoned\r\n");
+    Thread.sleep(300);
+    client.socket.shutdownOutput();
+    pause.complete(null);
+    assertThat(client.reply()).isEqualTo("$-1");
+    Thread.sleep(100);
+    server.onLoop(() -> server.store.hold(false));
+
+    assertThat(client.reply()).startsWith("-REFUSED");
+  }
+
+  /** With no route to the client, too, the kernel has a reply and yet no packet in flight. */
+  @Test
+  void aReplyThatHasNotLeftDoesNotPassForTaken() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      var gone = server.connect();
+      gone.call("PING");
+      server.delayReplies();
+      Thread.sleep(300);
+      var pause = pause();
+      gone.send("GET k\r\nSET k abandoned\r\n");
+      gone.socket.close();
+      pause.complete(null);
+      awaitIdle();
+    }
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
   void aClientThatHasOnlyEndedItsOutputIsServedForAsLongAsItTakesReplies() throws Exception {
     server.onLoop(() -> server.store.hold(true));
     var pause = pause();
+    long sentNanos = System.nanoTime();
     client.send("PING\r\nGET slow1\r\nSET slow1 v\r\n");
     client.socket.shutdownOutput();
+    boolean atOnce = System.nanoTime() - sentNanos < 15_000_000;
     pause.complete(null);
+    assumeTrue(atOnce, "a busy machine made this a client that timed out");
     assertThat(client.reply()).isEqualTo("+PONG");
     Thread.sleep(300);
     server.onLoop(() -> server.store.hold(false));

@@ -37,6 +37,8 @@ final class TestServer implements AutoCloseable {
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final ChannelOption<Integer> IP_MINTTL =
       new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+  private static final ChannelOption<Integer> TCP_CORK =
+      new IntegerUnixChannelOption("TCP_CORK", 6, 3);
 
   private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
   final NettyLoop loop = new NettyLoop("redis-test", fatal::add);
@@ -108,6 +110,13 @@ final class TestServer implements AutoCloseable {
     channels.stream()
         .filter(Channel::isOpen)
         .forEach(channel -> channel.config().setOption(IP_MINTTL, on ? 255 : 0));
+  }
+
+  /** The kernel now keeps each short reply on the connections so far unsent for 200 ms. */
+  void delayReplies() {
+    channels.stream()
+        .filter(Channel::isOpen)
+        .forEach(channel -> channel.config().setOption(TCP_CORK, 1));
   }
 
   <T> T onLoop(Supplier<T> task) {

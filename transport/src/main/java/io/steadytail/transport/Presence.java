@@ -51,6 +51,11 @@ public final class Presence {
   private volatile long heldUpNanos = inputNanos - 2 * HELD_UP_NANOS;
   private volatile boolean ended;
   private long endedNanos;
+
+  /** How many bytes of replies it had acknowledged when its FIN was first seen, or -1. */
+  private long ackedAtEndBytes = -1;
+
+  private boolean timedOut;
   private boolean prompt;
   private boolean recent;
   private boolean trusted;
@@ -160,6 +165,10 @@ public final class Presence {
       reset = info == null || info.state() != ESTABLISHED;
       return !reset && (!alerted || (alertedAtOnce && isDated()));
     }
+    if (ackedAtEndBytes < 0) {
+      ackedAtEndBytes = ackedBytes(socket);
+      return seemsToAwait(); // A reply that was in flight may be in that count already.
+    }
     long now = System.nanoTime();
     long heardNanos = now - info.lastAckRecv() * MILLI;
     if (!ended) {
@@ -168,12 +177,18 @@ public final class Presence {
       endedNanos = heardNanos;
       noteEnd(info);
     }
-    tookReply |= replied && (info.unacked() == 0 || heardNanos - repliedNanos > TICK_NANOS);
+    if (replied && !tookReply && !timedOut) {
+      // Nothing is in flight either if the reply could not be sent, and a FIN may be heard twice.
+      tookReply =
+          (info.unacked() == 0 || heardNanos - repliedNanos > TICK_NANOS)
+              && ackedBytes(socket) > ackedAtEndBytes;
+    }
     return tookReply || (trusted && hasEndedAtOnce() && now - endedNanos <= TIMELY_NANOS);
   }
 
   private void noteEnd(EpollTcpInfo info) {
     long gapMillis = info.lastDataRecv() - info.lastAckRecv();
+    timedOut = gapMillis > RESENT_MILLIS;
     boolean readLate = inputNanos - endedNanos > -TICK_NANOS / 2;
     prompt =
         gapMillis <= (readLate ? RESENT_MILLIS : PROMPT_MILLIS)
@@ -224,6 +239,16 @@ public final class Presence {
 
   private @Nullable EpollTcpInfo info() {
     return channel instanceof EpollSocketChannel socket ? infoOf(socket) : null;
+  }
+
+  /** Zero if the channel is closed. */
+  private static long ackedBytes(EpollSocketChannel socket) {
+    try {
+      long bytes = TcpCounts.of(socket).ackedBytes();
+      return socket.isOpen() ? bytes : 0;
+    } catch (ChannelException closed) {
+      return 0;
+    }
   }
 
   /** Null if the channel is closed. Its descriptor may then be another connection's. */

@@ -6,9 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * Draws out a close that a network cut has held up. Input that follows a silence may have been sent
@@ -29,12 +26,6 @@ public final class Silence {
   private static final int MOST_ROUNDS = 10;
 
   private static final long ALL_ROUNDS_NANOS = MILLISECONDS.toNanos(200);
-
-  // Netty's own view of struct tcp_info ends before these fields.
-  private static final int SEGMENTS_IN_AT = 140;
-  private static final int MIN_RTT_AT = 148;
-  private static final RawUnixChannelOption TCP_INFO =
-      new RawUnixChannelOption("whole TCP_INFO", 6, 11, MIN_RTT_AT + Integer.BYTES);
 
   private final Channel channel;
   private long inputNanos = System.nanoTime();
@@ -82,11 +73,11 @@ public final class Silence {
     if (!(channel instanceof EpollSocketChannel socket)) {
       return nextWaitNanos(0, reads); // A close shows only once it is read.
     }
-    ByteBuffer info = socket.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
-    // The mean would count the client's delayed acknowledgements. With no sample this is -1.
-    long tripNanos = MICROSECONDS.toNanos(Math.max(0, info.getInt(MIN_RTT_AT)));
+    TcpCounts counts = TcpCounts.of(socket);
+    // The mean would count the client's delayed acknowledgements.
+    long tripNanos = MICROSECONDS.toNanos(counts.leastTripMicros());
     // Bytes would miss a segment that comes out of order, as the close itself may.
-    long waitNanos = nextWaitNanos(tripNanos, info.getInt(SEGMENTS_IN_AT));
+    long waitNanos = nextWaitNanos(tripNanos, counts.segmentsIn());
     if (waitNanos > 0) {
       socket.config().setTcpQuickAck(true);
     }
