@@ -109,7 +109,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             presence::awaits,
             this::wake,
             slow -> session.logSlow(slow, client));
-    this.hold = new WriteHold(loop, presence, new Silence(channel), pipeline, this::wake);
+    this.hold = new WriteHold(loop, presence, new Silence(channel, pulse), pipeline, this::wake);
     this.walks = new WalkWatch(loop, presence, pipeline, this::wake);
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
   }
@@ -218,10 +218,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (closed || session.hasEnded()) {
       bytes.release();
     } else {
-      stalls.moved(bytes.readableBytes());
+      int length = bytes.readableBytes();
+      stalls.moved(length);
       intake.add(bytes);
       pipeline.onInput();
-      hold.onInput();
+      hold.onInput(length);
       reads++;
       if (refusal != null) {
         refuseBetweenTurns(refusal);
@@ -473,7 +474,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (!intake.hasRequests() || (deaf && !session.isAnonymous())) {
       return true;
     }
-    return !ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES;
+    return (!ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES)
+        || (hold.needsInput() && ticket.maySeekAClose(intake.queuedBytes()));
   }
 
   /** Whether its input piles up because the client does not read. */

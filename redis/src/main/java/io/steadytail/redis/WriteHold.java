@@ -42,9 +42,9 @@ final class WriteHold {
     this.recheck = new Recheck(loop, RECHECK_NANOS, wake);
   }
 
-  void onInput() {
+  void onInput(int bytes) {
     presence.onInput();
-    silence.onInput();
+    silence.onInput(bytes);
     if (silence.mayHideAClose()) {
       presence.look(); // Before a close is sent again, and so loses its date.
     }
@@ -55,6 +55,7 @@ final class WriteHold {
     if (presence.hasEnded()) {
       pipeline.holdWrites(afterClose());
     } else {
+      silence.look();
       pipeline.holdWrites(silence.mayHideAClose() ? Hold.ALL : Hold.NONE);
     }
   }
@@ -83,6 +84,11 @@ final class WriteHold {
     if (!drawingOut && pipeline.hasHeldWrites() && !doubted) {
       drawOut();
     }
+  }
+
+  /** Whether writes wait for a close that only more reading can bring. */
+  boolean needsInput() {
+    return drawingOut && silence.followsAStall();
   }
 
   private void drawOut() {

@@ -12,9 +12,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -254,6 +261,93 @@ class GoneClientTest {
     assertThat(server.store.values).isEmpty();
   }
 
+  /** Its close waits in its own kernel, behind commands that the server has no room for. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneWhoseCloseIsQueuedBehindItsPipeline(boolean begunBeforeThePause) throws Exception {
+    var gone = SocketChannel.open(client.socket.getRemoteSocketAddress());
+    new TestServer.Client(gone.socket()).call("PING");
+    gone.configureBlocking(false);
+    ByteBuffer batch = US_ASCII.encode(setsOfAKilobyte(4000));
+    server.onLoop(() -> server.store.hold(true));
+    while (begunBeforeThePause && (server.onLoop(server.store::running) == 0 || server.reads())) {
+      gone.write(batch);
+      Thread.sleep(1);
+    }
+    var begun = new AtomicInteger();
+    var pause = pause(() -> begun.set(server.store.hold(false)));
+    gone.write(batch);
+    Thread.sleep(300);
+    gone.close();
+    server.delayReplies(); // On a real link, the reset that they draw takes time.
+    pause.complete(null);
+
+    awaitIdle();
+    assertThat(server.store.values.keySet()).hasSize(begun.get());
+  }
+
+  /** The loop has no room to read up to all their closes. */
+  @Test
+  void norAreThoseOfACrowdWithSuchPipelines() throws Exception {
+    ByteBuffer batch = US_ASCII.encode(setsOfAKilobyte(4000));
+    List<SocketChannel> crowd = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      crowd.add(SocketChannel.open(client.socket.getRemoteSocketAddress()));
+      new TestServer.Client(crowd.getLast().socket()).call("PING");
+    }
+    var pause = pause();
+    long sentBytes = 0;
+    for (var gone : crowd) {
+      gone.configureBlocking(false);
+      sentBytes += gone.write(batch.duplicate());
+      gone.close();
+    }
+    Thread.sleep(300);
+    pause.complete(null);
+    assumeTrue(sentBytes > 80 << 20, "this host's sockets hold too little");
+    awaitIdle();
+
+    KnownBug.expectFailure(
+        "keys written", () -> assertThat(server.store.values.size()).as("keys written").isZero());
+  }
+
+  /** Together they send more than a loop may hold. */
+  @Test
+  void clientsThatWaitOutAPauseWithLongPipelinesAreServed() throws Exception {
+    // A starved machine is slow enough for a refusal.
+    server.loop.execute(() -> server.front.setPatience(Duration.ofHours(1)));
+    String batch = setsOfAKilobyte(18_000);
+    List<TestServer.Client> clients = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      clients.add(server.connect());
+      clients.getLast().call("PING");
+    }
+    var pause = pause();
+    try (var threads = Executors.newCachedThreadPool()) {
+      List<Future<List<String>>> replies = new ArrayList<>();
+      for (var each : clients) {
+        replies.add(
+            threads.submit(
+                () -> {
+                  each.send(batch);
+                  return each.replies(18_000);
+                }));
+      }
+      Thread.sleep(300);
+      pause.complete(null);
+
+      for (var each : replies) {
+        assertThat(Set.copyOf(each.get())).containsOnly("+OK");
+      }
+    }
+  }
+
+  private static String setsOfAKilobyte(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> TestServer.Client.framed("SET", "slowSync" + i, "v".repeat(1000)))
+        .collect(joining());
+  }
+
   /** The server then sees just what it sees of a client that waits. */
   @Test
   void norIsOneWhoseCloseIsStillLost() throws Exception {
@@ -469,12 +563,17 @@ class GoneClientTest {
 
   /** The server's loop stands still until the future is completed. */
   private CompletableFuture<Void> pause() {
+    return pause(() -> {});
+  }
+
+  private CompletableFuture<Void> pause(Runnable onResume) {
     var resumed = new CompletableFuture<Void>();
     var paused = new CompletableFuture<Void>();
     server.loop.execute(
         () -> {
           paused.complete(null);
           resumed.join();
+          onResume.run();
         });
     paused.join();
     return resumed;

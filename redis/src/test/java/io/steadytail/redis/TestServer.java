@@ -119,6 +119,11 @@ final class TestServer implements AutoCloseable {
         .forEach(channel -> channel.config().setOption(TCP_CORK, 1));
   }
 
+  /** Whether it takes more input from any connection. */
+  boolean reads() {
+    return channels.stream().anyMatch(channel -> channel.config().isAutoRead());
+  }
+
   <T> T onLoop(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, loop::execute).join();
   }

@@ -9,16 +9,19 @@ import io.steadytail.core.Loop;
 public final class Pulse {
   private static final long BEAT_NANOS = 25_000_000;
   private static final long STALL_NANOS = 3 * BEAT_NANOS;
+  private static final long RECENT_NANOS = 1_000_000_000;
 
   private final Loop loop;
   private long beatNanos;
   private long caughtUpNanos;
+  private long recentUntilNanos;
 
   /** It may be made on any thread. */
   public Pulse(Loop loop) {
     this.loop = loop;
     beatNanos = loop.nowNanos();
     caughtUpNanos = beatNanos;
+    recentUntilNanos = beatNanos;
     loop.execute(this::beat);
   }
 
@@ -28,10 +31,16 @@ public final class Pulse {
     return now - beatNanos > STALL_NANOS || now - caughtUpNanos < 0;
   }
 
+  /** The same, with time for a connection that was made during the stall to be accepted. */
+  boolean hasJustStalled() {
+    return isAfterAStall() || loop.nowNanos() - recentUntilNanos < 0;
+  }
+
   private void beat() {
     long now = loop.nowNanos();
     if (now - beatNanos > STALL_NANOS) {
       caughtUpNanos = now + STALL_NANOS;
+      recentUntilNanos = now + RECENT_NANOS;
     }
     beatNanos = now;
     loop.schedule(BEAT_NANOS, this::beat);

@@ -69,10 +69,10 @@ class PresenceWithoutEpollTest {
 
   @Test
   void aWriteThatFollowsASilenceWaitsForTheNextRead() {
-    var silence = new Silence(channel);
-    silence.onInput();
+    var silence = new Silence(channel, pulse);
+    silence.onInput(1);
     assertThat(silence.drawOut()).isPositive();
-    silence.onInput();
+    silence.onInput(1);
     assertThat(silence.drawOut()).isPositive();
 
     assertThat(silence.drawOut()).isZero();
