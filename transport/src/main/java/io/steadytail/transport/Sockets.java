@@ -16,7 +16,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -28,7 +30,28 @@ public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final AtomicBoolean WARNED = new AtomicBoolean();
 
+  /** Its first field is the memory of what has been received and not yet read. */
+  private static final ChannelOption<Integer> SO_MEMINFO =
+      new IntegerUnixChannelOption("SO_MEMINFO", 1, 55);
+
   private Sockets() {}
+
+  /** A server calls this first. Without epoll, {@link Presence} can't ask the kernel. */
+  public static void requireEpollOnLinux() throws IOException {
+    if (System.getProperty("os.name").equals("Linux") && !Epoll.isAvailable()) {
+      Throwable cause = Epoll.unavailabilityCause();
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new IOException(
+          "can't load Netty's epoll library, which a server needs to tell that a client has closed: "
+              + cause.getMessage()
+              + ". It needs x86-64 or ARM64, and the release's lib/*.so on a mount without noexec."
+              + " Or name a writable folder on such a mount, to use in place of /tmp:"
+              + " STEADYTAIL_JAVA_OPTS=-Dio.netty.native.workdir=FOLDER",
+          cause);
+    }
+  }
 
   static IoHandlerFactory ioHandlers(UnaryOperator<IoHandle> guard) {
     return Epoll.isAvailable()
@@ -56,6 +79,15 @@ public final class Sockets {
     return channel instanceof EpollSocketChannel socket && socket.isActive()
         ? (int) socket.tcpInfo().sndMss()
         : 0;
+  }
+
+  /** False where the system doesn't say. */
+  static boolean hasUnread(Channel channel) {
+    try {
+      return channel instanceof EpollSocketChannel && channel.config().getOption(SO_MEMINFO) > 0;
+    } catch (ChannelException refusal) {
+      return false;
+    }
   }
 
   /** Sets a socket up for many small messages that must not wait. */
