@@ -118,6 +118,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
+- [A close that was queued behind a long pipeline came too late (open for a crowd of them)](bug-close-queued-behind-pipeline.md)
 - [`close` left futures open while a callback waited](bug-close-strands-futures.md)
 - [A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)](bug-closed-connection-writes-on.md)
 - [One scan of keys that share a hash ended two nodes](bug-colliding-keys-end-nodes.md)
@@ -194,6 +195,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A cluster that was moved by copying had no plain way out](bug-moved-cluster-has-no-way-out.md)
 - [After all nodes moved by copying, the originals start again as a second cluster (open)](bug-moved-cluster-originals-serve.md)
 - [With CPU short, growing the cluster fails conditional writes](bug-moves-starve-conditional-writes.md)
+- [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bug-noexec-tmp.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
 - [An old copy beside a wiped disk went unnoticed](bug-old-copy-unnoticed.md)
 - [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
@@ -247,6 +249,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
 - [Nothing named the keys that no node could read](bug-unreadable-keys-not-named.md)
+- [A reply that could not be sent passed for one that the client took](bug-unsent-reply-passes-for-taken.md)
 - [With one node left, `up` could not add two](bug-up-cannot-regrow.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)

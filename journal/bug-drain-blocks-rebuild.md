@@ -6,8 +6,10 @@
 
 **Cause.** A node is safe to stop only once those copies are restored, but a drain pauses the node's moves.
 
-**Fix.** The command ends its drain while that objection stands, and then drains again before it checks.
+**Fix.** A drain pauses no move while the node shares a partition with a removed one.
+
+**A first fix** had the command end its drain for that time. A second tester showed that it then missed `--cancel`, and a restart of the node.
 
 **Test.** `RemovalIT.aDrainDoesNotHoldUpTheRebuildThatItWaitsFor`.
 
-**Cost.** During that wait, `--cancel` from elsewhere does not end the command.
+**Cost.** A drain that had to wait checks once more, a second later.

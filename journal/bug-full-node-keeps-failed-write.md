@@ -13,8 +13,9 @@ deletes and smaller values from one of them.
 | Other cure | Why not |
 |---|---|
 | A disk that is rebuilt under a seal takes every key for reserved | It refuses conditional writes until the third is back, and misses an old copy that nobody notices |
+| Ask the other before fetching the values | Built first. A tester showed that a distant node then takes no key that is rewritten within a round trip |
 | A node that is left out copies nothing | It would stay full for ever |
 
 **Tests.** `LapsedWriteScenariosTest.aFullNodeThatIsLeftOutTakesNoFailedPutFromOneOfThePair` and the two after it, and a break in `sim/teeth/reservations.txt`.
 
-**Cost.** One more call for each page that frees something. A full node gains no room while either of the pair is out of reach.
+**Cost.** One more call for each batch that frees something. A full node gains no room while either of the pair is out of reach.

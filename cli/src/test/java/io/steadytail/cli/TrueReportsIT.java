@@ -96,8 +96,7 @@ class TrueReportsIT {
   void upFoundsTheClusterThoughSomeNodesHadStartedBefore() throws Exception {
     try (var cluster = new TestCluster(scratch)) {
       int shardPortOfTheLast = cluster.port + 5;
-      try (var _ =
-          new ServerSocket(shardPortOfTheLast, 1, InetAddress.getByName(TestCluster.HOST))) {
+      try (var _ = new ServerSocket(shardPortOfTheLast, 1, InetAddress.getLoopbackAddress())) {
         cluster
             .run("up", "--port", cluster.port, "--set", "shards=2", "--set", "shard-port-step=3")
             .failed();

@@ -178,7 +178,7 @@ final class Condition {
             && shards.stream().allMatch(shard -> shard.whole() == 0 && shard.behind().isEmpty());
     return new Note(
         self,
-        !wasStarted || isDraining(),
+        !wasStarted || (isDraining() && !awaitsARebuild()),
         shards.stream().anyMatch(ShardStatus::isOutOfService),
         sickness != Trouble.NONE && !sickness.stopsLog(),
         behind,
@@ -207,6 +207,14 @@ final class Condition {
       return own.version();
     }
     return own.digest() == outlook.mapDigest() && !maps.isRivalled() ? null : own.version() + 1;
+  }
+
+  /** It is not safe to stop until a removed peer is replaced, so a drain must not pause that. */
+  private boolean awaitsARebuild() {
+    int self = maps.identity().id();
+    return maps.current().placements().stream()
+        .map(Placement::members)
+        .anyMatch(all -> all.contains(self) && all.stream().anyMatch(maps.current()::isRemoved));
   }
 
   private boolean isDraining() {

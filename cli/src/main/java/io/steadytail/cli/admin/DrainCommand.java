@@ -2,7 +2,6 @@ package io.steadytail.cli.admin;
 
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
-import io.steadytail.cluster.admin.StopCheck;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -45,17 +44,23 @@ final class DrainCommand implements Callable<Integer> {
     }
     long deadlineNanos = System.nanoTime() + waitSeconds * 1_000_000_000L;
     List<String> shown = List.of();
-    boolean draining = true;
     while (true) {
       // The leader may have begun a handover just before it heard of the drain.
       Admin.pause();
       List<String> objections = admin.call(client -> client.objectionsToStopping(name));
       // The check counts only if the drain held throughout.
-      boolean held = draining && renew(admin);
-      if (objections.isEmpty() && !held) {
-        objections = List.of(name + (draining ? " doesn't answer" : " is not being drained yet"));
+      Optional<Boolean> held = admin.call(client -> client.renewDrain(name));
+      if (!held.orElse(true)) {
+        throw new CommandFailure(
+            name + " is no longer being drained: that was cancelled, or the node has restarted");
+      } else if (objections.isEmpty() && held.isEmpty()) {
+        objections = List.of(name + " doesn't answer");
       }
-      if (objections.isEmpty()) {
+      if (objections.isEmpty() && !shown.isEmpty()) {
+        // If it was a rebuild that has ended, moves are pausing only now.
+        shown = objections;
+        continue;
+      } else if (objections.isEmpty()) {
         System.out.println(name + " is safe to stop.");
         return 0;
       }
@@ -67,21 +72,6 @@ final class DrainCommand implements Callable<Integer> {
         shown = objections;
         System.out.println("Waiting: " + String.join("; ", objections));
       }
-      // A drain pauses moves, so it gives way to those that it waits for.
-      boolean wanted = !StopCheck.awaitsMoves(objections);
-      if (wanted != draining) {
-        draining = admin.call(client -> client.drain(name, wanted)) && wanted;
-      }
     }
-  }
-
-  /** Returns whether the node answered. */
-  private boolean renew(Admin admin) {
-    Optional<Boolean> held = admin.call(client -> client.renewDrain(name));
-    if (!held.orElse(true)) {
-      throw new CommandFailure(
-          name + " is no longer being drained: that was cancelled, or the node has restarted");
-    }
-    return held.isPresent();
   }
 }

@@ -12,9 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Whether a node can stop now without costing any partition its quorum. */
-public final class StopCheck {
-  private static final String NOT_RESTORED = "is gone, and its copies are not restored yet";
-
+final class StopCheck {
   private StopCheck() {}
 
   /** The reasons against it, which are none if it is safe. */
@@ -41,15 +39,10 @@ public final class StopCheck {
         .toList();
   }
 
-  /** Whether some objection stands until moves that have yet to hand over are done. */
-  public static boolean awaitsMoves(List<String> objections) {
-    return objections.stream().anyMatch(objection -> objection.contains(NOT_RESTORED));
-  }
-
   private static String fault(Census census, int stopping, int peer, int partition) {
     Report report = census.reports.get(peer);
     if (census.map.isRemoved(peer)) {
-      return NOT_RESTORED;
+      return "is gone, and its copies are not restored yet";
     } else if (report == null) {
       return "doesn't answer";
     } else if (report.outOfService() || (lacksRoom(report) && hasRoom(census, stopping))) {

@@ -183,7 +183,9 @@ final class Pull {
       }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (onlyDeletes) {
-        makeRoom(page);
+        whenSafe(
+            deletesIn(listing),
+            deletes -> storeAll(deletes, page.standing(), () -> fetchSmaller(page)));
       } else if (listOnly == null) {
         fetchNext(page);
       } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)
@@ -195,26 +197,22 @@ final class Pull {
     }
   }
 
-  private void makeRoom(Page page) {
-    Runnable take =
-        () -> storeAll(deletesIn(page.listing()), page.standing(), () -> fetchSmaller(page));
-    if (secondCopies == null) {
-      take.run();
-    } else {
-      secondCopies.ask(page.left().stream().filter(this::makesRoom).map(Entry::key).toList(), take);
+  private void whenSafe(List<Item> items, Consumer<List<Item>> take) {
+    if (secondCopies == null || items.isEmpty()) {
+      take.accept(items);
+      return;
     }
-  }
-
-  private boolean mayTakeYet(byte[] key, Version version) {
-    boolean may = secondCopies == null || secondCopies.cover(key, version);
-    cameEarly |= !may;
-    return may;
+    secondCopies.keepShared(
+        items,
+        shared -> {
+          cameEarly |= shared.size() < items.size();
+          take.accept(shared);
+        });
   }
 
   private List<Item> deletesIn(Body.Listing listing) {
     return listing.entries().stream()
         .filter(entry -> entry.isTombstone() && makesRoom(entry))
-        .filter(entry -> mayTakeYet(entry.key(), entry.version()))
         .map(entry -> Item.tombstone(entry.key(), entry.version()))
         .toList();
   }
@@ -252,14 +250,17 @@ final class Pull {
     List<Item> items =
         fetched.items().stream()
             .filter(item -> item.value() != null && makesRoom(item.key(), item.value().length))
-            .filter(item -> mayTakeYet(item.key(), item.version()))
             .toList();
+    whenSafe(items, safe -> storeInReserve(safe, answer.standing(), page));
+  }
+
+  private void storeInReserve(List<Item> items, Standing from, Page page) {
     Runnable put =
         () -> {
           for (Item item : items) {
             skipped |=
                 !wanted.getAsBoolean()
-                    || !store.drawingOnReserve(() -> partition.take(item, answer.standing(), work));
+                    || !store.drawingOnReserve(() -> partition.take(item, from, work));
           }
           store.whenDurable(() -> fetchSmaller(page));
         };

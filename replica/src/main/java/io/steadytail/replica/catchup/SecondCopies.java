@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells a replica that is left out which versions of one page its source's partner has too.
+ * Tells a replica that is left out which of one peer's items the other has reached too.
  *
  * <p>It may take no others. The pair lets a failed write lapse without asking it (R1), so should
  * the source lose its disk, such a write would come back over later ones.
@@ -17,34 +17,29 @@ import java.util.Map;
 final class SecondCopies {
   private final Partition partition;
   private final int partner;
-  private final Map<ByteBuffer, Version> held = new HashMap<>();
 
   SecondCopies(Partition partition, int partner) {
     this.partition = partition;
     this.partner = partner;
   }
 
-  /** Forgets the last page. A partner that does not answer has nothing. */
-  void ask(List<byte[]> keys, Runnable then) {
-    held.clear();
-    if (keys.isEmpty()) {
-      then.run();
-      return;
-    }
+  /** A partner that does not answer has none of them. */
+  void keepShared(List<Item> items, Consumer<List<Item>> done) {
     partition.call(
         partner,
-        new Body.ListVersions(keys),
+        new Body.ListVersions(items.stream().map(Item::key).toList()),
         answer -> {
+          Map<ByteBuffer, Version> held = new HashMap<>();
           if (answer != null
               && partition.isGood(answer.standing())
               && answer.body() instanceof Body.Versions versions) {
             versions.entries().forEach(e -> held.put(ByteBuffer.wrap(e.key()), e.version()));
           }
-          then.run();
+          done.accept(items.stream().filter(item -> isReached(item, held)).toList());
         });
   }
 
-  boolean cover(byte[] key, Version version) {
-    return held.getOrDefault(ByteBuffer.wrap(key), Version.ABSENT).isAtLeast(version);
+  private static boolean isReached(Item item, Map<ByteBuffer, Version> held) {
+    return held.getOrDefault(ByteBuffer.wrap(item.key()), Version.ABSENT).isAtLeast(item.version());
   }
 }
