@@ -5,6 +5,7 @@ import io.steadytail.replica.partition.ShardContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class Healer {
 
     /** What the last pass could not get past, if only an operator can. */
     Healing.@Nullable Obstacle obstacle;
+
+    /** It ends with the damage, so it covers no later loss. */
+    Healing.Acceptance acceptance = Healing.Acceptance.NONE;
 
     Patient(long nowNanos) {
       notBeforeNanos = nowNanos;
@@ -42,6 +46,21 @@ final class Healer {
       patient.busy = true;
       shard.catchUpTurns().take(release -> heal(replica, patient, release));
     }
+  }
+
+  /**
+   * Only the partitions whose keepers the order lists were in the cost that the operator saw, and
+   * only of those is it known who else has a copy.
+   */
+  void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
+    List<Integer> removed = nodes.stream().filter(shard.peers()::isRemoved).toList();
+    patients.forEach(
+        (replica, patient) -> {
+          List<Integer> listed = keepers.get(replica.partition.id);
+          if (listed != null && nodes.contains(shard.self())) {
+            patient.acceptance = new Healing.Acceptance(removed, listed);
+          }
+        });
   }
 
   void tick() {
@@ -73,6 +92,7 @@ final class Healer {
   private void heal(Replica replica, Patient patient, Runnable release) {
     new Healing(
             replica,
+            patient.acceptance,
             obstacle -> {
               patient.busy = false;
               patient.obstacle = obstacle;

@@ -45,7 +45,18 @@ final class Healing {
     }
   }
 
+  /**
+   * An operator's word that this disk's damaged values may be given up.
+   *
+   * @param removed the removed nodes that were named with this one
+   * @param keepers the nodes that had a copy of the partition then (R11)
+   */
+  record Acceptance(List<Integer> removed, List<Integer> keepers) {
+    static final Acceptance NONE = new Acceptance(List.of(), List.of());
+  }
+
   private final Replica replica;
+  private final Acceptance acceptance;
   private final Partition partition;
   private final ShardContext shard;
   private final Store store;
@@ -71,6 +82,7 @@ final class Healing {
     final SortedSet<Integer> unsure = new TreeSet<>();
 
     boolean allAnswered = true;
+    boolean keepersAnswered = true;
 
     Batch(List<Entry> damaged, Runnable done) {
       left = new ArrayList<>(damaged);
@@ -79,8 +91,9 @@ final class Healing {
     }
   }
 
-  Healing(Replica replica, Consumer<@Nullable Obstacle> done) {
+  Healing(Replica replica, Acceptance acceptance, Consumer<@Nullable Obstacle> done) {
     this.replica = replica;
+    this.acceptance = acceptance;
     this.partition = replica.partition;
     this.shard = partition.shard;
     this.store = shard.store();
@@ -122,7 +135,7 @@ final class Healing {
       return;
     }
     if (sources.isEmpty()) {
-      rereadOwn(batch, 0);
+      askKeepers(batch, keepersFor(batch));
       return;
     }
     int source = sources.getFirst();
@@ -136,14 +149,55 @@ final class Healing {
           hear(batch, source, answer);
           ask(batch, sources.subList(1, sources.size()));
         };
+    paced(batch, () -> partition.call(source, fetch, answered));
+  }
+
+  /** A kept copy serves no records, since none of them holds an acknowledged write. */
+  private List<Integer> keepersFor(Batch batch) {
+    if (isAtRecords() || !isAccepted(batch.lostDisks)) {
+      return List.of();
+    }
+    return acceptance.keepers().stream()
+        .filter(node -> node != shard.self())
+        .filter(node -> !partition.sources().contains(node) || batch.lostDisks.contains(node))
+        .toList();
+  }
+
+  private void askKeepers(Batch batch, List<Integer> keepers) {
+    if (keepers.isEmpty() || batch.left.isEmpty()) {
+      rereadOwn(batch, 0);
+      return;
+    }
+    int keeper = keepers.getFirst();
+    Body fetch = new Body.Fetch(batch.left.stream().map(Entry::key).toList(), Work.REPAIR);
+    Consumer<@Nullable Exchange> answered =
+        answer -> {
+          hearKeeper(batch, keeper, answer);
+          askKeepers(batch, keepers.subList(1, keepers.size()));
+        };
+    paced(batch, () -> partition.callKeeper(keeper, fetch, answered));
+  }
+
+  /** Takes only the very versions that count here already, so no old copy can change a key. */
+  private void hearKeeper(Batch batch, int keeper, @Nullable Exchange answer) {
+    if (answer == null || !(answer.body() instanceof Body.Items kept)) {
+      batch.keepersAnswered = false;
+      return;
+    }
+    if (!kept.complete()) {
+      batch.unsure.add(keeper);
+    }
+    for (Item item : kept.items()) {
+      if (item.version().equals(store.newestAccepted(place, item.key()))) {
+        take(batch, new KeyCopy(item, null), answer.standing());
+      }
+    }
+  }
+
+  private void paced(Batch batch, Runnable fetch) {
     long bytes = batch.left.stream().mapToLong(Entry::valueBytes).sum();
     shard.debt().note(Work.REPAIR, false, false);
-    shard
-        .pacer()
-        .submit(
-            Work.REPAIR,
-            new Cost(0, 0, bytes, bytes),
-            () -> partition.call(source, fetch, answered));
+    shard.pacer().submit(Work.REPAIR, new Cost(0, 0, bytes, bytes), fetch);
   }
 
   private void hear(Batch batch, int source, @Nullable Exchange answer) {
@@ -223,7 +277,7 @@ final class Healing {
     } else if (batch.unsure.isEmpty()) {
       giveUp(
           left.stream().filter(entry -> store.integrity().isValueLost(place, entry.key())).toList(),
-          batch.lostDisks);
+          batch);
       batch.done.run();
     } else if (batch.asked > 1) {
       // An answer doesn't say which of the keys it is unsure of.
@@ -235,18 +289,28 @@ final class Healing {
   }
 
   /** Takes the values that are gone from this disk, and that no peer has. */
-  private void giveUp(List<Entry> lost, SortedSet<Integer> lostDisks) {
+  private void giveUp(List<Entry> lost, Batch batch) {
+    SortedSet<Integer> lostDisks = batch.lostDisks;
     if (lost.isEmpty()) {
       return;
     }
     if (lostDisks.isEmpty()) {
       forget(lost);
+    } else if (isAccepted(lostDisks) && batch.keepersAnswered) {
+      // A removed peer never catches up, and is not replaced while this replica is damaged.
+      forget(lost);
+      lostDisks.add(shard.self());
+      replica.catchUp.acceptLoss(lostDisks);
     } else {
       // A peer with a lost disk can't catch up without the value, and the value can't be given up
       // until that peer has. Those two may have acknowledged it, so only an operator can end that.
       lostDisks.add(shard.self());
       obstacle = new Obstacle(Stage.WAITING_FOR_OPERATOR, List.copyOf(lostDisks), List.of());
     }
+  }
+
+  private boolean isAccepted(SortedSet<Integer> lostDisks) {
+    return !lostDisks.isEmpty() && acceptance.removed().containsAll(lostDisks);
   }
 
   private void noteUnreadable(Entry entry, SortedSet<Integer> unsure) {
@@ -267,8 +331,9 @@ final class Healing {
   }
 
   /**
-   * No other disk got these writes, so nobody was told that they are saved. But our own votes for
-   * them may still be on their way, and only a new fence voids those.
+   * No other disk got these writes, so nobody was told that they are saved, or else their loss is
+   * accepted. But our own votes for them may still be on their way, and only a new fence voids
+   * those.
    */
   private void forget(List<Entry> lost) {
     // A lost item may have replaced an older one, which must be pulled again.

@@ -121,6 +121,7 @@ public final class Shard implements ShardReplicas, Receiver {
       holdings.acceptLoss(nodes);
     }
     replicas().forEach(replica -> replica.catchUp.acceptLoss(nodes));
+    healer.acceptLoss(nodes, keepers);
   }
 
   @Override

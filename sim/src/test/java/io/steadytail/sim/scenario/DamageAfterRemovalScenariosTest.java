@@ -5,42 +5,124 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.core.pace.Work;
+import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** A value is damaged on B, and its only other copy is on A, which is removed (R9, R11). */
 class DamageAfterRemovalScenariosTest extends Scene {
+  private String older;
   private String newest;
 
   @Scenario
-  void acceptingTheLossEndsTheWait() throws Exception {
+  void acceptingTheLossEndsTheWait() {
     loseBothCopies();
-    cluster.history().excuseLoss(KEY);
     acceptLoss(a, b);
 
-    KnownBug.expectFailure("the wait has ended", this::assertHealthy);
-    delete(KEY);
-    pass(5000);
     assertHealthy();
+    assertEveryPairReads(KEY, older);
+    cluster.history().excuseLoss(KEY);
   }
 
   @Scenario
-  void aRemovedNodeThatRunsGivesTheValue() throws Exception {
+  void aRemovedNodeThatRunsGivesTheValue() {
     loseBothCopies();
     startAAgain();
     acceptLoss(a, b);
 
-    KnownBug.expectFailure("the wait has ended", this::assertHealthy);
-    assertThat(valueOn(a, KEY)).isEqualTo(newest);
-    put(KEY);
-    pass(5000);
+    assertHealthy();
+    assertThat(b.count(Event.VALUES_HEALED)).isPositive();
+    assertEveryPairReads(KEY, newest);
+  }
+
+  @Scenario
+  void nothingIsGivenUpUntilOneCommandNamesBoth() {
+    loseBothCopies();
+    acceptLoss(a);
+    acceptLoss(b);
+
+    assertStillWaits();
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b);
+  }
+
+  @Scenario
+  void anOrderThatDidNotCountThePartitionGivesNothingUp() {
+    loseBothCopies();
+    startAAgain();
+    b.tellReplicas(replicas -> replicas.acceptLoss(Set.of(a.id(), b.id()), Map.of()));
+    pass(3000);
+
+    assertStillWaits();
+    acceptLoss(a, b);
+    assertEveryPairReads(KEY, newest);
+  }
+
+  @Scenario
+  void aKeeperThatFallsSilentIsGivenUpOnlyByAnotherCommand() {
+    loseBothCopies();
+    startAAgain();
+    Gate unheard = stop(PeerMessage.OfKeptCopy.class);
+    acceptLoss(a, b);
+    a.crash();
+    unheard.lift();
+    pass(3000);
+
+    assertStillWaits();
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b);
     assertHealthy();
   }
 
+  @Scenario
+  void aKeeperThatCannotReadForAWhileIsWaitedFor() {
+    loseBothCopies();
+    startAAgain();
+    dataOf(a).failReads(1);
+    acceptLoss(a, b);
+
+    assertThat(valueOn(b, KEY)).isEqualTo(newest);
+    assertRefused(tryRead(b, c, KEY));
+    dataOf(a).heal();
+    awaitStatus(ClusterStatus::healthy);
+    assertEveryPairReads(KEY, newest);
+  }
+
+  @Scenario
+  void theWaitEndsIfTheThirdDiskIsEmptiedToo() {
+    loseBothCopies();
+    c.crash();
+    dataOf(c).wipe();
+    c.start();
+    pass(3000);
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b, c);
+
+    assertHealthy();
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void theWaitEndsIfTheThirdNodeIsRemovedToo() {
+    loseBothCopies();
+    await(cluster.addNode()::hasStarted);
+    c.crash();
+    cluster.operator().remove(c);
+    await(cluster.operator()::isIdle);
+    pass(3000);
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b, c);
+
+    awaitStatus(ClusterStatus::healthy);
+    assertEveryPairReads(KEY, null);
+  }
+
   private void loseBothCopies() {
-    put(KEY);
+    older = put(KEY);
     pass(100);
     Gate noRepair = stopRepair();
     newest = putMissing(c, KEY);
@@ -76,6 +158,12 @@ class DamageAfterRemovalScenariosTest extends Scene {
   private void assertHealthy() {
     ClusterStatus now = status();
     assertThat(now.healthy()).as("the wait has ended: %s", now.problems()).isTrue();
+  }
+
+  private void assertStillWaits() {
+    assertAsksForAcceptance();
+    assertThat(valueOn(b, KEY)).isEqualTo(newest);
+    assertRefused(tryRead(b, c, KEY));
   }
 
   private void assertAsksForAcceptance() {
