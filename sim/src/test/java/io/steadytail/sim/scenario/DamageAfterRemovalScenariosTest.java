@@ -1,0 +1,186 @@
+package io.steadytail.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.core.pace.Work;
+import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A value is damaged on B, and its only other copy is on A, which is removed (R9, R11). */
+class DamageAfterRemovalScenariosTest extends Scene {
+  private String older;
+  private String newest;
+
+  @Scenario
+  void acceptingTheLossEndsTheWait() {
+    loseBothCopies();
+    acceptLoss(a, b);
+
+    assertHealthy();
+    assertEveryPairReads(KEY, older);
+    cluster.history().excuseLoss(KEY);
+  }
+
+  @Scenario
+  void aRemovedNodeThatRunsGivesTheValue() {
+    loseBothCopies();
+    startAAgain();
+    acceptLoss(a, b);
+
+    assertHealthy();
+    assertThat(b.count(Event.VALUES_HEALED)).isPositive();
+    assertEveryPairReads(KEY, newest);
+  }
+
+  @Scenario
+  void nothingIsGivenUpUntilOneCommandNamesBoth() {
+    loseBothCopies();
+    acceptLoss(a);
+    acceptLoss(b);
+
+    assertStillWaits();
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b);
+  }
+
+  @Scenario
+  void anOrderThatDidNotCountThePartitionGivesNothingUp() {
+    loseBothCopies();
+    startAAgain();
+    b.tellReplicas(replicas -> replicas.acceptLoss(Set.of(a.id(), b.id()), Map.of()));
+    pass(3000);
+
+    assertStillWaits();
+    acceptLoss(a, b);
+    assertEveryPairReads(KEY, newest);
+  }
+
+  @Scenario
+  void aKeeperThatFallsSilentIsGivenUpOnlyByAnotherCommand() {
+    loseBothCopies();
+    startAAgain();
+    Gate unheard = stop(PeerMessage.OfKeptCopy.class);
+    acceptLoss(a, b);
+    a.crash();
+    unheard.lift();
+    pass(3000);
+
+    assertStillWaits();
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b);
+    assertHealthy();
+  }
+
+  @Scenario
+  void aKeeperThatCannotReadForAWhileIsWaitedFor() {
+    loseBothCopies();
+    startAAgain();
+    dataOf(a).failReads(1);
+    acceptLoss(a, b);
+
+    assertThat(valueOn(b, KEY)).isEqualTo(newest);
+    assertRefused(tryRead(b, c, KEY));
+    dataOf(a).heal();
+    awaitStatus(ClusterStatus::healthy);
+    assertEveryPairReads(KEY, newest);
+  }
+
+  @Scenario
+  void theWaitEndsIfTheThirdDiskIsEmptiedToo() {
+    loseBothCopies();
+    c.crash();
+    dataOf(c).wipe();
+    c.start();
+    pass(3000);
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b, c);
+
+    assertHealthy();
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
+  void theWaitEndsIfTheThirdNodeIsRemovedToo() {
+    loseBothCopies();
+    await(cluster.addNode()::hasStarted);
+    c.crash();
+    cluster.operator().remove(c);
+    await(cluster.operator()::isIdle);
+    pass(3000);
+    cluster.history().excuseLoss(KEY);
+    acceptLoss(a, b, c);
+
+    awaitStatus(ClusterStatus::healthy);
+    assertEveryPairReads(KEY, null);
+  }
+
+  private void loseBothCopies() {
+    older = put(KEY);
+    pass(100);
+    Gate noRepair = stopRepair();
+    newest = putMissing(c, KEY);
+    putMany("moves it out of the log that a start replays", 40, 500);
+    pass(1000);
+    c.crash();
+    a.crash();
+    damageValueOn(b);
+    restart(b); // Its cache would heal the value.
+    noRepair.lift();
+    c.start();
+    SimNode spare = cluster.addNode();
+    await(spare::hasStarted);
+    var removal = cluster.operator().admin().remove(List.of(a.name()));
+    await(removal::isDone);
+    assertThat(removal).isCompleted();
+    pass(3000);
+    assertAsksForAcceptance();
+  }
+
+  private void startAAgain() {
+    a.start();
+    await(a::hasStarted);
+    pass(2000);
+  }
+
+  private void acceptLoss(SimNode... nodes) {
+    cluster.operator().acceptLoss(List.of(nodes));
+    await(cluster.operator()::isIdle);
+    pass(5000);
+  }
+
+  private void assertHealthy() {
+    ClusterStatus now = status();
+    assertThat(now.healthy()).as("the wait has ended: %s", now.problems()).isTrue();
+  }
+
+  private void assertStillWaits() {
+    assertAsksForAcceptance();
+    assertThat(valueOn(b, KEY)).isEqualTo(newest);
+    assertRefused(tryRead(b, c, KEY));
+  }
+
+  private void assertAsksForAcceptance() {
+    assertThat(status().problems().toString()).contains("accept-loss A B");
+  }
+
+  private void damageValueOn(SimNode node) {
+    List<byte[]> read = new ArrayList<>();
+    long deadline = cluster.world().nowNanos() + PATIENT.toNanos();
+    node.storeOf(0).readValue(0, entryOn(node, KEY).key(), Work.SCRUB, deadline, read::add);
+    await(() -> !read.isEmpty());
+    String value = new String(read.getFirst(), ISO_8859_1);
+    for (var file : dataOf(node).snapshot().files().entrySet()) {
+      int at = new String(file.getValue(), ISO_8859_1).lastIndexOf(value);
+      if (file.getKey().startsWith("log") && at >= 0) {
+        dataOf(node).flipBit(file.getKey(), 8L * at);
+      }
+    }
+  }
+}
