@@ -1,6 +1,6 @@
 # A full node that was left out brought a failed write back
 
-**Found by** a sweep: conditional seed 28214068 at 2fbeb61 was not linearizable. It has been shown only in the simulator.
+**Found by** a sweep: conditional seed 28214068 at 2fbeb61 was not linearizable. An independent tester (a model) of the first fix found the same in the healing of damaged values, on real processes.
 
 **How it showed.** C was full and sealed out. A put or delete reached only A, and failed. C copied it, to make room, and went down. A lost its disk and was rebuilt from B, and a conditional write of the key was acknowledged.
 When C returned, the failed write outranked that one.
@@ -8,7 +8,7 @@ When C returned, the failed write outranked that one.
 **Cause.** A sealed pair lets a reservation lapse, or forgets it at a start, without asking the third, which takes no store under their fence. But [an earlier fix](bug-full-node-misses-deletes.md) had let it copy
 deletes and smaller values from one of them.
 
-**Fix.** It copies only versions that the other of the pair has reached too (`SecondCopies`). The rest wait for a later pass.
+**Fix.** It copies only versions that the other of the pair has reached too (`SecondCopies`). The rest wait for a later pass. The same goes for a newer version in place of a damaged value (`Healing`).
 
 | Other cure | Why not |
 |---|---|
@@ -16,6 +16,6 @@ deletes and smaller values from one of them.
 | Ask the other before fetching the values | Built first. A tester showed that a distant node then takes no key that is rewritten within a round trip |
 | A node that is left out copies nothing | It would stay full for ever |
 
-**Tests.** `LapsedWriteScenariosTest.aFullNodeThatIsLeftOutTakesNoFailedPutFromOneOfThePair` and the two after it, and a break in `sim/teeth/reservations.txt`.
+**Tests.** `LapsedWriteScenariosTest.aFullNodeThatIsLeftOutTakesNoFailedPutFromOneOfThePair` and the four after it, and two breaks in `sim/teeth/reservations.txt`.
 
 **Cost.** One more call for each batch that frees something. A full node gains no room while either of the pair is out of reach.

@@ -15,9 +15,12 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -80,6 +83,9 @@ final class Healing {
 
     /** Those that answered, but may have a copy that they did not send. */
     final SortedSet<Integer> unsure = new TreeSet<>();
+
+    /** The newer versions that a peer has offered while this replica is left out. */
+    final Map<ByteBuffer, Version> offered = new HashMap<>();
 
     boolean allAnswered = true;
     boolean keepersAnswered = true;
@@ -231,7 +237,7 @@ final class Healing {
     for (int i = 0; item != null && i < batch.left.size(); i++) {
       Entry damaged = batch.left.get(i);
       if (Arrays.equals(damaged.key(), item.key()) && item.version().isAtLeast(damaged.version())) {
-        if (partition.mayTakeFrom(from)) {
+        if (partition.mayTakeFrom(from) && !mayBeOnOnePeerOnly(batch, copy.item(), from)) {
           // If the store is too busy for it, the next pass asks again.
           note(partition.records.put(copy, Work.REPAIR));
           batch.left.remove(i);
@@ -241,6 +247,17 @@ final class Healing {
         return;
       }
     }
+  }
+
+  /** A replica that is left out takes a newer version only if both others have reached it (R1). */
+  private boolean mayBeOnOnePeerOnly(Batch batch, @Nullable Item item, Standing from) {
+    if (item == null
+        || from.fence().out() != shard.self()
+        || store.newestAccepted(partition.id, item.key()).isAtLeast(item.version())) {
+      return false;
+    }
+    Version ofTheOther = batch.offered.put(ByteBuffer.wrap(item.key()), item.version());
+    return ofTheOther == null || !ofTheOther.isAtLeast(item.version());
   }
 
   /** The cache may have a value that the disk has lost, and a read error may have passed. */

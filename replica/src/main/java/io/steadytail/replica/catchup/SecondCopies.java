@@ -1,5 +1,6 @@
 package io.steadytail.replica.catchup;
 
+import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Body;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Tells a replica that is left out which of one peer's items the other has reached too.

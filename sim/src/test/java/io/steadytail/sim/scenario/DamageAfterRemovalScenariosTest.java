@@ -1,14 +1,11 @@
 package io.steadytail.sim.scenario;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.ClusterStatus;
-import io.steadytail.core.pace.Work;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -130,7 +127,7 @@ class DamageAfterRemovalScenariosTest extends Scene {
     pass(1000);
     c.crash();
     a.crash();
-    damageValueOn(b);
+    Damage.toValue(this, b, KEY);
     restart(b); // Its cache would heal the value.
     noRepair.lift();
     c.start();
@@ -168,19 +165,5 @@ class DamageAfterRemovalScenariosTest extends Scene {
 
   private void assertAsksForAcceptance() {
     assertThat(status().problems().toString()).contains("accept-loss A B");
-  }
-
-  private void damageValueOn(SimNode node) {
-    List<byte[]> read = new ArrayList<>();
-    long deadline = cluster.world().nowNanos() + PATIENT.toNanos();
-    node.storeOf(0).readValue(0, entryOn(node, KEY).key(), Work.SCRUB, deadline, read::add);
-    await(() -> !read.isEmpty());
-    String value = new String(read.getFirst(), ISO_8859_1);
-    for (var file : dataOf(node).snapshot().files().entrySet()) {
-      int at = new String(file.getValue(), ISO_8859_1).lastIndexOf(value);
-      if (file.getKey().startsWith("log") && at >= 0) {
-        dataOf(node).flipBit(file.getKey(), 8L * at);
-      }
-    }
   }
 }

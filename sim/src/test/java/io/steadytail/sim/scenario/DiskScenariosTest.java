@@ -3,7 +3,6 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
-import io.steadytail.core.pace.Work;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.PeerMessage;
@@ -13,7 +12,6 @@ import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimDisk;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +27,7 @@ class DiskScenariosTest extends Scene {
     put("saves the cursors again");
     pass(1000);
     b.crash();
-    damage(b, "run", KEY);
+    Damage.toText(this, b, "run", KEY);
     b.start();
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
@@ -41,7 +39,7 @@ class DiskScenariosTest extends Scene {
     putMissing(c, KEY);
     String later = putMissing(c, "written after it");
     a.crash();
-    damage(a, "log", KEY);
+    Damage.toText(this, a, "log", KEY);
     Gate apart = separate(a, b);
     a.start();
     pass(3000);
@@ -70,7 +68,7 @@ class DiskScenariosTest extends Scene {
     putMissing(c, KEY);
     a.crash();
     b.crash();
-    damage(a, "log", KEY);
+    Damage.toText(this, a, "log", KEY);
     dataOf(b).wipe();
     a.start();
     b.start();
@@ -157,7 +155,7 @@ class DiskScenariosTest extends Scene {
     awaitWhole(a);
     long counter = entryOn(a, KEY).version().counter();
     Gate apart = separate(a, b);
-    damageValueOf(a, KEY);
+    Damage.toValue(this, a, KEY);
 
     assertRefused(tryRead(a, c, KEY));
     Gate blinkers = stop(Request.class).from(client).to(b);
@@ -172,7 +170,7 @@ class DiskScenariosTest extends Scene {
   void theScrubHealsAValueThatNobodyReads() {
     put(KEY);
     putMany("seals the segment", 40, 500);
-    damageValueOf(a, KEY);
+    Damage.toValue(this, a, KEY);
 
     await(() -> a.count(Event.VALUES_HEALED) > 0);
   }
@@ -185,7 +183,7 @@ class DiskScenariosTest extends Scene {
     putMany("seals the segment", 40, 500);
     b.crash();
     dataOf(b).wipe();
-    damageValueOf(a, KEY);
+    Damage.toValue(this, a, KEY);
     b.start();
     noRepair.lift();
     awaitStatus(now -> now.problems().toString().contains("accept-loss A B"));
@@ -204,7 +202,7 @@ class DiskScenariosTest extends Scene {
     putMany("seals the segment", 40, 500);
     b.crash();
     dataOf(b).wipe();
-    damageValueOf(a, KEY);
+    Damage.toValue(this, a, KEY);
     b.start();
     await(b::hasStarted);
     cluster.operator().acceptLoss(List.of(a));
@@ -346,34 +344,5 @@ class DiskScenariosTest extends Scene {
         return;
       }
     }
-  }
-
-  private void damageValueOf(SimNode node, String key) {
-    List<byte[]> value = new ArrayList<>();
-    node.storeOf(0)
-        .readValue(
-            0,
-            entryOn(node, key).key(),
-            Work.SCRUB,
-            cluster.world().nowNanos() + PATIENT.toNanos(),
-            value::add);
-    await(() -> !value.isEmpty());
-    damage(node, "log", new String(value.getFirst(), StandardCharsets.ISO_8859_1));
-  }
-
-  /** Flips a bit where this text last appears in each file of one kind. */
-  private void damage(SimNode node, String kind, String text) {
-    SimDisk disk = dataOf(node);
-    disk.snapshot()
-        .files()
-        .forEach(
-            (name, bytes) -> {
-              int at = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf(text);
-              if (name.startsWith(kind) && at >= 0) {
-                disk.flipBit(name, 8L * at);
-                cluster.coverage().count("damaged records");
-              }
-            });
-    assertThat(cluster.coverage().times("damaged records")).isPositive();
   }
 }

@@ -166,7 +166,31 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
-  void itTakesThatDeleteOnceBothHoldIt() {
+  void norOneInPlaceOfADamagedValue() {
+    assertTheFullNodeUndoesNothingAfter(
+        () -> {
+          deleteOnlyOnA();
+          Damage.toValue(this, c, KEY);
+        });
+  }
+
+  @Scenario
+  void itTakesASmallerValueOfAKeyThatChangesBeforeEachFetch() {
+    saved(client.put(KEY, 400, Expiry.NEVER, PATIENT, NOTHING));
+    leaveOutFullC().lift();
+    Gate fetch = stop(Gate.body(Body.Fetch.class)).from(c);
+    put(KEY);
+    fetch.awaitCatch();
+    String newer = put(KEY);
+    fetch.deliver();
+    stop(Gate.body(Body.ListChanges.class)).from(c);
+    pass(100);
+
+    assertThat(valueOn(c, KEY)).isEqualTo(newer);
+  }
+
+  @Scenario
+  void itTakesAFailedDeleteOnceBothHoldIt() {
     put(KEY);
     Gate repair = leaveOutFullC();
     deleteOnlyOnA();
@@ -248,6 +272,7 @@ class LapsedWriteScenariosTest extends Scene {
 
   private void assertTheFullNodeUndoesNothingAfter(Runnable failedWriteOnA) {
     saved(client.put(KEY, 400, Expiry.NEVER, PATIENT, NOTHING));
+    putMany("seals the segment", 40, 500);
     Gate repair = leaveOutFullC();
     failedWriteOnA.run();
     pass(2000);
