@@ -113,6 +113,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bug-accept-loss-before-newcomers.md)
 - [`accept-loss` dropped conditional writes that a disk still held](bug-accept-loss-drops-conditional-writes.md)
 - [`accept-loss --yes` reported success though a node had not heard](bug-accept-loss-hides-a-missed-order.md)
+- [`accept-loss` never ended the wait for a damaged value and a removed node](bug-accept-loss-never-ends.md)
 - [One wrong clock, or a slow network, changed an answer](bug-answers-rest-on-one-clock.md)
 - [A decimal amount out of range hung the client, or failed other callers](bug-bad-decimal.md)
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)

@@ -3,7 +3,7 @@
 **Found by** a sweep: conditional seed 28214068 at 2fbeb61 was not linearizable. An independent tester (a model) of the first fix found the same in the healing of damaged values, on real processes.
 
 **How it showed.** C was full and sealed out. A put or delete reached only A, and failed. C copied it, to make room, and went down. A lost its disk and was rebuilt from B, and a conditional write of the key was acknowledged.
-When C returned, the failed write outranked that one.
+When C returned, the failed write outranked that one. On real processes, 13 of 18 acknowledged `APPEND`s were lost so, and none of 40 with the fix.
 
 **Cause.** A sealed pair lets a reservation lapse, or forgets it at a start, without asking the third, which takes no store under their fence. But [an earlier fix](bug-full-node-misses-deletes.md) had let it copy
 deletes and smaller values from one of them.
