@@ -11,7 +11,7 @@ A fence that the successor's disk never saw then makes that disk an old copy. `s
 
 **It could lose a write,** since it cost a disk that nobody lost. In a scripted history, a write is on the successor and one other member. The successor crashes, and the other is put back to a snapshot of its volume,
 which [goes unnoticed](bug-old-copy-unnoticed.md). After the thaw the successor drops the write, and reads give the older value. Without the thaw the write survives.
-It also survives if the other disk is wiped instead, though the partition may then wait for `accept-loss`. None of this was tried on real processes.
+It also survives if the other disk is wiped instead, though the partition may then wait for `accept-loss`. The loss was not tried on real processes.
 
 **Fix.** A bid's number starts from the time at which its process started. A process that has yet to fence now ends if a peer shows it a higher bid whose number lies between its own start and the present.
 That only ends a process, as a crash may at any time, so a wrong clock weakens no rule of fencing.
@@ -25,7 +25,8 @@ That only ends a process, as a crash may at any time, so a wrong clock weakens n
 **Tests.** `ThawedNewcomerScenariosTest`, where three scenarios show the bug without the fix, and `sim/teeth/successors.txt`. The seed passes too.
 
 **Cost.** None in speed, format or messages. A process on an empty or old disk can take its predecessor for a successor, if its clock passes the time of that one's start before a peer has shown it the bid.
-That needs one of the two clocks to be wrong. It ends with status 1, and its next start succeeds.
+That needs one of the two clocks to be wrong. It ends with status 1, and its next start succeeds. An independent tester (a model) confirmed the fix and that cost on real processes, and found another:
+a paused successor that has not fenced now yields to an old machine that starts after it (4 runs of 4, against none before), as one that has fenced always did. It has cast no vote by then, so the fix was kept.
 
 **What remains.** While the successor is silent, the old process still wins in these cases, with the same results.
 
