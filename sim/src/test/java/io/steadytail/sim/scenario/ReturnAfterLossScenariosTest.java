@@ -6,12 +6,17 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A member's own disk turns up after its loss was accepted (R11). */
 class ReturnAfterLossScenariosTest extends Scene {
+  private static final String DAMAGED = "a key that damage takes";
+
   private String lost;
   private Snapshot missing;
 
@@ -209,6 +214,75 @@ class ReturnAfterLossScenariosTest extends Scene {
     awaitWhole(a, b, c);
 
     assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aDiskThatWasUsedStaysInUseThoughDamageTakesItsState() throws Exception {
+    acceptLossOf(a, b);
+    pass(500);
+    c.crash();
+    awaitSeal(a, b);
+    putKeyToDamage();
+    String since = put(KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    SavedStates.loseAlongWith(this, b, DAMAGED);
+    dataOf(a).wipe();
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    assertThat(valueOn(b, KEY)).isEqualTo(since);
+    blockOfKeys().forEach(cluster.history()::excuseLoss);
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, c);
+
+    KnownBug.expectFailure(
+        "what B still holds",
+        () -> assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since));
+  }
+
+  @Scenario
+  void oneThatWasLeftOutIsSetAsideThoughDamageTakesItsState() {
+    putKeyToDamage();
+    loseWhatAAndBWrote();
+    a.crash();
+    dataOf(a).rollBack(missing);
+
+    assertAIsSetAsideAfterDamage();
+  }
+
+  @Scenario
+  void soIsOneThatAnsweredASecondLossWhileItWasSetAside() {
+    putKeyToDamage();
+    loseWhatAAndBWrote();
+    rollBack(a, missing);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    wipe(b);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(b, c);
+
+    assertAIsSetAsideAfterDamage();
+  }
+
+  /** Damage takes a whole block of a run, so other keys fill this one's. */
+  private void putKeyToDamage() {
+    blockOfKeys().forEach(this::put);
+  }
+
+  private static Stream<String> blockOfKeys() {
+    return IntStream.range(0, 40).mapToObj(i -> i == 0 ? DAMAGED : i + "beside it".repeat(25));
+  }
+
+  private void assertAIsSetAsideAfterDamage() {
+    List.of(a, b, c).forEach(SimNode::crash);
+    SavedStates.loseAlongWith(this, a, DAMAGED);
+    List.of(a, b, c).forEach(SimNode::start);
+    awaitWhole(b, c);
+    pass(2000);
+
+    assertThat(valueOn(a, KEY)).isEqualTo(lost);
+    assertThat(isAt(a, Stage.SET_ASIDE)).isTrue();
+    assertThat(read(b, c, KEY)).isNull();
   }
 
   private void loseWhatAAndBWrote() {

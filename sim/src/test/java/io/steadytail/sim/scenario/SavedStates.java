@@ -10,6 +10,7 @@ import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.PeerFields;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
@@ -42,6 +43,21 @@ final class SavedStates {
           return state.encode();
         });
     return before.get();
+  }
+
+  /** Damage that takes the state, and every record of one key. */
+  static void loseAlongWith(Scene scene, SimNode node, String key) {
+    edit(scene, node, _ -> null);
+    SimDisk disk = scene.dataOf(node);
+    disk.snapshot()
+        .files()
+        .forEach(
+            (name, bytes) -> {
+              String text = new String(bytes, ISO_8859_1);
+              for (int at = text.indexOf(key); at >= 0; at = text.indexOf(key, at + 1)) {
+                disk.flipBit(name, 8L * at);
+              }
+            });
   }
 
   /** Each later format has one more number in its eras. Fields that follow them go unread. */
