@@ -24,7 +24,7 @@ sets its copy aside. Every call carries the loss, so that happens before the cop
 **Tests.** `ReturnAfterLossScenariosTest`, with breaks in `sim/teeth/losses.txt`, and `AcceptLossIT` on real processes. In seeds, one of the wiped disks turns up after the loss, and `MissingDisks` checks that nothing of it spreads.
 
 **Cost.** After a loss, 48 bytes in place of 12 in the partition's state and in each message between its replicas. The partition has two copies until `node discard`. That is also needed for a snapshot from before
-the loss, and for a disk whose damage took the partition's state, since neither can show that it took part.
+the loss, and for [some disks](bug-old-loss-sets-damaged-disk-aside.md) whose damage took the partition's state, since neither can show that it took part.
 
 **Limits.** If two such disks return together, had sealed out the third and can't reach it, they serve their old values until they hear from it. That is two old disks at once.
 Giving up a single damaged value records no loss.

@@ -9,4 +9,7 @@ package io.steadytail.engine;
 public record Position(long opening, long sequence) {
   /** Before everything, in every history. */
   public static final Position START = new Position(0, 0);
+
+  /** In no history, since the ids of openings are odd. */
+  public static final Position NOWHERE = new Position(0, 1);
 }

@@ -179,7 +179,7 @@ final class Recovery {
     if (damagedFile != null) {
       LOG.warn("Keys are lost: {} is damaged or missing. Peers will restore them.", damagedFile);
       catalog.lostKeys = true;
-      catalog.forgetOpenings();
+      catalog.voidOpenings();
       removeEntriesWithoutSegment();
     }
     catalog.beginOpening(device.loop.random().nextLong() | 1, parts.memtable.sequence());

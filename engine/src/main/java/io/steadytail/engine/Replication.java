@@ -59,6 +59,11 @@ public final class Replication {
     return parts.catalog.hasReached(position, parts.memtable.sequence());
   }
 
+  /** Whether it did so at any time, though damage may since have taken some of what it held. */
+  public boolean hasEverReached(Position position) {
+    return parts.catalog.hasEverReached(position, parts.memtable.sequence());
+  }
+
   /** Up to {@code limit} entries whose current sequence number is past one, oldest first. */
   public Changes changesAfter(int partition, long sequence, int limit) {
     var found = new ArrayList<Entry>();

@@ -34,6 +34,24 @@ class DamageTest {
   }
 
   @Test
+  void eachDamageVoidsPositionsButRemembersWhichWereReached() {
+    rig.put(0, "first", bytes("kept"));
+    rig.sync();
+    Position reached = rig.store.replication().head();
+    var beyond = new Position(reached.opening(), reached.sequence() + 2);
+    for (String needle : new String[] {"needle", "pin-head", "thorn"}) {
+      rig.put(0, "last", bytes(needle));
+      rig.sync();
+      rig.kill();
+      flipBitIn("log-", needle);
+      Replication history = rig.open().store.replication();
+      assertThat(history.hasReached(reached)).isFalse();
+      assertThat(history.hasEverReached(reached)).isTrue();
+      assertThat(history.hasEverReached(beyond)).isFalse();
+    }
+  }
+
+  @Test
   void lostKeysAreRememberedUntilAcknowledged() {
     rig.put(0, "key", bytes("needle"));
     rig.sync();

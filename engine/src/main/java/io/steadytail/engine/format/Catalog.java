@@ -13,10 +13,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The store's shape as it is now. Change it, then {@link #save} before relying on the change. */
 public final class Catalog {
   private static final int OPENINGS_KEPT = 64;
+  private static final int VOIDING_STEP = 2;
 
   public final ManifestFiles files;
   public final List<Run> runs = new ArrayList<>();
@@ -78,9 +80,12 @@ public final class Catalog {
     nextNumber = Math.max(nextNumber, taken + 1);
   }
 
-  public void forgetOpenings() {
-    openings.clear();
+  /** After damage, no earlier position counts as reached: each opening takes the next odd id. */
+  public void voidOpenings() {
+    openings.replaceAll(Catalog::voided);
+    List<Long> ids = unnamed.stream().map(id -> id + VOIDING_STEP).toList();
     unnamed.clear();
+    unnamed.addAll(ids);
   }
 
   /** Ends the last opening at the sequence number that recovery reached, and starts another. */
@@ -115,8 +120,19 @@ public final class Catalog {
     return position.equals(Position.START);
   }
 
+  /** As {@link #hasReached}, but openings that damage has voided count too. */
+  public boolean hasEverReached(Position position, long headSequence) {
+    return Stream.iterate(position, Catalog::voided)
+        .limit(OPENINGS_KEPT)
+        .anyMatch(each -> hasReached(each, headSequence));
+  }
+
   public void save(Runnable done) {
     files.save(done);
+  }
+
+  private static Position voided(Position position) {
+    return new Position(position.opening() + VOIDING_STEP, position.sequence());
   }
 
   private long opening() {

@@ -85,14 +85,16 @@ public final class Source {
     }
   }
 
-  /** A copy that is set aside counts as an empty disk, so that the others can restart. */
+  /**
+   * A copy that is set aside counts as an empty disk, so that the others can restart. It gives no
+   * position of its own, which a later loss would record as taken in.
+   */
   private void serveAsEmpty(Link link, Copy copy, Exchange call) {
     Body.Answer nothing =
         switch (call.body()) {
           case Body.News _, Body.Answer _ -> null;
           case Body.ListChanges _ ->
-              new Body.Listing(
-                  List.of(), List.of(), Stranded.NONE, store.replication().head(), true);
+              new Body.Listing(List.of(), List.of(), Stranded.NONE, Position.NOWHERE, true);
           case Body.ListVersions _ -> new Body.Versions(List.of());
           default -> new Body.Noted();
         };

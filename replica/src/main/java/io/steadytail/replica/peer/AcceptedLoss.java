@@ -38,7 +38,7 @@ public record AcceptedLoss(long mark, List<Position> used) {
 
   /** Whether this loss went on without a store's copy, which last knew of {@code known}. */
   public boolean leftOut(Replication store, AcceptedLoss known) {
-    return mark > known.mark && used.stream().noneMatch(store::hasReached);
+    return mark > known.mark && used.stream().noneMatch(store::hasEverReached);
   }
 
   AcceptedLoss orLater(AcceptedLoss other) {

@@ -217,23 +217,23 @@ class ReturnAfterLossScenariosTest extends Scene {
   }
 
   @Scenario
-  void aDiskThatWasUsedStaysInUseThoughDamageTakesItsState() throws Exception {
+  void aDiskThatWasUsedStaysInUseThoughDamageTakesItsState() {
+    acceptLossOf(a, b);
+    String since = damageBAndLoseA();
+
+    assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since);
+    awaitWhole(b);
+  }
+
+  /** An open bug: only its state showed that such a disk is newer than the loss. */
+  @Scenario
+  void soDoesADiskThatWasFilledAfterTheLoss() throws Exception {
     acceptLossOf(a, b);
     pass(500);
-    c.crash();
-    awaitSeal(a, b);
-    putKeyToDamage();
-    String since = put(KEY);
-    List.of(a, b).forEach(SimNode::crash);
-    SavedStates.loseAlongWith(this, b, DAMAGED);
-    dataOf(a).wipe();
-    List.of(a, b, c).forEach(SimNode::start);
-    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
-    assertThat(valueOn(b, KEY)).isEqualTo(since);
-    blockOfKeys().forEach(cluster.history()::excuseLoss);
+    wipe(b);
+    awaitWhole(a, b, c);
+    String since = damageBAndLoseA();
     cluster.history().excuseLoss(KEY);
-    cluster.operator().acceptLoss(List.of(a, b));
-    awaitWhole(a, c);
 
     KnownBug.expectFailure(
         "what B still holds",
@@ -271,6 +271,25 @@ class ReturnAfterLossScenariosTest extends Scene {
 
   private static Stream<String> blockOfKeys() {
     return IntStream.range(0, 40).mapToObj(i -> i == 0 ? DAMAGED : i + "beside it".repeat(25));
+  }
+
+  /** Returns a value that only B still holds. */
+  private String damageBAndLoseA() {
+    pass(500);
+    c.crash();
+    awaitSeal(a, b);
+    putKeyToDamage();
+    String since = put(KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    SavedStates.loseAlongWith(this, b, DAMAGED);
+    dataOf(a).wipe();
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    assertThat(valueOn(b, KEY)).isEqualTo(since);
+    blockOfKeys().forEach(cluster.history()::excuseLoss);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, c);
+    return since;
   }
 
   private void assertAIsSetAsideAfterDamage() {
