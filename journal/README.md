@@ -119,7 +119,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
-- [A close that was queued behind a long pipeline came too late (open for a crowd of them)](bug-close-queued-behind-pipeline.md)
+- [A close that was queued behind a long pipeline came too late (partly open)](bug-close-queued-behind-pipeline.md)
 - [`close` left futures open while a callback waited](bug-close-strands-futures.md)
 - [A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)](bug-closed-connection-writes-on.md)
 - [One scan of keys that share a hash ended two nodes](bug-colliding-keys-end-nodes.md)
@@ -199,6 +199,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bug-noexec-tmp.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
 - [An old copy beside a wiped disk went unnoticed](bug-old-copy-unnoticed.md)
+- [An old `accept-loss` set aside a damaged disk that had taken part in it](bug-old-loss-sets-damaged-disk-aside.md)
 - [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
 - [One node added to three full ones left some full](bug-one-new-node-leaves-cluster-full.md)
 - [A node that connects in one direction only stopped every key](bug-one-way-node.md)

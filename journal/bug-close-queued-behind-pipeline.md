@@ -1,4 +1,4 @@
-# A close that was queued behind a long pipeline came too late (open for a crowd of them)
+# A close that was queued behind a long pipeline came too late (partly open)
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -19,6 +19,9 @@ No attempt failed. The tester's script then revived no key in 11 rounds with pip
 
 ## What stays open
 
+Writes that had begun before the pause, as a second tester showed: keys came back in 7 of 23 rounds, against 5 of 6 before the fix. They ask `Presence` at once, which still sees an open socket.
+No cure was built. Refusing them would fail live pipelines at every stall, and a write can't yet wait for the answer.
+
 A close behind more than those limits. A client's kernel keeps up to 4 MB by default, so that takes about ten such connections on one loop, or a link too slow to bring the rest within the wait. Two cures were dropped on paper:
 
 - Refusing the writes at the limit would refuse live bulk loads after any stall.
@@ -26,9 +29,10 @@ A close behind more than those limits. A client's kernel keeps up to 4 MB by def
 
 ## Tests
 
-In `GoneClientTest`: `norIsOneWhoseCloseIsQueuedBehindItsPipeline` and `clientsThatWaitOutAPauseWithLongPipelinesAreServed`. `norAreThoseOfACrowdWithSuchPipelines` is expected to fail.
+In `GoneClientTest`: `norIsOneWhoseCloseIsQueuedBehindItsPipeline` and `clientsThatWaitOutAPauseWithLongPipelinesAreServed`. `norAreItsWritesThatHadBegun` and `norAreThoseOfACrowdWithSuchPipelines` are expected to fail.
 
 ## Cost
 
 In the second after a stall, a write that follows a silence may wait some 200 ms instead of 22, if its client keeps sending. The loop may then hold 32 MiB more input, within its old limit.
 If such a client ends its output behind a long pipeline, as `nc -N` does, that is now seen early and counts as a close, as it did behind a short one.
+After one stall of 200 ms, such a load of 100,000 `SET`s had only 112 and 240 served, where all were before.

@@ -265,6 +265,22 @@ class GoneClientTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norIsOneWhoseCloseIsQueuedBehindItsPipeline(boolean begunBeforeThePause) throws Exception {
+    int begun = closeBehindAPipelineDuringAPause(begunBeforeThePause);
+
+    assertThat(server.store.values.keySet()).hasSize(begun);
+  }
+
+  /** They ask for their client before the server has read up to its close. */
+  @Test
+  void norAreItsWritesThatHadBegun() throws Exception {
+    assertThat(closeBehindAPipelineDuringAPause(true)).isPositive();
+
+    KnownBug.expectFailure(
+        "keys written", () -> assertThat(server.store.values.size()).as("keys written").isZero());
+  }
+
+  /** Returns how many writes had begun, and had yet to ask whether they are awaited. */
+  private int closeBehindAPipelineDuringAPause(boolean begunBeforeThePause) throws Exception {
     var gone = SocketChannel.open(client.socket.getRemoteSocketAddress());
     new TestServer.Client(gone.socket()).call("PING");
     gone.configureBlocking(false);
@@ -283,7 +299,7 @@ class GoneClientTest {
     pause.complete(null);
 
     awaitIdle();
-    assertThat(server.store.values.keySet()).hasSize(begun.get());
+    return begun.get();
   }
 
   /** The loop has no room to read up to all their closes. */
