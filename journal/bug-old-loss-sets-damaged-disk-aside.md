@@ -26,3 +26,6 @@ A copy that was set aside gave its own position with its empty listing, and a se
 **Still open.** Damage that takes the state still sets aside a disk that can show none of the loss's positions: one that was first filled after the loss, one that has restarted so often
 that the opening has left its manifest, or one whose damage cut that opening short. If it held the last copy of a write, a second `accept-loss` goes on without that write.
 `soDoesADiskThatWasFilledAfterTheLoss` shows it, as an expected failure. A cure needs the last loss saved apart from the state, which changes the format.
+
+**The fix caused a smaller bug,** which an independent tester (a model) found. A copy that is discarded while a peer still rebuilds after the second loss is set aside again, since that peer records the loss with no position of it.
+Nothing is lost, and a second `node discard` ends it, so the fix was kept. `oneDiscardSufficesThoughASecondLossIsStillBeingRebuilt` is expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
@@ -238,6 +239,29 @@ class ReturnAfterLossScenariosTest extends Scene {
     KnownBug.expectFailure(
         "what B still holds",
         () -> assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since));
+  }
+
+  /** An open bug: the second loss is recorded without the copy that has been fetched since. */
+  @Scenario
+  void oneDiscardSufficesThoughASecondLossIsStillBeingRebuilt() throws Exception {
+    put("kept");
+    loseWhatAAndBWrote();
+    rollBack(a, missing);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    wipe(b);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+    Gate rebuild = stop(Gate.body(Body.Items.class)).to(b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    rebuild.awaitCatch();
+    var _ = cluster.operator().admin().discardSetAside(a.name());
+    await(() -> !isAt(a, Stage.SET_ASIDE));
+    pass(100);
+    rebuild.deliver();
+    pass(2000);
+    boolean asideAgain = isAt(a, Stage.SET_ASIDE);
+    discardCopyOfA();
+
+    KnownBug.expectFailure("aside again", () -> assertThat(asideAgain).as("aside again").isFalse());
   }
 
   @Scenario
