@@ -233,6 +233,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bug-set-aside-holds-conditional-writes.md)
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)
+- [A simulated cut outlasted the faults (open, in the simulator)](bug-simulated-cut-outlasts-faults.md)
 - [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)
 - [A node with slow syncs never rejoined](bug-slow-syncs-never-rejoin.md)
