@@ -72,7 +72,7 @@ final class Holding {
     this.register = register;
     pace = new InquiryPace(shard.loop(), 2 * shard.settings().retryInterval().toNanos());
     noteChange();
-    if (namesSelf(state.placement)) {
+    if (namesSelf(state.placement())) {
       open();
     } else {
       state.markDamaged();
@@ -146,20 +146,20 @@ final class Holding {
         told,
         replica != null && replica.catchUp.isDone(),
         replica != null && replica.catchUp.isFullButGood(),
-        state.watermarks.loss());
+        state.watermarks().loss());
   }
 
   boolean isSetAside() {
-    return state.setAside;
+    return state.isSetAside();
   }
 
   /** On an operator's word. If the node is a holder, it starts empty. */
   void discardIfSetAside() {
-    if (state.setAside) {
+    if (state.isSetAside()) {
       // The drop is logged first, so no crash leaves the items without their mark.
       shard.store().replication().drop(id);
       keepsCopy = false;
-      state.setAside = false;
+      state.markDiscarded();
       save();
       if (replica != null) {
         replica.startOver();
@@ -186,21 +186,21 @@ final class Holding {
   }
 
   @Nullable Dispute dispute() {
-    return disputed ? new Dispute(id, mapped, state.placement) : null;
+    return disputed ? new Dispute(id, mapped, state.placement()) : null;
   }
 
   /** What it waits for that no replica reports. */
   ShardStatus.@Nullable Behind describe() {
-    if (state.setAside) {
+    if (state.isSetAside()) {
       return waits(Stage.SET_ASIDE, List.of());
     }
     if (keepsCopy) {
       return waits(Stage.MOVING, List.of());
     }
-    if (!state.pledged) {
+    if (!state.isPledged()) {
       return null;
     }
-    List<Integer> lost = state.placement.members().stream().filter(this::isRemoved).toList();
+    List<Integer> lost = state.placement().members().stream().filter(this::isRemoved).toList();
     return lost.size() >= 2 && !lost.stream().allMatch(register::isGivenUp)
         ? waits(Stage.WAITING_FOR_OPERATOR, lost)
         : null;
@@ -210,16 +210,16 @@ final class Holding {
     long millis = (shard.now() - changedAtNanos) / 1_000_000;
     long keys = shard.store().size(id).values();
     return new ShardStatus.Behind(
-        id, stage, nodes, false, 0, millis, state.bad, state.onlyCopied, keys);
+        id, stage, nodes, false, 0, millis, state.isBad(), state.isOnlyCopied(), keys);
   }
 
   boolean isSettled() {
     return stranger == Member.NONE
-        && !state.setAside
-        && !state.doubt.wantsCanvass()
+        && !state.isSetAside()
+        && !state.doubt().wantsCanvass()
         && (replica == null
             ? !keepsCopy && !namesSelf(mapped)
-            : tenure().isRatified() && !state.pledged && state.placement.equals(mapped));
+            : tenure().isRatified() && !state.isPledged() && state.placement().equals(mapped));
   }
 
   /** Whether it has only hearsay for its members, and its own map names others. */
@@ -239,9 +239,9 @@ final class Holding {
     } else if (namesSelf(next) && next.epoch() >= own.since()) {
       become(own.hasMembersOf(next) ? own.at(next) : Tenure.hearsay(next));
     } else if (next.epoch() > own.placement().epoch() && own.hasMembersOf(next)) {
-      state.placement = next;
+      state.place(next);
     } else if (!own.isRatified() && next.equals(mapped)) {
-      state.placement = next;
+      state.place(next);
     }
   }
 
@@ -256,7 +256,7 @@ final class Holding {
   }
 
   private Set<Integer> involved() {
-    Set<Integer> nodes = new TreeSet<>(state.placement.holders());
+    Set<Integer> nodes = new TreeSet<>(state.placement().holders());
     nodes.addAll(mapped.members());
     return nodes;
   }
@@ -265,7 +265,7 @@ final class Holding {
     Set<Integer> nodes = involved();
     nodes.add(stranger);
     Set<Integer> involved = Set.copyOf(nodes);
-    if (state.doubt.wantsCanvass()) {
+    if (state.doubt().wantsCanvass()) {
       nodes.addAll(register.cluster());
     }
     nodes.remove(shard.self());
@@ -274,11 +274,11 @@ final class Holding {
     hasNews = false;
     stranger = Member.NONE;
     Tenure asking = tenure();
-    int reserved = state.reserved;
+    int reserved = state.reserved();
     int changesBefore = changes;
     Map<Integer, Moved> answers = new TreeMap<>();
     Map<Integer, Moved> all = new TreeMap<>();
-    state.doubt.unheard = rivals(lastAnswers).unheard(List.copyOf(nodes));
+    state.doubt().unheard = rivals(lastAnswers).unheard(List.copyOf(nodes));
     lastAnswers = all;
     int inquiry = pace.begin();
     for (int node : nodes) {
@@ -293,7 +293,7 @@ final class Holding {
               if (answer instanceof Moved moved
                   && tenure().equals(asking)
                   && changes == changesBefore
-                  && state.reserved == reserved) {
+                  && state.reserved() == reserved) {
                 all.put(node, moved);
                 // What a bystander remembers may be older than the members that have forgotten.
                 if (involved.contains(node)
@@ -321,19 +321,19 @@ final class Holding {
     if (!latest.equals(own)) {
       succeed(latest);
     } else if (replica == null) {
-      if (keepsCopy && !state.setAside && isLeftOut(rules)) {
-        state.setAside = true;
+      if (keepsCopy && !state.isSetAside() && isLeftOut(rules)) {
+        state.setAside();
         save();
-      } else if (keepsCopy && !state.setAside && rules.areMembersWhole()) {
+      } else if (keepsCopy && !state.isSetAside() && rules.areMembersWhole()) {
         dropCopy();
-      } else if (keepsCopy && !state.setAside && isFull() && rules.doMembersLackOnlyRoom()) {
+      } else if (keepsCopy && !state.isSetAside() && isFull() && rules.doMembersLackOnlyRoom()) {
         dropCopy();
       } else if (mapped.epoch() >= own.since() && rules.isMemberByMapAlone()) {
         become(Tenure.hearsay(mapped));
       } else if (rules.isNewcomerByMapAlone()) {
         offer(mapped);
       }
-    } else if (state.doubt.wantsCanvass() && rivals.mayFound(register.cluster())) {
+    } else if (state.doubt().wantsCanvass() && rivals.mayFound(register.cluster())) {
       succeed(rivals.founded());
     } else if (isPromotionDecided(rules)) {
       succeed(own.promoted());
@@ -350,7 +350,7 @@ final class Holding {
           tenure().equals(own)
               && !own.placement().equals(mapped)
               && shard.now() - changedAtNanos >= shard.settings().sealAfter().toNanos()
-              && !state.doubt.ofMembers
+              && !state.doubt().ofMembers
               && rules.mayDispute();
     }
   }
@@ -360,12 +360,12 @@ final class Holding {
   }
 
   private boolean isLeftOut(Succession rules) {
-    return rules.wasLeftOutOfLoss(shard.store().replication(), state.watermarks.loss())
+    return rules.wasLeftOutOfLoss(shard.store().replication(), state.watermarks().loss())
         && Holdings.hasItems(shard.store(), id);
   }
 
   private void settleDoubts(Rivals rivals, boolean whole) {
-    Doubt doubt = state.doubt;
+    Doubt doubt = state.doubt();
     doubt.ofMembers &= !rivals.isMapRefuted(whole);
     if (doubt.wantsCanvass() && rivals.areRuledOut(register.cluster())) {
       doubt.noteNoRivals();
@@ -377,10 +377,10 @@ final class Holding {
 
   /** Call it whenever the map or the tenure has changed. */
   private void doubtMembers() {
-    boolean before = state.doubt.ofMembers;
-    state.doubt.ofMembers = replica != null && !rivals(Map.of()).strangers().isEmpty();
-    state.doubt.unheard = List.of();
-    if (replica != null && state.doubt.ofMembers && !before && !replica.partition.isWhole()) {
+    boolean before = state.doubt().ofMembers;
+    state.doubt().ofMembers = replica != null && !rivals(Map.of()).strangers().isEmpty();
+    state.doubt().unheard = List.of();
+    if (replica != null && state.doubt().ofMembers && !before && !replica.partition.isWhole()) {
       replica.startOver();
     }
   }
@@ -388,9 +388,9 @@ final class Holding {
   /** With two old members lost, an operator's word stands in for theirs. */
   private boolean isPromotionDecided(Succession rules) {
     return rules.pledges() >= 2
-        || (state.placement.members().stream()
+        || (state.placement().members().stream()
                 .allMatch(node -> rules.hasPledged(node) || register.isGivenUp(node))
-            && state.pledged);
+            && state.isPledged());
   }
 
   private void succeed(Tenure next) {
@@ -436,16 +436,15 @@ final class Holding {
       state.markDamaged();
     }
     if (!tenure().hasMembersOf(placement)) {
-      state.doubt.forgetCanvass();
+      state.doubt().forgetCanvass();
     }
-    state.since = next.since();
-    state.pledged = next.pledged();
-    if (replica != null && !placement.equals(state.placement)) {
+    state.ratify(next.since(), next.pledged());
+    if (replica != null && !placement.equals(state.placement())) {
       replica.moveTo(placement);
     } else {
-      state.placement = placement;
+      state.place(placement);
       if (replica == null && namesSelf(placement)) {
-        Invariant.check(state.bad, "a copy that was out of the partition is known bad");
+        Invariant.check(state.isBad(), "a copy that was out of the partition is known bad");
         keepsCopy = false;
         if (Holdings.hasItems(shard.store(), id)) {
           state.markOldCopy();
@@ -459,16 +458,18 @@ final class Holding {
 
   private void open() {
     replica = register.open(id, state);
-    state.doubt.whenCanvassIsWanted(
-        () -> {
-          register.watch(id);
-          ask();
-        });
+    state
+        .doubt()
+        .whenCanvassIsWanted(
+            () -> {
+              register.watch(id);
+              ask();
+            });
     doubtMembers();
   }
 
   private void dropCopy() {
-    Invariant.check(!namesSelf(state.placement), "a holder keeps its copy");
+    Invariant.check(!namesSelf(state.placement()), "a holder keeps its copy");
     keepsCopy = false;
     shard.store().replication().drop(id);
   }

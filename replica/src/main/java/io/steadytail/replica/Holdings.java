@@ -157,11 +157,11 @@ final class Holdings implements Holding.Register, Desk.Partitions {
       show(exchange.partition(), exchange.from(), exchange.standing().placement());
       Replica replica = byPartition[exchange.partition()];
       if (replica != null
-          && replica.partition.state.placement.holders().contains(exchange.from())
-          && !replica.partition.state.doubt.ofMembers
+          && replica.partition.state.placement().holders().contains(exchange.from())
+          && !replica.partition.state.doubt().ofMembers
           && !replica.partition.contradicts(exchange.standing().placement())) {
         replica.learn(exchange.from(), exchange.standing());
-        if (replica.partition.state.setAside) {
+        if (replica.partition.state.isSetAside()) {
           watch(exchange.partition());
         }
         return replica.partition.isClosed() ? null : replica;
@@ -259,12 +259,10 @@ final class Holdings implements Holding.Register, Desk.Partitions {
       if (saved != null) {
         PartitionState state = PartitionState.decode(saved);
         if (damaged) {
-          state.markDamaged();
-          // A lost tombstone may have uncovered an old value, just as a rollback would (R8).
-          state.eras = state.eras.withClean(Math.min(0, state.eras.clean()));
+          state.markLostKeys();
         }
         boolean isCopy = files == Provenance.COPIED;
-        boolean isVouchedFor = files == Provenance.VOUCHED_FOR && state.onlyCopied;
+        boolean isVouchedFor = files == Provenance.VOUCHED_FOR && state.isOnlyCopied();
         if (isCopy) {
           // The peers whose cursors would show how old it is may be lost too.
           state.markCopied();

@@ -78,14 +78,12 @@ final class Replica {
 
   /** Follows a newer placement that still names this node. */
   void moveTo(Placement next) {
-    Placement last = state.placement;
+    Placement last = state.placement();
     boolean wasNewcomer = partition.isNewcomer();
     boolean isNewcomer = next.newcomer() == partition.shard.self();
     // After a longer jump, the move that a newcomer finished may be one that was aborted.
     boolean promoted = last.phase() == Placement.Phase.SWAPPED && next.equals(last.promoted());
-    state.placement = next;
-    state.cursors.keySet().retainAll(next.members());
-    state.incarnations = state.incarnations.only(next.holders());
+    state.moveTo(next);
     lastShown.clear();
     if (isNewcomer && next.phase() == Placement.Phase.COPYING && hasItems()) {
       // They are left from a move whose end it never saw.
@@ -104,7 +102,7 @@ final class Replica {
 
   /** Takes in a holder's standing. Everything taken only rises, so a late one does no harm. */
   void learn(int from, Standing peer) {
-    if (partition.isClosed() || state.incarnations.supersede(from, peer)) {
+    if (partition.isClosed() || state.incarnations().supersede(from, peer)) {
       return;
     }
     if (partition.incarnation.isSupersededBy(peer)) {
@@ -114,17 +112,17 @@ final class Replica {
     }
     checkForMissedLoss(peer.watermarks().loss());
     // What a peer remembers from before a loss is of disks that are gone. A reply shows it later.
-    boolean knowsLastLoss = peer.watermarks().loss().mark() >= state.watermarks.loss().mark();
+    boolean knowsLastLoss = peer.watermarks().loss().mark() >= state.watermarks().loss().mark();
     if (knowsLastLoss) {
       checkForOldCopy(peer);
     }
     learnIncarnations(peer, knowsLastLoss);
-    if (peer.placement().epoch() == state.placement.epoch()) {
+    if (peer.placement().epoch() == state.placement().epoch()) {
       lastShown.put(from, peer);
     }
     Fence theirs = peer.fence();
     boolean isOut = theirs.out() == partition.shard.self();
-    if (isOut && theirs.term() >= state.fence.term() && catchUp.hasFenced()) {
+    if (isOut && theirs.term() >= state.fence().term() && catchUp.hasFenced()) {
       // The others went on without us. Only a new term ends their seal and lets our votes count.
       startOver();
     }
@@ -133,11 +131,11 @@ final class Replica {
     if (knowsLastLoss) {
       checkForRollback(peer.cursor());
     }
-    if (peer.reserved() > state.reserved) {
+    if (peer.reserved() > state.reserved()) {
       state.reserve(peer.reserved());
       partition.save();
     }
-    if (!isOut && state.fence.yieldsTo(theirs)) {
+    if (!isOut && state.fence().yieldsTo(theirs)) {
       Escrow escrow = peer.escrow();
       partition.adopt(theirs, escrow == null ? null : escrow.forPartner());
     }
@@ -155,29 +153,24 @@ final class Replica {
 
   private void learnIncarnations(Standing peer, boolean withFences) {
     if (catchUp.hasFenced()
-        && peer.fence().rank() > state.fence.rank()
+        && peer.fence().rank() > state.fence().rank()
         && !partition.incarnation.isNamedBy(peer)) {
       // The others have forgotten this process, so another may have taken that fence in its name.
       startOver();
     }
     Incarnations shown = withFences ? peer.incarnations() : peer.incarnations().withoutFences();
-    Incarnations merged = state.incarnations.inheriting(shown, state.placement.holders());
-    if (!merged.equals(state.incarnations)) {
-      state.incarnations = merged;
+    if (state.inherit(shown)) {
       partition.save();
     }
   }
 
   private void learnEras(Eras theirs) {
-    Eras before = state.eras;
-    Eras after = before.inheriting(theirs);
-    if (after.equals(before)) {
+    Eras before = state.eras();
+    if (!state.inherit(theirs)) {
       return;
     }
-    boolean fellBehind = after.missedPurge() && !before.missedPurge();
-    state.eras = after;
+    boolean fellBehind = state.eras().missedPurge() && !before.missedPurge();
     if (fellBehind) {
-      state.markBad();
       startOver();
     }
     partition.save();
@@ -190,10 +183,10 @@ final class Replica {
   private void cleanAlongWith(Standing peer) {
     if (partition.isWhole()
         && peer.whole()
-        && peer.fence().term() == state.fence.term()
-        && peer.fence().out() == state.fence.out()
-        && peer.eras().admission() > state.eras.clean()) {
-      state.eras = state.eras.withClean(peer.eras().admission());
+        && peer.fence().term() == state.fence().term()
+        && peer.fence().out() == state.fence().out()
+        && peer.eras().admission() > state.eras().clean()) {
+      state.markClean(peer.eras().admission());
       partition.save();
     }
   }
@@ -203,13 +196,11 @@ final class Replica {
    * A conditional write ranks just above its base, so their items could undo those made since.
    */
   private void checkForMissedLoss(AcceptedLoss loss) {
-    if (loss.leftOut(partition.shard.store().replication(), state.watermarks.loss())) {
+    if (loss.leftOut(partition.shard.store().replication(), state.watermarks().loss())) {
       // These tell of disks that are gone, and would make the new ones seem old.
-      state.cursors.clear();
-      state.incarnations = state.incarnations.withoutFences();
+      state.forgetLostDisks();
       if (mayHoldOldItems && hasItems()) {
-        state.setAside = true;
-        state.markDamaged();
+        state.setAside();
         partition.save();
         startOver();
       }
@@ -223,11 +214,11 @@ final class Replica {
    */
   private void checkForOldCopy(Standing peer) {
     boolean sourceRestarted =
-        partition.isNewcomer() && state.bad && peer.fence().rank() > state.fence.rank();
+        partition.isNewcomer() && state.isBad() && peer.fence().rank() > state.fence().rank();
     if (!partition.isWhole()
-        && !state.eras.isOldCopy()
+        && !state.eras().isOldCopy()
         && (sourceRestarted || partition.incarnation.ranElsewhere(peer))
-        && (!state.bad || hasItems())) {
+        && (!state.isBad() || hasItems())) {
       state.markOldCopy();
       partition.save();
       startOver();
@@ -237,8 +228,8 @@ final class Replica {
   /** A peer's cursor past the end of our history shows that this disk is an old copy. */
   private void checkForRollback(Cursor intoUs) {
     if (!partition.isWhole()
-        && (!state.bad || state.onlyCopied)
-        && intoUs.fenceRank() >= state.caughtUpRank
+        && (!state.isBad() || state.isOnlyCopied())
+        && intoUs.fenceRank() >= state.caughtUpRank()
         && !partition.shard.store().replication().hasReached(intoUs.position())) {
       state.markBad();
       partition.save();

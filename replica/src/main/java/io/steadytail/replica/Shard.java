@@ -264,8 +264,8 @@ public final class Shard implements ShardReplicas, Receiver {
   private boolean mayHear(Link link, @Nullable Replica replica, Exchange call) {
     long life = call.standing().presence().life();
     if (replica == null
-        || replica.partition.state.incarnations.name(call.from(), life)
-        || replica.partition.state.incarnations.supersede(call.from(), call.standing())) {
+        || replica.partition.state.incarnations().name(call.from(), life)
+        || replica.partition.state.incarnations().supersede(call.from(), call.standing())) {
       return true;
     }
     Peer peer = replica.partition.peer(call.from());

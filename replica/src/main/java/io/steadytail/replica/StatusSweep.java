@@ -74,7 +74,7 @@ final class StatusSweep {
       behind.add(replica.catchUp.describe());
     } else {
       whole++;
-      membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement);
+      membersDigest += ShardStatus.digestOf(partition.id, partition.state.placement());
       sealed += partition.holdsEveryWrite() && !partition.isSaving() ? 1 : 0;
       alone += replica.seal.hasPartner() ? 0 : 1;
     }
@@ -99,7 +99,7 @@ final class StatusSweep {
       if (peer != null && peer.clock().disagreesWith(ownClock, now)) {
         contact.otherTime().add(node);
       }
-      if (peer != null && node == partition.state.fence.out()) {
+      if (peer != null && node == partition.state.fence().out()) {
         contact.leaveOut(node, Set.of(partition.id));
       }
     }

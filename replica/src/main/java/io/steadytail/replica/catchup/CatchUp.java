@@ -85,8 +85,8 @@ public final class CatchUp {
   /** Whether it may be behind for want of room, but has lost nothing that it ever held. */
   public boolean isFullButGood() {
     return shard.peers().ownFitness() == Fitness.FULL
-        && !state.bad
-        && !state.eras.missedPurge()
+        && !state.isBad()
+        && !state.eras().missedPurge()
         && unsavedRebuilds == 0
         && partition.isIntact();
   }
@@ -97,7 +97,7 @@ public final class CatchUp {
 
   /** Whether peers may count this disk: it has been checked for a rollback, or needs no check. */
   boolean mayBeListed() {
-    return diskChecked || state.bad || state.sealed;
+    return diskChecked || state.isBad() || state.isSealed();
   }
 
   public void acceptLoss(Set<Integer> nodes) {
@@ -125,7 +125,7 @@ public final class CatchUp {
     }
     partition.incarnation.noteStalled(isStalled());
     advance();
-    int epoch = state.placement.epoch();
+    int epoch = state.placement().epoch();
     if (progress instanceof Copied && partition.isIntact()) {
       shard.moves().copied(partition.id, epoch);
     } else if (isDone()) {
@@ -156,8 +156,8 @@ public final class CatchUp {
         partition.votes(),
         missing.size() + partition.damagedValues(),
         (shard.now() - behindSinceNanos) / 1_000_000,
-        state.bad,
-        state.onlyCopied,
+        state.isBad(),
+        state.isOnlyCopied(),
         size.values());
   }
 
@@ -185,7 +185,7 @@ public final class CatchUp {
   }
 
   private static Progress firstStep(Partition partition) {
-    return partition.isNewcomer() && partition.state.placement.phase() == Placement.Phase.COPYING
+    return partition.isNewcomer() && partition.state.placement().phase() == Placement.Phase.COPYING
         ? new Copying()
         : unfenced();
   }
@@ -197,7 +197,7 @@ public final class CatchUp {
   private void enter(Progress next) {
     Invariant.check(next.mayFollow(progress), "catch-up takes its steps in order");
     Invariant.check(
-        !next.knowsEveryVersion() || !(state.bad || state.eras.missedPurge()),
+        !next.knowsEveryVersion() || !(state.isBad() || state.eras().missedPurge()),
         "a known-bad disk doesn't vote");
     set(next);
   }
@@ -213,7 +213,7 @@ public final class CatchUp {
   }
 
   private void advance() {
-    if (busy || partition.isClosed() || state.setAside || shard.now() - notBeforeNanos < 0) {
+    if (busy || partition.isClosed() || state.isSetAside() || shard.now() - notBeforeNanos < 0) {
       return;
     }
     switch (progress) {
@@ -300,14 +300,14 @@ public final class CatchUp {
 
   private void onFenced(Fenced plan) {
     diskChecked = true;
-    if (state.bad && plan.sources().stream().anyMatch(coverage::isAccepted)) {
+    if (state.isBad() && plan.sources().stream().anyMatch(coverage::isAccepted)) {
       // Such a source may keep a key that our cursor has passed, and that was since purged here.
       state.markDamaged();
     }
-    if (state.eras.missedPurge()) {
+    if (state.eras().missedPurge()) {
       enter(new Sifting(plan));
     } else {
-      enter(state.bad ? new Fetching(plan, false) : new Listing(plan));
+      enter(state.isBad() ? new Fetching(plan, false) : new Listing(plan));
     }
   }
 
@@ -340,7 +340,7 @@ public final class CatchUp {
   private void copy(Runnable over) {
     List<Integer> sources =
         partition.sources().stream().filter(node -> !shard.peers().isRemoved(node)).toList();
-    if (state.eras.missedPurge()) {
+    if (state.eras().missedPurge()) {
       new Sift(
               partition,
               sources,
@@ -359,7 +359,7 @@ public final class CatchUp {
     } else {
       Work work = sources.size() < partition.sources().size() ? Work.REPAIR : Work.REBALANCE;
       // One that is sealed out may be in no state to list. The swap's fence brings it in.
-      List<Integer> voting = sources.stream().filter(node -> node != state.fence.out()).toList();
+      List<Integer> voting = sources.stream().filter(node -> node != state.fence().out()).toList();
       pullNext(new Round.Order(voting, work, null, 0), () -> enter(new Copied()), over);
     }
   }
@@ -458,7 +458,7 @@ public final class CatchUp {
 
   /** No catch-up reaches a newcomer, which may be about to join with the last copy of one (R1). */
   private boolean mayHaveMissedFailedWrites(Fenced plan) {
-    return (state.placement.phase() == Placement.Phase.SWAPPED && !partition.isNewcomer())
+    return (state.placement().phase() == Placement.Phase.SWAPPED && !partition.isNewcomer())
         || round.pulled().entrySet().stream()
             .anyMatch(
                 peer ->
@@ -468,9 +468,9 @@ public final class CatchUp {
   }
 
   private void becomeWhole(Fenced plan) {
-    boolean rebuilt = state.bad;
+    boolean rebuilt = state.isBad();
     if (rebuilt && coverage.isAccepted(shard.self())) {
-      partition.inherit(state.watermarks.afterLoss(shard.loop().wallMillis()));
+      partition.inherit(state.watermarks().afterLoss(shard.loop().wallMillis()));
     }
     boolean afterLoss = salvage.isCalledFor(plan, round.pulled());
     state.caughtUp(plan.rank(), plan.throughSeal());

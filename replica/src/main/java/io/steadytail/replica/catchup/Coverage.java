@@ -39,17 +39,19 @@ final class Coverage {
    */
   boolean mayLoseWith(int source) {
     return isAccepted(source)
-        && (!partition.state.bad || partition.isNewcomer() || isAccepted(partition.shard.self()));
+        && (!partition.state.isBad()
+            || partition.isNewcomer()
+            || isAccepted(partition.shard.self()));
   }
 
   /** The members whose disks are known bad or gone, given those that answered. */
   List<Integer> lostDisks(Map<Integer, Standing> answered) {
     List<Integer> lost = new ArrayList<>();
-    for (int node : partition.state.placement.members()) {
+    for (int node : partition.state.placement().members()) {
       Standing peer = answered.get(node);
       boolean isLost;
       if (node == partition.shard.self()) {
-        isLost = partition.state.bad;
+        isLost = partition.state.isBad();
       } else if (peer == null) {
         isLost = partition.shard.peers().isRemoved(node);
       } else {
@@ -90,7 +92,7 @@ final class Coverage {
     List<Integer> lost = lostDisks(answered);
     boolean tolerable =
         lost.size() <= 1
-            || (acceptedLosses.containsAll(lost) && partition.state.doubt.allowsLoss());
+            || (acceptedLosses.containsAll(lost) && partition.state.doubt().allowsLoss());
     if (!partition.isNewcomer()) {
       return tolerable;
     }
@@ -117,9 +119,9 @@ final class Coverage {
     return peer.sealed()
         && !partition.isNewcomer()
         && !partition.missedPurge(peer)
-        && peer.fence().term() == state.reserved
-        && peer.fence().term() == state.fence.term()
-        && peer.fence().out() == state.fence.out()
+        && peer.fence().term() == state.reserved()
+        && peer.fence().term() == state.fence().term()
+        && peer.fence().out() == state.fence().out()
         && partition.sources().contains(node)
         && partition.sources().contains(peer.fence().out());
   }

@@ -79,7 +79,7 @@ final class Fencing {
       done.accept(new Waiting(Stage.WAITING_FOR_PEERS, silent));
       return;
     }
-    Doubt doubt = partition.state.doubt;
+    Doubt doubt = partition.state.doubt();
     List<Integer> lost = coverage.lostDisks(answered);
     boolean needsOperator = lost.size() >= 2 && !lost.stream().allMatch(coverage::isAccepted);
     boolean knowsMembers = partition.state.tenure().isRatified() && !doubt.ofMembers;
@@ -89,8 +89,8 @@ final class Fencing {
           && coverage.isSealed(peer.getKey(), peer.getValue())
           && (!allCanFence || isOutUnfit(answered))) {
         partition.incarnation.establish();
-        partition.state.onlyCopied = false; // It is about to catch up as a bad disk.
-        Fence fence = partition.state.fence.restarted();
+        partition.state.beginCatchUp();
+        Fence fence = partition.state.fence().restarted();
         partition.adopt(fence);
         succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true, List.of(), Trustees.NONE));
         return;
@@ -106,7 +106,8 @@ final class Fencing {
       return;
     }
     if (knowsMembers && lost.isEmpty() && mayBeginUnfenced(answered, silent)) {
-      succeed(new Fenced(List.of(), partition.state.fence.rank(), false, List.of(), Trustees.NONE));
+      succeed(
+          new Fenced(List.of(), partition.state.fence().rank(), false, List.of(), Trustees.NONE));
       return;
     }
     if (needsOperator) {
@@ -163,8 +164,8 @@ final class Fencing {
   }
 
   private boolean isOutUnfit(Map<Integer, Standing> answered) {
-    Peer out = partition.peer(partition.state.fence.out());
-    Standing shown = answered.get(partition.state.fence.out());
+    Peer out = partition.peer(partition.state.fence().out());
+    Standing shown = answered.get(partition.state.fence().out());
     return (out != null && out.stepsAside()) || (shown != null && shown.presence().mute());
   }
 
@@ -192,7 +193,7 @@ final class Fencing {
     answered.forEach(
         (node, peer) -> {
           if (peer.presence().setAside()) {
-            state.incarnations = state.incarnations.leavingOnly(node, peer.presence().life());
+            state.countFenceOf(node, peer.presence().life());
             nodes.add(node);
           }
         });
@@ -202,7 +203,7 @@ final class Fencing {
   private void reserveAt(Map<Integer, Standing> greeted, List<Integer> setAside) {
     List<Integer> others = List.copyOf(greeted.keySet());
     // Their answers have already raised our own reservation to the highest of theirs.
-    int term = partition.state.reserved + 1;
+    int term = partition.state.reserved() + 1;
     Fence fence = Fence.opening(term);
     Trustees trustees = Trustees.of(partition, coverage, greeted, fence.rank());
     partition.state.reserve(term);
@@ -217,7 +218,7 @@ final class Fencing {
                     others.stream().filter(node -> !answered.containsKey(node)).toList()));
             return;
           }
-          if (partition.state.fence.yieldsTo(fence)) {
+          if (partition.state.fence().yieldsTo(fence)) {
             partition.adopt(fence);
           }
           succeed(

@@ -17,7 +17,7 @@ final class Relief {
 
   static void start(Partition partition, Coverage coverage, BooleanSupplier wanted, Runnable done) {
     List<Integer> pair = partition.sources();
-    if (partition.state.eras.missedPurge()) {
+    if (partition.state.eras().missedPurge()) {
       // The pair's fence stands in for one of its own: no vote that it has cast counts any more.
       Predicate<Map<Integer, Standing>> suffice =
           answered ->

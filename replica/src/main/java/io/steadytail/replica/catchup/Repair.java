@@ -135,7 +135,7 @@ public final class Repair {
           || !peer.hadHeadWithin(cursor.position(), 2 * shard.settings().pingInterval().toNanos())
           || shown == null
           || !shown.whole()
-          || !shown.fence().equals(partition.state.fence)
+          || !shown.fence().equals(partition.state.fence())
           || cursor.fenceRank() != shown.fence().rank()) {
         return false;
       }
@@ -157,7 +157,7 @@ public final class Repair {
   private void endRound() {
     busy = false;
     dueNanos = shard.now() + jittered(shard.settings().repairInterval().toNanos());
-    Map<Integer, Cursor> cursors = partition.state.cursors;
+    Map<Integer, Cursor> cursors = partition.state.cursors();
     if (rounds++ % ROUNDS_BETWEEN_SAVES == 0 && !cursors.equals(savedCursors)) {
       savedCursors = Map.copyOf(cursors);
       partition.saveCursors();

@@ -101,7 +101,7 @@ final class Round {
     if (sourceFailed) {
       return left.get(turn % left.size());
     }
-    boolean rebuilding = partition.state.bad && !partition.isNewcomer();
+    boolean rebuilding = partition.state.isBad() && !partition.isNewcomer();
     return rebuilding
         ? load.unlessFarBusier(RebuildForecast.firstSource(partition.id, left), left)
         : load.leastBusy(left, turn);

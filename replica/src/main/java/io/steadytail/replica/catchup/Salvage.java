@@ -62,7 +62,7 @@ final class Salvage {
 
   /** Whether the catch-up goes on after a loss, given the last answers of the plan's sources. */
   boolean isCalledFor(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    return partition.state.bad
+    return partition.state.isBad()
         && !plan.throughSeal()
         && !plan.trustees().areAmong(pulled)
         && coverage.lostDisks(pulled).size() >= 2;
@@ -75,8 +75,8 @@ final class Salvage {
     used.addAll(heads.values());
     long now = partition.shard.loop().wallMillis();
     // The new era is clean here only once a peer knows of it (R8).
-    partition.state.eras = partition.state.eras.inheriting(AcceptedLoss.erasAt(now));
-    partition.inherit(new Watermarks(0, 0, partition.state.watermarks.loss().next(now, used)));
+    partition.state.inherit(AcceptedLoss.erasAt(now));
+    partition.inherit(new Watermarks(0, 0, partition.state.watermarks().loss().next(now, used)));
   }
 
   /** Only an operator may then go on without its copy, by accepting the loss again. */
@@ -115,13 +115,13 @@ final class Salvage {
     Peers peers = partition.shard.peers();
     return Stream.concat(
             peers.keepersOf(partition.id).stream(),
-            Stream.of(partition.state.placement.newcomer())
+            Stream.of(partition.state.placement().newcomer())
                 .filter(node -> node != Member.NONE && !peers.isRemoved(node)))
         .distinct();
   }
 
   private boolean mayBeDeleted(Entry kept) {
-    return kept.version().counter() <= partition.state.eras.forgotten()
+    return kept.version().counter() <= partition.state.eras().forgotten()
         && partition.shard.store().newestAccepted(partition.id, kept.key()).equals(Version.ABSENT);
   }
 }

@@ -87,7 +87,7 @@ final class Sift {
     this.lossAccepted = lossAccepted;
     this.wanted = wanted;
     this.done = done;
-    this.missed = partition.state.eras;
+    this.missed = partition.state.eras();
   }
 
   void start() {
@@ -197,7 +197,7 @@ final class Sift {
   }
 
   private void endPage(Page page) {
-    Eras now = partition.state.eras;
+    Eras now = partition.state.eras();
     if (now.purged() != missed.purged()
         || now.clean() != missed.clean()
         || doubtfulUpTo(now) != doubtfulUpTo(missed)) {
@@ -206,7 +206,7 @@ final class Sift {
     } else if (!page.rest().entries().isEmpty() || page.rest().nextPlace() != KeyOrder.END) {
       nextPage(page.rest());
     } else {
-      partition.state.eras = now.withClean(now.purged());
+      partition.state.markSifted();
       partition.save();
       done.accept(true);
     }

@@ -68,7 +68,7 @@ public final class Source {
 
   public void serve(Link link, Partition partition, CatchUp catchUp, Exchange call) {
     Copy copy = new Copy(partition.id, call, partition, catchUp.mayBeListed());
-    if (partition.state.setAside) {
+    if (partition.state.isSetAside()) {
       serveAsEmpty(link, copy, call);
     } else {
       serve(link, copy, call);

@@ -26,7 +26,7 @@ record Trustees(Map<Integer, Long> lives, long rank) {
     // Two other disks may both have forgotten a later term, and a newcomer may be about to vote.
     if (!answered.keySet().containsAll(partition.sources())
         || coverage.lostDisks(answered).size() > 1
-        || partition.state.placement.phase() == Placement.Phase.SWAPPED) {
+        || partition.state.placement().phase() == Placement.Phase.SWAPPED) {
       return NONE;
     }
     Map<Integer, Long> lives = new TreeMap<>();
@@ -60,6 +60,6 @@ record Trustees(Map<Integer, Long> lives, long rank) {
   private static boolean isSealedAgainst(Partition partition, Standing peer) {
     return peer.holdsEveryWrite()
         && peer.fence().out() == partition.shard.self()
-        && peer.fence().term() == partition.state.reserved;
+        && peer.fence().term() == partition.state.reserved();
   }
 }

@@ -40,7 +40,7 @@ final class Acceptor {
 
   /** Only ballots that differ from this one in their number alone are served (C5). */
   Ballot reign() {
-    return new Ballot(partition.state.fence.rank(), partition.state.placement.epoch(), 0);
+    return new Ballot(partition.state.fence().rank(), partition.state.placement().epoch(), 0);
   }
 
   /** The answer may come within this call. */
@@ -114,7 +114,7 @@ final class Acceptor {
   private void show(byte[] key, Consumer<Body.Answer> answer) {
     // The vote is cast now. The disk only delays it, as the network might.
     Stamp stamp = partition.stamp();
-    Eras eras = partition.state.eras;
+    Eras eras = partition.state.eras();
     Time time = partition.time.shown();
     records.read(
         key,
@@ -126,7 +126,7 @@ final class Acceptor {
 
   private void accept(Item record, int era, long settled, Consumer<Body.Answer> answer) {
     Body.Answer refusal =
-        settled < partition.state.eras.settled() ? ABSTAINS : refusal(record, era);
+        settled < partition.state.eras().settled() ? ABSTAINS : refusal(record, era);
     if (refusal != null) {
       answer.accept(refusal);
       return;
@@ -136,7 +136,7 @@ final class Acceptor {
   }
 
   private void commit(Body.Commit commit, Consumer<Body.Answer> answer) {
-    if (partition.votes() && partition.state.eras.admits(commit.era())) {
+    if (partition.votes() && partition.state.eras().admits(commit.era())) {
       acknowledge(records.put(checked(commit.copy()), Work.FOREGROUND), () -> null, answer);
     } else {
       answer.accept(ABSTAINS);
@@ -163,7 +163,7 @@ final class Acceptor {
 
   private Body.@Nullable Answer refusal(Item record, int era) {
     Ballot ballot = Ballot.of(record.version());
-    if (!serves(record.key(), ballot) || !partition.state.eras.admits(era)) {
+    if (!serves(record.key(), ballot) || !partition.state.eras().admits(era)) {
       return ABSTAINS;
     }
     Ballot bar = bar(record.key());

@@ -42,17 +42,17 @@ public final class OwnIncarnation {
       return;
     }
     PartitionState state = partition.state;
-    Incarnation last = state.incarnations.of(self());
+    Incarnation last = state.incarnations().of(self());
     long number;
-    if (last == null && state.foundedUnder != null) {
+    if (last == null && state.isFounded()) {
       number = FOUNDERS_BID;
       established = true;
     } else {
-      state.foundedUnder = null;
+      state.endFounding();
       // The time helps an empty disk to outbid predecessors of which it has not heard.
       number = Math.max(partition.shard.birth().number(), last == null ? 0 : last.number() + 1);
     }
-    state.incarnations = state.incarnations.with(self(), new Incarnation(number, life()));
+    state.record(self(), new Incarnation(number, life()));
     partition.save();
   }
 
@@ -62,14 +62,12 @@ public final class OwnIncarnation {
    */
   public boolean isFounder() {
     PartitionState state = partition.state;
-    return state.placement.equals(state.foundedUnder)
-        && !state.bad
-        && state.watermarks.loss().mark() == 0;
+    return state.isAsFounded() && !state.isBad() && state.watermarks().loss().mark() == 0;
   }
 
   /** Whether it has bid, and knows of no higher bid. */
   public boolean leads() {
-    return partition.state.incarnations.name(self(), life());
+    return partition.state.incarnations().name(self(), life());
   }
 
   public boolean isNamedBy(Standing peer) {
@@ -90,8 +88,8 @@ public final class OwnIncarnation {
   public void noteFenced() {
     fencedAttempt = partition.attempt();
     PartitionState state = partition.state;
-    Incarnation own = requireNonNull(state.incarnations.of(self()));
-    state.incarnations = state.incarnations.with(self(), own.afterFence());
+    Incarnation own = requireNonNull(state.incarnations().of(self()));
+    state.record(self(), own.afterFence());
     partition.save();
   }
 
@@ -102,12 +100,12 @@ public final class OwnIncarnation {
 
   /** Whether the node has taken a fence that this disk never saw, and so ran on another. */
   public boolean ranElsewhere(Standing peer) {
-    FenceCount own = partition.state.incarnations.fencesOf(self());
+    FenceCount own = partition.state.incarnations().fencesOf(self());
     return !own.includes(peer.incarnations().fencesOf(self()));
   }
 
   public boolean isSupersededBy(Standing peer) {
-    Incarnation own = partition.state.incarnations.of(self());
+    Incarnation own = partition.state.incarnations().of(self());
     Incarnation shown = peer.incarnations().of(self());
     if (shown == null || (own != null && !shown.outranks(own))) {
       return false;
@@ -131,7 +129,7 @@ public final class OwnIncarnation {
         life(),
         fenced,
         partition.reaches(receiver),
-        partition.state.setAside,
+        partition.state.isSetAside(),
         (!fenced || stalled) && partition.sources().stream().anyMatch(this::isLongSilent),
         partition.reservations.proven());
   }

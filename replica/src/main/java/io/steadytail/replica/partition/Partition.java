@@ -188,7 +188,7 @@ public final class Partition {
   public boolean awaitsPurge() {
     return shard.store().size(id).tombstones() > 0
         || !records.isEmpty()
-        || !state.eras.hasSettledItsPurges();
+        || !state.eras().hasSettledItsPurges();
   }
 
   /** The other members. Newcomers are never pulled from. */
@@ -202,12 +202,12 @@ public final class Partition {
   }
 
   public boolean isNewcomer() {
-    return state.placement.newcomer() == shard.self();
+    return state.placement().newcomer() == shard.self();
   }
 
   /** Those whom a new term must reach: everyone who may vote in this epoch or the next. */
   public List<Integer> othersToFence() {
-    Placement placement = state.placement;
+    Placement placement = state.placement();
     List<Integer> all =
         placement.phase() == Placement.Phase.SWAPPED ? placement.holders() : placement.members();
     return all.stream()
@@ -226,7 +226,7 @@ public final class Partition {
 
   /** Whether a peer's copy may hold values whose tombstones are gone, so nobody pulls from it. */
   public boolean missedPurge(Standing peer) {
-    return peer.eras().clean() < state.eras.purged();
+    return peer.eras().clean() < state.eras().purged();
   }
 
   /**
@@ -248,10 +248,10 @@ public final class Partition {
    */
   public boolean mayTakeFrom(Standing peer) {
     return !closed
-        && !state.eras.missedPurge()
+        && !state.eras().missedPurge()
         && !missedPurge(peer)
-        && state.eras.admits(peer.eras().admission())
-        && peer.fence().rank() >= state.fence.rank();
+        && state.eras().admits(peer.eras().admission())
+        && peer.fence().rank() >= state.fence().rank();
   }
 
   /** Stores an item from a peer, unless it may not be taken or there is no room. */
@@ -268,38 +268,31 @@ public final class Partition {
 
   /** An escrow begins only with its fence, so that no standing shows that fence without it. */
   public void adopt(Fence fence, @Nullable Escrow held) {
-    Invariant.check(state.fence.yieldsTo(fence), "fences only rise");
-    if (fence.term() > state.reserved) {
-      state.reserve(fence.term());
-    }
     if (fence.excludesSomeone()
-        && (fence.term() != state.fence.term() || !state.fence.excludesSomeone())) {
+        && (fence.term() != state.fence().term() || !state.fence().excludesSomeone())) {
       reservations.strand();
     }
-    state.fence = fence;
-    state.escrow = whole && state.reserved == fence.term() ? held : null;
+    state.adopt(fence, whole ? held : null);
     save();
     spreadNews();
   }
 
   /** Raises its own watermarks to these, where they are higher. */
   public void inherit(Watermarks others) {
-    Watermarks raised = state.watermarks.inheriting(others);
-    if (!raised.equals(state.watermarks)) {
-      state.watermarks = raised;
+    if (state.inherit(others)) {
       save();
     }
   }
 
   /** Whether it holds every acknowledged write, by a plain seal or by one in escrow. */
   public boolean holdsEveryWrite() {
-    return whole && (state.sealed || (state.escrow != null && state.escrow.pulled()));
+    return whole && state.holdsEveryWrite();
   }
 
   public void spreadNews() {
     whenSaved(
         () -> {
-          for (int node : state.placement.holders()) {
+          for (int node : state.placement().holders()) {
             Peer peer = node == shard.self() ? null : peer(node);
             if (peer != null) {
               peer.tell(exchange(node, 0, new Body.News()));
@@ -319,7 +312,7 @@ public final class Partition {
   /** Saves without holding anything back: a cursor that a crash sets back only costs a listing. */
   public void saveCursors() {
     if (!closed) {
-      state.stranded = reservations.toSave();
+      state.keep(reservations.toSave());
       state.checkBeforeSaving(shard.self());
       shard.store().replication().putState(id, state.encode());
     }
@@ -346,22 +339,23 @@ public final class Partition {
   public Standing standing(int to) {
     Invariant.check(!isSaving(), "a standing shows only what is saved");
     Invariant.check(
-        !whole || !(state.bad || state.eras.missedPurge()), "a whole replica has a good disk");
+        !whole || !(state.isBad() || state.eras().missedPurge()),
+        "a whole replica has a good disk");
     // A copy that is set aside shows no items, so nobody need wait for it to sift them.
-    Eras eras = state.setAside ? state.eras.withClean(state.eras.purged()) : state.eras;
+    Eras eras = state.isSetAside() ? state.eras().withClean(state.eras().purged()) : state.eras();
     return new Standing(
-        state.placement,
-        state.fence,
-        state.reserved,
+        state.placement(),
+        state.fence(),
+        state.reserved(),
         eras,
-        state.watermarks,
-        state.bad,
-        state.sealed,
+        state.watermarks(),
+        state.isBad(),
+        state.isSealed(),
         whole,
         knowsEveryVersion,
-        state.escrow,
+        state.escrow(),
         state.cursorInto(to),
-        state.incarnations,
+        state.incarnations(),
         incarnation.presenceFor(to));
   }
 
@@ -370,7 +364,7 @@ public final class Partition {
     long retryNanos = shard.settings().retryInterval().toNanos();
     // A peer saves a new reservation before it answers. Were that given up, the next try would
     // bring it a higher one to save, and so on for ever.
-    boolean prompt = body instanceof Body.Hello && state.reserved <= state.fence.term();
+    boolean prompt = body instanceof Body.Hello && state.reserved() <= state.fence().term();
     long timeoutNanos = prompt ? retryNanos : RETRIES_A_PACED_CALL_LASTS * retryNanos;
     whenSaved(
         () -> {
@@ -390,7 +384,7 @@ public final class Partition {
                     !closed
                             && answer instanceof Exchange exchange
                             && !contradicts(exchange.standing().placement())
-                            && !state.incarnations.supersede(node, exchange.standing())
+                            && !state.incarnations().supersede(node, exchange.standing())
                         ? exchange
                         : null);
               });
@@ -415,11 +409,11 @@ public final class Partition {
 
   /** Whether a peer under that placement and this replica must not work together (R11). */
   public boolean contradicts(Placement other) {
-    Placement own = state.placement;
+    Placement own = state.placement();
     return !other.equals(own)
         && (!other.members().equals(own.members())
             || other.epoch() == own.epoch()
-            || (state.pledged && other.epoch() > own.epoch()));
+            || (state.isPledged() && other.epoch() > own.epoch()));
   }
 
   public boolean isClosed() {
@@ -437,7 +431,7 @@ public final class Partition {
 
   /** Copies what every request needs, since each object that it would reach is a cache miss. */
   private void derive() {
-    Placement placement = state.placement;
+    Placement placement = state.placement();
     if (!placement.equals(derivedFrom)) {
       derivedFrom = placement;
       time.setMembers(placement.members());
@@ -445,7 +439,7 @@ public final class Partition {
       voter = placement.voters().contains(shard.self());
       place = placement.members().indexOf(isNewcomer() ? placement.leaver() : shard.self());
     }
-    floor = state.eras.floor();
-    stamp = new Stamp(placement.epoch(), state.fenceStamp(), state.eras.admission());
+    floor = state.eras().floor();
+    stamp = new Stamp(placement.epoch(), state.fenceStamp(), state.eras().admission());
   }
 }

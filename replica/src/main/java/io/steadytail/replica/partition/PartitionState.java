@@ -6,67 +6,59 @@ import io.netty.buffer.Unpooled;
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.partition.QuorumMode.Escrowed;
+import io.steadytail.replica.partition.QuorumMode.Excluding;
+import io.steadytail.replica.partition.QuorumMode.Sealed;
+import io.steadytail.replica.partition.QuorumMode.Three;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.PeerFields;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
 import io.steadytail.replica.peer.Watermarks;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica keeps on disk about a partition, besides its items. {@link Standing} and {@link
- * Tenure} describe the fields that peers see.
+ * What a replica keeps on disk about a partition, besides its items, and every way in which that
+ * changes. {@link Standing} and {@link Tenure} describe what peers see. The caller of a transition
+ * saves the result.
  *
- * <p>Invariant: {@code sealed}, or an escrow, implies that the fence excludes a member, that no
- * later term is reserved, and that the disk is not known bad.
+ * <p>Invariant: a seal, plain or in escrow, implies that the fence excludes a member, that no later
+ * term is reserved, and that the disk is good.
  */
 public final class PartitionState {
   private static final int FORMAT = 4;
 
-  public Placement placement;
-  public int since;
-  public boolean pledged;
-  public Fence fence = Fence.opening(0);
-  public int reserved;
-  public Eras eras = Eras.FIRST;
-  public Watermarks watermarks = Watermarks.FIRST;
-  public boolean bad;
-  public boolean sealed;
-  public @Nullable Escrow escrow;
-  public Incarnations incarnations = Incarnations.NONE;
+  private Placement placement;
+  private int since;
+  private boolean pledged;
+  private Fence fence = Fence.opening(0);
+  private int reserved;
+  private QuorumMode mode = new Three();
 
-  /**
-   * The partition went on after a loss without this copy. It may be the last of some writes, so it
-   * is not dropped. Clients have since seen those keys absent, so it is not used either (R11).
-   */
-  public boolean setAside;
+  /** Never stale or rolled back, which the eras record. {@link #trust()} puts the two together. */
+  private DiskTrust trust;
 
-  /**
-   * It is known bad only because its files were copied, and has had no part in a fence since. So
-   * nothing rests on its being bad, and an operator's word may still make it good.
-   */
-  public boolean onlyCopied;
-
-  /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
-  public long caughtUpRank;
-
-  public final Map<Integer, Cursor> cursors = new TreeMap<>();
-
-  /** What was last saved of those that {@link Reservations} keeps. */
-  Stranded stranded = Stranded.NONE;
+  private Eras eras = Eras.FIRST;
+  private Watermarks watermarks = Watermarks.FIRST;
+  private Incarnations incarnations = Incarnations.NONE;
+  private long caughtUpRank;
+  private final Map<Integer, Cursor> cursors = new TreeMap<>();
+  private Stranded stranded = Stranded.NONE;
 
   /** Not saved. */
-  public final Doubt doubt = new Doubt();
+  private final Doubt doubt = new Doubt();
 
   /** Not saved: the placement under which this very process founded the copy, until it is whole. */
-  @Nullable Placement foundedUnder;
+  private @Nullable Placement foundedUnder;
 
   /** What has been saved in this life, which no later state may fall short of. */
   private Eras savedEras = Eras.FIRST;
@@ -76,14 +68,328 @@ public final class PartitionState {
   /** Only founders start with good disks, and only they need nobody's word for being members. */
   public PartitionState(Placement placement, boolean bad) {
     this.placement = placement;
-    this.bad = bad;
+    this.trust = bad ? DiskTrust.INCOMPLETE : DiskTrust.GOOD;
     this.since = bad ? Tenure.HEARSAY : 0;
     this.savedTenure = Tenure.hearsay(placement);
     this.foundedUnder = bad ? null : placement;
   }
 
+  // Who the members are (R6, R11).
+
+  public Placement placement() {
+    return placement;
+  }
+
+  public int since() {
+    return since;
+  }
+
+  public boolean isPledged() {
+    return pledged;
+  }
+
   public Tenure tenure() {
     return new Tenure(placement, since, pledged);
+  }
+
+  public Doubt doubt() {
+    return doubt;
+  }
+
+  /** Takes on the word that the members have, as {@link Tenure} describes it. */
+  public void ratify(int handedOverAt, boolean isBound) {
+    since = handedOverAt;
+    pledged = isBound;
+  }
+
+  /** For a copy with no running replica. */
+  public void place(Placement next) {
+    placement = next;
+  }
+
+  /** For a running replica, which forgets the nodes that have left. */
+  public void moveTo(Placement next) {
+    placement = next;
+    cursors.keySet().retainAll(next.members());
+    incarnations = incarnations.only(next.holders());
+  }
+
+  // What is known against the disk (R4).
+
+  public DiskTrust trust() {
+    if (trust == DiskTrust.SET_ASIDE || !eras.missedPurge()) {
+      return trust;
+    }
+    return eras.isOldCopy() ? DiskTrust.ROLLED_BACK : DiskTrust.STALE;
+  }
+
+  public boolean isBad() {
+    return trust != DiskTrust.GOOD;
+  }
+
+  public boolean isOnlyCopied() {
+    return trust == DiskTrust.COPIED;
+  }
+
+  public boolean isSetAside() {
+    return trust == DiskTrust.SET_ASIDE;
+  }
+
+  public void markBad() {
+    if (trust != DiskTrust.SET_ASIDE) {
+      trust = DiskTrust.INCOMPLETE;
+    }
+    endSeal();
+  }
+
+  public void markCopied() {
+    if (trust == DiskTrust.GOOD) {
+      trust = DiskTrust.COPIED;
+    }
+    endSeal();
+  }
+
+  /** Takes back {@link #markCopied}, if that is all that is known against it. */
+  public void vouchFor() {
+    if (trust == DiskTrust.COPIED) {
+      trust = DiskTrust.GOOD;
+    }
+  }
+
+  /** Others are about to go by its being bad, so no operator may take that back. */
+  public void beginCatchUp() {
+    if (trust == DiskTrust.COPIED) {
+      trust = DiskTrust.INCOMPLETE;
+    }
+  }
+
+  /** For a copy that has lost items. */
+  public void markDamaged() {
+    markBad();
+    cursors.clear(); // They claim that it holds what it has lost.
+  }
+
+  /** A lost tombstone may have uncovered an old value, just as a rollback would (R8). */
+  public void markLostKeys() {
+    markDamaged();
+    eras = eras.withClean(Math.min(0, eras.clean()));
+  }
+
+  /** For a copy that may hold failed writes which the others have gone on without (R1). */
+  public void markOldCopy() {
+    markBad();
+    eras = eras.ofOldCopy();
+  }
+
+  /** It has dropped what the others purged or went on without, but may still lack items. */
+  public void markSifted() {
+    eras = eras.withClean(eras.purged());
+  }
+
+  public void setAside() {
+    markDamaged();
+    trust = DiskTrust.SET_ASIDE;
+  }
+
+  /** The items of a copy that was set aside have been dropped. */
+  public void markDiscarded() {
+    Invariant.check(isSetAside(), "only a copy that is set aside is discarded");
+    trust = DiskTrust.INCOMPLETE;
+  }
+
+  /** Ends a catch-up, which leaves the disk good and clean. */
+  public void caughtUp(long fenceRank, boolean throughSeal) {
+    Invariant.check(!eras.missedPurge(), "a copy that missed a purge is sifted first");
+    Invariant.check(since != Tenure.HEARSAY, "only a map's word makes no copy good");
+    Invariant.check(!isSetAside(), "a copy that is set aside never joins the others");
+    doubt.forgetCanvass();
+    trust = DiskTrust.GOOD;
+    if (throughSeal) {
+      seal();
+    }
+    caughtUpRank = fenceRank;
+    foundedUnder = null;
+    eras = eras.withClean(eras.admission());
+  }
+
+  /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
+  public long caughtUpRank() {
+    return caughtUpRank;
+  }
+
+  // Which members make a quorum (R4, R5).
+
+  public Fence fence() {
+    return fence;
+  }
+
+  /** The highest term that a holder may be about to open. */
+  public int reserved() {
+    return reserved;
+  }
+
+  public QuorumMode mode() {
+    return mode;
+  }
+
+  public boolean isSealed() {
+    return mode instanceof Sealed;
+  }
+
+  public @Nullable Escrow escrow() {
+    return mode instanceof Escrowed(Escrow escrow) ? escrow : null;
+  }
+
+  /** By a plain seal, or by one in escrow. */
+  public boolean holdsEveryWrite() {
+    return isSealed() || (mode instanceof Escrowed(Escrow escrow) && escrow.pulled());
+  }
+
+  /** Ends the seal: once the term opens, writes may be acknowledged without this replica. */
+  public void reserve(int term) {
+    Invariant.check(term > reserved, "reservations only rise");
+    reserved = term;
+    beginCatchUp();
+    endSeal();
+  }
+
+  /** A plain seal outlasts a restart within its term. An escrow begins only with its fence. */
+  void adopt(Fence next, @Nullable Escrow held) {
+    Invariant.check(fence.yieldsTo(next), "fences only rise");
+    if (next.term() > reserved) {
+      reserve(next.term());
+    }
+    fence = next;
+    if (held != null && reserved == next.term()) {
+      changeEscrow(held);
+    } else if (!isSealed()) {
+      endSeal();
+    }
+  }
+
+  /** It holds every acknowledged write, and has a part in each later one of this term. */
+  public void seal() {
+    mode = new Sealed();
+  }
+
+  /** Null gives the escrow up, after which a plain seal needs another pull. */
+  public void changeEscrow(@Nullable Escrow next) {
+    Invariant.check(!isSealed(), "a seal in escrow is not in force");
+    if (next == null) {
+      endSeal();
+    } else {
+      mode = new Escrowed(next);
+    }
+  }
+
+  private void endSeal() {
+    mode = fence.excludesSomeone() ? new Excluding() : new Three();
+  }
+
+  // Which process counts as each holder (R10).
+
+  public Incarnations incarnations() {
+    return incarnations;
+  }
+
+  void record(int node, Incarnation bid) {
+    incarnations = incarnations.with(node, bid);
+  }
+
+  /** Counts a fence for a node that takes none itself, so that its other disks show as old. */
+  public void countFenceOf(int node, long life) {
+    incarnations = incarnations.leavingOnly(node, life);
+  }
+
+  /** Returns whether anything rose. */
+  public boolean inherit(Incarnations shown) {
+    Incarnations before = incarnations;
+    incarnations = before.inheriting(shown, placement.holders());
+    return !incarnations.equals(before);
+  }
+
+  /** Whether this very process founded the copy, and has yet to be whole. */
+  boolean isFounded() {
+    return foundedUnder != null;
+  }
+
+  /** The same, with the placement unchanged since. */
+  boolean isAsFounded() {
+    return placement.equals(foundedUnder);
+  }
+
+  void endFounding() {
+    foundedUnder = null;
+  }
+
+  // Purging (R7, R8).
+
+  public Eras eras() {
+    return eras;
+  }
+
+  /** Returns whether anything rose. A copy that turns out to have missed a purge is known bad. */
+  public boolean inherit(Eras shown) {
+    Eras before = eras;
+    eras = before.inheriting(shown);
+    if (eras.missedPurge() && !before.missedPurge()) {
+      markBad();
+    }
+    return !eras.equals(before);
+  }
+
+  public void markClean(int era) {
+    eras = eras.withClean(era);
+  }
+
+  public void beginEra() {
+    eras = eras.next();
+  }
+
+  public void raiseFloor(long floor) {
+    eras = eras.withFloor(floor);
+  }
+
+  public void settlePurge(int era, long floor) {
+    eras = eras.purging(era, floor);
+  }
+
+  public void forgetUpTo(long counter) {
+    eras = eras.forgetting(counter);
+  }
+
+  // Reserved versions (R1), and losses (R11).
+
+  public Watermarks watermarks() {
+    return watermarks;
+  }
+
+  /** Returns whether anything rose. */
+  boolean inherit(Watermarks shown) {
+    Watermarks before = watermarks;
+    watermarks = before.inheriting(shown);
+    return !watermarks.equals(before);
+  }
+
+  /** What was last saved of those that {@link Reservations} keeps. */
+  Stranded stranded() {
+    return stranded;
+  }
+
+  void keep(Stranded current) {
+    stranded = current;
+  }
+
+  /** For a copy that an accepted loss left out: what it remembers is of disks that are gone. */
+  public void forgetLostDisks() {
+    cursors.clear(); // They would make the new disks seem old.
+    incarnations = incarnations.withoutFences();
+  }
+
+  // How far it has pulled from each peer.
+
+  public Map<Integer, Cursor> cursors() {
+    return Collections.unmodifiableMap(cursors);
   }
 
   public Cursor cursorInto(int peer) {
@@ -101,70 +407,17 @@ public final class PartitionState {
     }
   }
 
-  /** Ends the seal: once the term opens, writes may be acknowledged without this replica. */
-  public void reserve(int term) {
-    Invariant.check(term > reserved, "reservations only rise");
-    reserved = term;
-    onlyCopied = false;
-    sealed = false;
-    escrow = null;
-  }
-
-  public void markBad() {
-    bad = true;
-    onlyCopied = false;
-    sealed = false;
-    escrow = null;
-  }
-
-  public void markCopied() {
-    boolean isOtherwiseGood = !bad || onlyCopied;
-    markBad();
-    onlyCopied = isOtherwiseGood;
-  }
-
-  /** Takes back {@link #markCopied}, if that is all that is known against it. */
-  public void vouchFor() {
-    bad &= !onlyCopied;
-    onlyCopied = false;
-  }
-
-  /** For a copy that has lost items, which its cursors claim it holds. */
-  public void markDamaged() {
-    markBad();
-    cursors.clear();
-  }
-
-  /** For a copy that may hold failed writes which the others have gone on without (R1). */
-  public void markOldCopy() {
-    markBad();
-    eras = eras.ofOldCopy();
-  }
-
-  /** Ends a catch-up, which leaves the disk good and clean. */
-  public void caughtUp(long fenceRank, boolean throughSeal) {
-    Invariant.check(!eras.missedPurge(), "a copy that missed a purge is sifted first");
-    Invariant.check(since != Tenure.HEARSAY, "only a map's word makes no copy good");
-    Invariant.check(!setAside, "a copy that is set aside never joins the others");
-    doubt.forgetCanvass();
-    bad = false;
-    sealed |= throughSeal;
-    caughtUpRank = fenceRank;
-    foundedUnder = null;
-    eras = eras.withClean(eras.admission());
-  }
+  // Saving.
 
   /** Stops the node, rather than let it save what its peers would then trust. */
   void checkBeforeSaving(int self) {
     Invariant.check(fence.term() <= reserved, "a term is reserved before it opens");
     Invariant.check(fence.out() != self, "a replica never excludes itself");
     Invariant.check(
-        (!sealed && escrow == null)
-            || (fence.excludesSomeone() && reserved == fence.term() && !bad),
+        (!isSealed() && escrow() == null)
+            || (fence.excludesSomeone() && reserved == fence.term() && !isBad()),
         "only a good disk is sealed, under a fence that still excludes the third");
-    Invariant.check(!sealed || escrow == null, "a seal in escrow is not in force");
-    Invariant.check(bad || !onlyCopied, "a copy that awaits an operator's word is known bad");
-    Invariant.check(bad || !eras.missedPurge(), "a copy that missed a purge is known bad");
+    Invariant.check(isBad() || !eras.missedPurge(), "a copy that missed a purge is known bad");
     Invariant.check(
         eras.clean() <= eras.admission() && eras.purged() <= eras.admission(),
         "no era is ahead of admission");
@@ -192,15 +445,15 @@ public final class PartitionState {
   public byte[] encode() {
     ByteBuf out = Unpooled.buffer().writeByte(FORMAT);
     placement.write(out);
-    PeerFields.writeFence(out.writeBoolean(bad).writeBoolean(sealed), fence);
+    PeerFields.writeFence(out.writeBoolean(isBad()).writeBoolean(isSealed()), fence);
     PeerFields.writeEras(out.writeInt(reserved), eras);
     out.writeLong(caughtUpRank).writeByte(cursors.size());
     cursors.forEach((peer, cursor) -> PeerFields.writeCursor(out.writeInt(peer), cursor));
-    PeerFields.writeEscrow(out.writeInt(since).writeBoolean(pledged), escrow);
+    PeerFields.writeEscrow(out.writeInt(since).writeBoolean(pledged), escrow());
     PeerFields.writeWatermarks(out, watermarks);
     PeerFields.writeStranded(out, stranded);
     PeerFields.writeIncarnations(out, incarnations);
-    out.writeBoolean(setAside).writeBoolean(onlyCopied);
+    out.writeBoolean(isSetAside()).writeBoolean(isOnlyCopied());
     return ByteBufUtil.getBytes(out);
   }
 
@@ -213,7 +466,7 @@ public final class PartitionState {
     }
     PartitionState state = new PartitionState(Placement.read(in), in.readBoolean());
     state.foundedUnder = null;
-    state.sealed = in.readBoolean();
+    boolean sealed = in.readBoolean();
     state.fence = PeerFields.readFence(in);
     state.reserved = in.readInt();
     state.eras = PeerFields.readEras(in, format > 2, format > 3);
@@ -223,7 +476,10 @@ public final class PartitionState {
     }
     state.since = format == 1 ? 0 : in.readInt();
     state.pledged = format > 1 && in.readBoolean();
-    state.escrow = in.isReadable() ? PeerFields.readEscrow(in) : null;
+    state.changeEscrow(in.isReadable() ? PeerFields.readEscrow(in) : null);
+    if (sealed) {
+      state.seal();
+    }
     state.watermarks = format > 3 ? PeerFields.readWatermarks(in) : Watermarks.ABOVE_TIMED_COUNTERS;
     if (format > 3) {
       state.stranded = PeerFields.readStranded(in);
@@ -232,8 +488,13 @@ public final class PartitionState {
       state.stranded = Stranded.upTo(state.watermarks.ceiling());
     }
     state.incarnations = format > 3 ? PeerFields.readIncarnations(in) : Incarnations.NONE;
-    state.setAside = format > 3 && in.readBoolean();
-    state.onlyCopied = format > 3 && in.readBoolean();
+    boolean setAside = format > 3 && in.readBoolean();
+    if (format > 3 && in.readBoolean()) {
+      state.trust = DiskTrust.COPIED;
+    }
+    if (setAside) {
+      state.trust = DiskTrust.SET_ASIDE;
+    }
     return state;
   }
 }

@@ -45,16 +45,16 @@ public final class Reservations {
     this.partition = partition;
     this.open = new ReservedVersions(partition.shard.reservationBudget());
     this.stranded = new ReservedVersions(partition.shard.reservationBudget());
-    stranded.addAll(partition.state.stranded, partition.shard.now());
+    stranded.addAll(partition.state.stranded(), partition.shard.now());
   }
 
   /** The counter that a new write must exceed. */
   public long highest() {
-    return Math.max(highest, partition.state.watermarks.lapsed());
+    return Math.max(highest, partition.state.watermarks().lapsed());
   }
 
   public boolean hasLapsed(Version version) {
-    return version.counter() <= partition.state.watermarks.lapsed();
+    return version.counter() <= partition.state.watermarks().lapsed();
   }
 
   /** It counts once the partition's state is saved. */
@@ -62,7 +62,7 @@ public final class Reservations {
     long counter = version.counter();
     highest = Math.max(highest, counter);
     open.add(key, new Reserved(version, dueNanos));
-    if (counter > partition.state.watermarks.ceiling()) {
+    if (counter > partition.state.watermarks().ceiling()) {
       long ceiling = counter + Math.min(COUNTERS_AHEAD, Long.MAX_VALUE - counter);
       partition.inherit(new Watermarks(ceiling, 0));
     }
@@ -108,15 +108,15 @@ public final class Reservations {
   public long proven() {
     return proof != null
             && partition.isWhole()
-            && proof.fence().equals(partition.state.fence)
-            && proof.placement().equals(partition.state.placement)
+            && proof.fence().equals(partition.state.fence())
+            && proof.placement().equals(partition.state.placement())
         ? proof.counter()
         : -1;
   }
 
   public void noteProof(long counter) {
     if (counter > proven()) {
-      proof = new Proof(counter, partition.state.fence, partition.state.placement);
+      proof = new Proof(counter, partition.state.fence(), partition.state.placement());
     }
   }
 
@@ -145,7 +145,7 @@ public final class Reservations {
    * the listing is for.
    */
   public void inherit(Stranded ofPeer, Standing peer) {
-    Fence own = partition.state.fence;
+    Fence own = partition.state.fence();
     if (partition.holdsEveryWrite()) {
       // It knows them all, and a partner that has just started may overstate them.
       return;
@@ -161,12 +161,12 @@ public final class Reservations {
 
   /** A replica begins to vote. It may have reserved anything up to the ceiling in a past life. */
   void resume() {
-    highest = partition.state.watermarks.ceiling();
+    highest = partition.state.watermarks().ceiling();
   }
 
   /** For a catch-up that has not seen all that may yet turn up. It takes every key for reserved. */
   public void strandAll() {
-    stranded.addAll(Stranded.upTo(partition.state.watermarks.ceiling()), partition.shard.now());
+    stranded.addAll(Stranded.upTo(partition.state.watermarks().ceiling()), partition.shard.now());
     partition.save();
   }
 

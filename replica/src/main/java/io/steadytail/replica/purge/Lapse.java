@@ -30,21 +30,21 @@ public final class Lapse {
     this.state = partition.state;
     this.reservations = partition.reservations;
     this.lastPulled = lastPulled;
-    this.lastLapsed = state.watermarks.lapsed();
+    this.lastLapsed = state.watermarks().lapsed();
   }
 
   /** Returns whether a pull from the peers would now end a reservation, here or at a peer. */
   public boolean tick() {
     boolean waits = reservations.prune();
     // A newcomer may have copied what its source has since lost, and nobody pulls from it.
-    if (state.placement.phase() != Placement.Phase.STABLE) {
+    if (state.placement().phase() != Placement.Phase.STABLE) {
       return false;
     }
     long overdue = waits ? reservations.overdueUpTo(partition.shard.now()) : 0;
     if (overdue > 0) {
       partition.inherit(new Watermarks(0, overdue));
     }
-    long lapsed = state.watermarks.lapsed();
+    long lapsed = state.watermarks().lapsed();
     if (reservations.proven() < lapsed) {
       reservations.noteProof(Math.max(lapsedAtEveryVoter(), provenByAPeer()));
     }
@@ -56,7 +56,7 @@ public final class Lapse {
     }
     reservations.forgetOpenUpTo(proven);
     // Stranded versions were reserved under an earlier fence, so any pull under this one will do.
-    boolean mayEndStranded = reservations.hasStranded() && !state.fence.excludesSomeone();
+    boolean mayEndStranded = reservations.hasStranded() && !state.fence().excludesSomeone();
     if (mayEndStranded && proven >= 0) {
       reservations.forgetStranded();
     }
@@ -65,9 +65,9 @@ public final class Lapse {
 
   /** Negative until each has been pulled under this fence. One that is out takes no store of it. */
   private long lapsedAtEveryVoter() {
-    long lapsed = state.watermarks.lapsed();
+    long lapsed = state.watermarks().lapsed();
     for (int node : partition.sources()) {
-      if (node != state.fence.out()) {
+      if (node != state.fence().out()) {
         Standing shown = pulledUnderThisFence(node);
         lapsed = Math.min(lapsed, shown == null ? -1 : shown.watermarks().lapsed());
       }
@@ -89,8 +89,8 @@ public final class Lapse {
     Standing shown = lastPulled.get(node);
     return shown != null
             && partition.showsAllItHas(shown)
-            && shown.fence().equals(state.fence)
-            && shown.placement().equals(state.placement)
+            && shown.fence().equals(state.fence())
+            && shown.placement().equals(state.placement())
         ? shown
         : null;
   }

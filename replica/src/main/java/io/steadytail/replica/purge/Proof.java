@@ -57,7 +57,7 @@ final class Proof {
     long highest = partition.shard.store().size(partition.id).highestTombstoneCounter();
     // Zero would mean that nothing is settled.
     this.floor = Math.max(1, Math.max(highest, partition.floor()));
-    this.ofPair = partition.state.sealed;
+    this.ofPair = partition.state.isSealed();
     this.stamp = partition.stamp();
   }
 
@@ -65,7 +65,7 @@ final class Proof {
   boolean stillHolds() {
     Stamp now = partition.stamp();
     return partition.isWhole()
-        && partition.state.sealed == ofPair
+        && partition.state.isSealed() == ofPair
         && now.epoch() == stamp.epoch()
         && now.fence() == stamp.fence();
   }
@@ -98,7 +98,7 @@ final class Proof {
    * @param pulled what they showed at the head of their logs, as far as it has pulled them
    */
   void advance(List<Standing> peers, Supplier<List<Standing>> pulled) {
-    Eras own = partition.state.eras;
+    Eras own = partition.state.eras();
     if (stage == Stage.FLOOR && peers.stream().allMatch(peer -> peer.eras().floor() >= floor)) {
       // Peers' eras are inherited on first contact, so ours is the highest.
       purgeEra = own.admission() + 2;

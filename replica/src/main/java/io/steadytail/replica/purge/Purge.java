@@ -62,8 +62,8 @@ public final class Purge {
   }
 
   public void tick() {
-    if (era != state.eras.admission()) {
-      era = state.eras.admission();
+    if (era != state.eras().admission()) {
+      era = state.eras().admission();
       eraSinceNanos = shard.now();
     }
     proof = proof != null && proof.stillHolds() ? proof : null;
@@ -73,7 +73,7 @@ public final class Purge {
     }
     List<Standing> peers = confirmations(lastShown);
     double pairPurgesAt = shard.settings().pairPurgesAt();
-    if (state.sealed
+    if (state.isSealed()
         ? peers.size() == 1 && needsRoom(pairPurgesAt / 2)
         : peers.size() == 2 && ripe == null) {
       ripen(peers);
@@ -92,8 +92,8 @@ public final class Purge {
     if (proof == null) {
       proof = new Proof(partition, peers);
     }
-    if (proof.floor > state.eras.floor()) {
-      state.eras = state.eras.withFloor(proof.floor);
+    if (proof.floor > state.eras().floor()) {
+      state.raiseFloor(proof.floor);
       partition.save();
       return;
     }
@@ -102,37 +102,38 @@ public final class Purge {
       ripe = proof;
       proof = null;
     } else if (proof.waitsForEra() && mayEndEra(peers)) {
-      state.eras = state.eras.next();
+      state.beginEra();
       partition.save();
     }
   }
 
   private boolean mayEndEra(List<Standing> peers) {
-    return state.eras.clean() == era
+    return state.eras().clean() == era
         && peers.stream().allMatch(peer -> peer.eras().clean() == era)
         && shard.now() - eraSinceNanos >= leastEraNanos();
   }
 
   /** A short era is as safe as a long one, but a store that outlasts it may be refused (R7). */
   private long leastEraNanos() {
-    if (!state.eras.hasSettledItsPurges()) {
+    if (!state.eras().hasSettledItsPurges()) {
       // After an upgrade, conditional writes of new keys wait for this purge.
       return 0;
     }
     long usual = shard.settings().eraInterval().toNanos();
     // A pair began its proof late, and what room is left may not last for two usual eras.
-    boolean hurries = state.sealed && shard.store().indexShare() >= shard.settings().pairPurgesAt();
+    boolean hurries =
+        state.isSealed() && shard.store().indexShare() >= shard.settings().pairPurgesAt();
     return hurries ? usual / HURRIED_ERAS_PER_INTERVAL : usual;
   }
 
   /** For a pair. Nothing is gained by waiting for a third that is removed. */
   private boolean needsRoom(double indexShare) {
-    return shard.peers().isRemoved(state.fence.out()) || shard.store().indexShare() >= indexShare;
+    return shard.peers().isRemoved(state.fence().out()) || shard.store().indexShare() >= indexShare;
   }
 
   private List<Standing> pulledInThisEpoch() {
     return confirmations(lastPulled).stream()
-        .filter(peer -> peer.placement().equals(state.placement))
+        .filter(peer -> peer.placement().equals(state.placement()))
         .toList();
   }
 
@@ -141,11 +142,11 @@ public final class Purge {
     List<Standing> peers = new ArrayList<>();
     for (int node : partition.sources()) {
       Standing shown = standings.get(node);
-      if (state.placement.phase() == Placement.Phase.STABLE
+      if (state.placement().phase() == Placement.Phase.STABLE
           && shown != null
           && shown.whole()
-          && shown.sealed() == state.sealed
-          && shown.fence().equals(state.fence)
+          && shown.sealed() == state.isSealed()
+          && shown.fence().equals(state.fence())
           && shard.store().replication().hasReached(shown.cursor().position())) {
         peers.add(shown);
       }
@@ -154,7 +155,7 @@ public final class Purge {
   }
 
   private void settle(Proof made) {
-    state.eras = state.eras.purging(made.purgeEra(), made.floor);
+    state.settlePurge(made.purgeEra(), made.floor);
     partition.save();
     made.onSettled();
   }
@@ -162,7 +163,7 @@ public final class Purge {
   /** The floor and the purge's era are saved before anything is forgotten (R8). */
   private void begin(Proof made) {
     purging = true;
-    state.eras = state.eras.forgetting(made.floor);
+    state.forgetUpTo(made.floor);
     partition.save();
     partition.whenSaved(() -> purgeSlice(made));
   }

@@ -42,21 +42,21 @@ public final class Seal {
   }
 
   public void tick() {
-    if (term != state.fence.term()) {
-      term = state.fence.term();
+    if (term != state.fence().term()) {
+      term = state.fence().term();
       termSinceNanos = partition.shard.now();
     }
-    if (!state.fence.excludesSomeone()) {
+    if (!state.fence().excludesSomeone()) {
       excludedSinceNanos = partition.shard.now();
     }
-    Escrow escrow = state.escrow;
-    if (state.reserved > state.fence.term()) {
+    Escrow escrow = state.escrow();
+    if (state.reserved() > state.fence().term()) {
       openAbandonedTerm();
     } else if (escrow != null) {
       inEscrow.tick(escrow, partition.shard.now() - excludedSinceNanos);
-    } else if (!state.fence.excludesSomeone()
+    } else if (!state.fence().excludesSomeone()
         && !partition.isNewcomer()
-        && state.placement.phase() != Placement.Phase.SWAPPED) {
+        && state.placement().phase() != Placement.Phase.SWAPPED) {
       int first = partition.sources().get(0);
       int second = partition.sources().get(1);
       if (agreesToExclude(first, second)) {
@@ -68,7 +68,7 @@ public final class Seal {
   }
 
   public void tickWhileBehind() {
-    Escrow escrow = state.escrow;
+    Escrow escrow = state.escrow();
     if (escrow != null) {
       inEscrow.askToMakeItPlain(escrow);
     }
@@ -78,7 +78,7 @@ public final class Seal {
   public boolean hasPartner() {
     for (int node : partition.sources()) {
       Standing shown = lastShown.get(node);
-      if (node != state.fence.out()
+      if (node != state.fence().out()
           && partition.reaches(node)
           && (shown == null || shown.voting())) {
         return true;
@@ -104,11 +104,11 @@ public final class Seal {
     if (!isUnsealed() || !completes(source, peer)) {
       return;
     }
-    Escrow escrow = state.escrow;
+    Escrow escrow = state.escrow();
     if (escrow != null) {
       inEscrow.onPulled(escrow, peer);
     } else {
-      state.sealed = true;
+      state.seal();
       partition.save();
       partition.spreadNews();
     }
@@ -119,16 +119,16 @@ public final class Seal {
    * delaying a stop for.
    */
   public boolean isWorthAwaiting() {
-    if (!partition.isVoter() || state.placement.phase() == Placement.Phase.SWAPPED) {
+    if (!partition.isVoter() || state.placement().phase() == Placement.Phase.SWAPPED) {
       return false;
     }
-    Escrow escrow = state.escrow;
+    Escrow escrow = state.escrow();
     if (escrow != null && partition.isWhole() && (!escrow.waived() || partition.isSaving())) {
       return true;
     }
     int first = partition.sources().get(0);
     int second = partition.sources().get(1);
-    if (isSound(first) && isSound(second) && !state.fence.excludesSomeone()) {
+    if (isSound(first) && isSound(second) && !state.fence().excludesSomeone()) {
       int self = partition.shard.self();
       return !hasSealedOut(first, self) || !hasSealedOut(second, self);
     }
@@ -138,12 +138,12 @@ public final class Seal {
   private boolean willSealOut(int partner, int third) {
     Peer link = partition.peer(third);
     boolean thirdIsOut =
-        state.fence.excludesSomeone()
-            ? state.fence.out() == third
+        state.fence().excludesSomeone()
+            ? state.fence().out() == third
             : link != null && !link.isReachable() && !link.isLeaving();
     return thirdIsOut
         && partition.isWhole()
-        && state.reserved == state.fence.term()
+        && state.reserved() == state.fence().term()
         && isSound(partner)
         && !hasSealedOut(partner, third);
   }
@@ -165,32 +165,32 @@ public final class Seal {
     Peer witness = link != null && link.isLeaving() ? inEscrow.witnessFor(third) : null;
     if (witness != null && witness.isReachable()) {
       partition.adopt(
-          state.fence.excluding(third), new Escrow(witness.node(), witness.life(), false));
+          state.fence().excluding(third), new Escrow(witness.node(), witness.life(), false));
     } else if (witness == null
         || witness.silentNanos() >= partition.shard.settings().sealAfter().toNanos() / 2
         || witness.stepsAside()) {
-      partition.adopt(state.fence.excluding(third));
+      partition.adopt(state.fence().excluding(third));
     }
   }
 
   private boolean isUnsealed() {
-    return !state.sealed
+    return !state.isSealed()
         && !partition.holdsEveryWrite()
-        && state.reserved == state.fence.term()
-        && partition.sources().contains(state.fence.out());
+        && state.reserved() == state.fence().term()
+        && partition.sources().contains(state.fence().out());
   }
 
   private boolean completes(int source, Standing peer) {
     // A partner with an escrow may open a new term alone, and our seal would outlive that.
     boolean mayCount =
-        state.escrow != null
+        state.escrow() != null
             ? peer.whole()
             : (peer.whole() || peer.sealed()) && peer.escrow() == null;
     return mayCount
         && partition.sources().contains(source)
         && !partition.missedPurge(peer)
-        && peer.fence().term() == state.fence.term()
-        && peer.fence().out() == state.fence.out();
+        && peer.fence().term() == state.fence().term()
+        && peer.fence().out() == state.fence().out();
   }
 
   private boolean agreesToExclude(int partner, int third) {
@@ -204,7 +204,7 @@ public final class Seal {
     if (partnerLink == null
         || shown == null
         || !shown.whole()
-        || !shown.fence().equals(state.fence)) {
+        || !shown.fence().equals(state.fence())) {
       return false;
     }
     if (thirdLink == null) {
@@ -230,7 +230,7 @@ public final class Seal {
   /** It answers pings, but can't call out. So it neither votes nor lets others catch up from it. */
   private boolean isMute(int node) {
     Standing shown = lastShown.get(node);
-    return shown != null && shown.presence().mute() && shown.fence().equals(state.fence);
+    return shown != null && shown.presence().mute() && shown.fence().equals(state.fence());
   }
 
   /** Differs by partition: sealing them all at once stalls reads that have no third to go to. */
@@ -248,10 +248,10 @@ public final class Seal {
   private void openAbandonedTerm() {
     for (int node : partition.othersToFence()) {
       Standing shown = lastShown.get(node);
-      if (shown == null || shown.reserved() < state.reserved) {
+      if (shown == null || shown.reserved() < state.reserved()) {
         return;
       }
     }
-    partition.adopt(Fence.opening(state.reserved));
+    partition.adopt(Fence.opening(state.reserved()));
   }
 }

@@ -48,11 +48,11 @@ final class SealInEscrow {
 
   /** Both survivors work out the same one. Null if every node is a member. */
   @Nullable Peer witnessFor(int leaver) {
-    return partition.peer(shard.peers().nextNodeOutside(state.placement.members(), leaver));
+    return partition.peer(shard.peers().nextNodeOutside(state.placement().members(), leaver));
   }
 
   void tick(Escrow escrow, long heldNanos) {
-    int third = state.fence.out();
+    int third = state.fence().out();
     int partner = partition.sources().stream().filter(n -> n != third).findFirst().orElseThrow();
     Standing shown = lastShown.get(partner);
     if (!partition.sources().contains(third)) {
@@ -93,19 +93,23 @@ final class SealInEscrow {
   }
 
   private void makeItPlain() {
-    state.sealed = true;
-    set(null);
+    state.seal();
+    announce();
   }
 
   private boolean hasPartnerWaived() {
     return lastShown.values().stream()
-        .filter(shown -> shown.fence().equals(state.fence))
+        .filter(shown -> shown.fence().equals(state.fence()))
         .map(Standing::escrow)
         .anyMatch(theirs -> theirs != null && theirs.waived());
   }
 
   private void set(@Nullable Escrow next) {
-    state.escrow = next;
+    state.changeEscrow(next);
+    announce();
+  }
+
+  private void announce() {
     partition.save();
     partition.spreadNews();
   }
@@ -117,7 +121,7 @@ final class SealInEscrow {
 
   private boolean differs(Escrow escrow, Standing partner) {
     Escrow theirs = partner.escrow();
-    return partner.fence().equals(state.fence)
+    return partner.fence().equals(state.fence())
         && (theirs == null || !theirs.hasSameWitness(escrow));
   }
 
@@ -125,7 +129,7 @@ final class SealInEscrow {
     long sealAfterNanos = shard.settings().sealAfter().toNanos();
     Peer witness = partition.peer(escrow.witness());
     return heldNanos >= SEAL_DELAYS_HELD * sealAfterNanos
-        || shard.peers().isRemoved(state.fence.out())
+        || shard.peers().isRemoved(state.fence().out())
         || witness == null
         || witness.silentNanos() >= sealAfterNanos
         || (witness.isReachable() && witness.life() != escrow.life());
@@ -133,7 +137,7 @@ final class SealInEscrow {
 
   private void claim(Escrow escrow, int heir, Runnable ifGranted) {
     Peer witness = partition.peer(escrow.witness());
-    Fence fence = state.fence;
+    Fence fence = state.fence();
     if (claiming || witness == null) {
       return;
     }
@@ -146,8 +150,8 @@ final class SealInEscrow {
           if (answer instanceof PeerMessage.Verdict verdict
               && verdict.granted()
               && !partition.isClosed()
-              && fence.equals(state.fence)
-              && escrow.equals(state.escrow)) {
+              && fence.equals(state.fence())
+              && escrow.equals(state.escrow())) {
             ifGranted.run();
           }
         });
@@ -155,9 +159,9 @@ final class SealInEscrow {
 
   /** This replica holds every write, and takes part in all of the new term's, so it is sealed. */
   private void reopenWithout(int partner) {
-    if (partition.isWhole() && state.placement.phase() != Placement.Phase.SWAPPED) {
-      partition.adopt(Fence.opening(state.reserved + 1).excluding(partner));
-      state.sealed = true;
+    if (partition.isWhole() && state.placement().phase() != Placement.Phase.SWAPPED) {
+      partition.adopt(Fence.opening(state.reserved() + 1).excluding(partner));
+      state.seal();
       partition.save();
     }
   }

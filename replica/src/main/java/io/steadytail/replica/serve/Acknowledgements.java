@@ -116,7 +116,7 @@ final class Acknowledgements {
     if (!link.rights().include(Rights.WRITE)) {
       return Reason.FORBIDDEN;
     }
-    if (!partition.state.eras.admits(write.era())) {
+    if (!partition.state.eras().admits(write.era())) {
       return Reason.OLD_ERA;
     }
     Reason objection = reserving.objection(partition, write);

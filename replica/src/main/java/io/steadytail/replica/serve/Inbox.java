@@ -87,7 +87,7 @@ final class Inbox {
     for (int i = 0; i < count; i++) {
       Partition partition = partitions[i];
       if (partition != null) {
-        sum += partition.stamp().epoch() + partition.state.eras.admission();
+        sum += partition.stamp().epoch() + partition.state.eras().admission();
       }
     }
     lookups.clear();

@@ -45,7 +45,7 @@ final class Reserving {
       return Reason.BAD_VERSION;
     }
     boolean lapsed = partition.reservations.hasLapsed(version);
-    boolean takesWrites = partition.isVoter() && !partition.state.setAside;
+    boolean takesWrites = partition.isVoter() && !partition.state.isSetAside();
     if ((!lapsed && takesWrites && write.fence() == partition.stamp().fence())
         || hasAccepted(partition, key, version)) {
       return null;
@@ -94,7 +94,7 @@ final class Reserving {
         && (counter <= LAST_SMALL_COUNTER
             || counter - MAX_COUNTER_JUMP
                 <= Math.max(
-                    Math.max(partition.floor(), partition.state.watermarks.ceiling()),
+                    Math.max(partition.floor(), partition.state.watermarks().ceiling()),
                     shard.store().newestAccepted(partition.id, key).counter()));
   }
 }

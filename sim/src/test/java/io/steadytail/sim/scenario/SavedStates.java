@@ -37,9 +37,8 @@ final class SavedStates {
         node,
         saved -> {
           PartitionState state = PartitionState.decode(saved);
-          before.set(state.eras);
-          state.eras = state.eras.withClean(0);
-          state.markDamaged();
+          before.set(state.eras());
+          state.markLostKeys();
           return state.encode();
         });
     return before.get();
@@ -68,7 +67,7 @@ final class SavedStates {
         saved -> {
           PartitionState state = PartitionState.decode(saved);
           ByteBuf eras = Unpooled.buffer();
-          PeerFields.writeEras(eras.writeInt(state.reserved), state.eras);
+          PeerFields.writeEras(eras.writeInt(state.reserved()), state.eras());
           String whole = eras.toString(ISO_8859_1);
           int dropped = Long.BYTES * (saved[0] - format);
           String text = new String(saved, ISO_8859_1);
