@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.steadytail</groupId>
   <artifactId>steadytail</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A quorum-replicated LSM key-value store whose reads stay fast.</description>
 
@@ -35,10 +35,11 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A module that bin/steadytail runs sets this to false, and gets target/lib. -->
     <skip.lib>true</skip.lib>
+    <protobuf.version>4.36.2</protobuf.version>
     <!-- MicroRaft catches its own assertion errors, so with them a seed would not replay outside a test. -->
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -da:io.microraft... -Xmx3g</argLine>
     <javac.lint>-Xlint:options</javac.lint>
-    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
+    <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
   <dependencyManagement>
@@ -135,6 +136,11 @@
         <version>0.31.0</version>
       </dependency>
       <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-javalite</artifactId>
+        <version>${protobuf.version}</version>
+      </dependency>
+      <dependency>
         <groupId>org.agrona</groupId>
         <artifactId>agrona</artifactId>
         <version>2.6.0</version>
@@ -189,6 +195,26 @@
   <build>
     <pluginManagement>
       <plugins>
+        <!-- Generates classes from src/main/protobuf, in the modules that name it. -->
+        <plugin>
+          <groupId>io.github.ascopes</groupId>
+          <artifactId>protobuf-maven-plugin</artifactId>
+          <version>3.10.3</version>
+          <configuration>
+            <protocVersion>${protobuf.version}</protocVersion>
+            <liteOnly>true</liteOnly>
+            <fatalWarnings>true</fatalWarnings>
+            <ignoreProjectDependencies>true</ignoreProjectDependencies>
+            <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>generate</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
         <!-- The tests named *IT run bin/steadytail, so they come after the jars are made. -->
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>

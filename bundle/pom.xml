@@ -4,10 +4,10 @@
   <parent>
     <groupId>io.steadytail</groupId>
     <artifactId>steadytail</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>steadytail-client-bundle</artifactId>
-  <description>The Java client with a Netty of its own, so that an application may use any other.</description>
+  <description>The Java client with a Netty and a Protobuf of its own, so that an application may use any others.</description>
 
   <dependencies>
     <dependency>
@@ -47,6 +47,7 @@
                 <includes>
                   <include>io.steadytail:*</include>
                   <include>io.netty:*</include>
+                  <include>com.google.protobuf:*</include>
                 </includes>
               </artifactSet>
               <promoteTransitiveDependencies>true</promoteTransitiveDependencies>
@@ -55,6 +56,10 @@
                 <relocation>
                   <pattern>io.netty</pattern>
                   <shadedPattern>io.steadytail.shaded.io.netty</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.google.protobuf</pattern>
+                  <shadedPattern>io.steadytail.shaded.com.google.protobuf</shadedPattern>
                 </relocation>
                 <!-- Netty works out its native library's name from its own package. -->
                 <relocation>
@@ -72,6 +77,12 @@
                     <exclude>META-INF/native-image/**</exclude>
                     <exclude>META-INF/services/**</exclude>
                     <exclude>META-INF/versions/**</exclude>
+                  </excludes>
+                </filter>
+                <filter>
+                  <artifact>com.google.protobuf:*</artifact>
+                  <excludes>
+                    <exclude>**/*.proto</exclude>
                   </excludes>
                 </filter>
                 <filter>

@@ -34,6 +34,7 @@ import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
 import io.steadytail.replica.peer.Watermarks;
+import io.steadytail.replica.proto.PeerProto;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -46,6 +47,10 @@ class PeerCodecFuzzTest {
   private static final PeerCodec CODEC = new PeerCodec();
 
   static Stream<byte[]> frames() {
+    return messages().map(PeerCodecFuzzTest::encode);
+  }
+
+  private static Stream<Message> messages() {
     byte[] key = {'k'};
     Version version = new Version(3, 4, 0);
     Item record = new Item(key, new Ballot(1, 2, 3).rank(Ballot.Stage.PIN), 1, key);
@@ -108,18 +113,52 @@ class PeerCodecFuzzTest {
                 true,
                 false,
                 new AcceptedLoss(9, List.of(new Position(1, 4)))));
-    return Stream.concat(exchanges, others).map(PeerCodecFuzzTest::encode);
+    return Stream.concat(exchanges, others);
   }
 
   @MethodSource("frames")
   @FuzzTest(maxDuration = "60s")
-  void anyFrameIsRejectedOrDecodesToNoMoreThanItself(byte[] frame) {
+  void anyFrameIsRejectedOrDecodesToLittleMoreThanItself(byte[] frame) {
     Message message = decode(frame);
     if (message != null) {
       byte[] canonical = encode(message);
-      assertThat(canonical.length).isLessThanOrEqualTo(frame.length);
+      // Parts that were left out come back as empty ones, and a negative number takes ten bytes.
+      assertThat(canonical.length).isLessThanOrEqualTo(2 * frame.length + 32);
       assertThat(encode(decode(canonical))).isEqualTo(canonical);
     }
+  }
+
+  @Test
+  void everyFieldSurvives() {
+    messages()
+        .forEach(
+            message ->
+                assertThat(decode(encode(message))).usingRecursiveComparison().isEqualTo(message));
+  }
+
+  @Test
+  void fieldsOfALaterReleaseArePassedOver() {
+    byte[] field1000IsOne = {(byte) 0xc0, 0x3e, 1};
+    for (byte[] frame : frames().toList()) {
+      ByteBuf in = Unpooled.wrappedBuffer(frame);
+      ByteBuf later = Unpooled.buffer().writeByte(in.readByte());
+      int length = in.readInt();
+      later.writeInt(length + field1000IsOne.length).writeBytes(in, length);
+      later.writeBytes(field1000IsOne).writeBytes(in);
+      assertThat(encode(decode(ByteBufUtil.getBytes(later)))).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void everyConstantHasANumberInTheSchema() {
+    assertThat(names(PeerProto.Fitness.values())).containsAll(names(Fitness.values()));
+    assertThat(names(PeerProto.Work.values())).containsAll(names(Work.values()));
+    assertThat(names(PeerProto.ListChanges.Purpose.values()))
+        .containsAll(names(Body.Purpose.values()));
+  }
+
+  private static List<String> names(Enum<?>[] constants) {
+    return Stream.of(constants).map(Enum::name).toList();
   }
 
   @Test
@@ -143,7 +182,7 @@ class PeerCodecFuzzTest {
       for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
         frame[random.nextInt(frame.length)] = (byte) random.nextInt();
       }
-      anyFrameIsRejectedOrDecodesToNoMoreThanItself(frame);
+      anyFrameIsRejectedOrDecodesToLittleMoreThanItself(frame);
     }
   }
 

@@ -136,7 +136,8 @@ public final class MapRebuild {
             start.clusterId(),
             Generation.after(newest.version()),
             Collections.unmodifiableSortedMap(members),
-            newest.placements());
+            newest.placements(),
+            newest.header());
     List<Seat> seats =
         Seating.first(running).stream()
             .map(node -> new Seat(node.id(), requireNonNull(answers.get(node.id())).token()))

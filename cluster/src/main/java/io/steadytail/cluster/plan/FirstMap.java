@@ -2,6 +2,7 @@ package io.steadytail.cluster.plan;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import java.util.Collections;
@@ -24,6 +25,7 @@ public final class FirstMap {
     } while (!complete);
     SortedMap<Integer, Placement> placements = new TreeMap<>();
     planner.result().forEach(ids -> placements.put(placements.size(), Placement.stable(1, ids)));
-    return new MapDelta(clusterId, MapDelta.NOTHING, 1, members, placements).applyTo(null);
+    return new MapDelta(clusterId, MapDelta.NOTHING, 1, members, placements, MapHeader.EMPTY)
+        .applyTo(null);
   }
 }

@@ -32,8 +32,13 @@ import io.netty.buffer.Unpooled;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.MapHeader;
+import io.steadytail.protocol.map.MemberTraits;
+import io.steadytail.protocol.net.Protobuf;
+import io.steadytail.protocol.proto.MapProto;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.deser.std.StdConvertingDeserializer;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,18 +46,26 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.StdConvertingSerializer;
 import tools.jackson.databind.util.StdConverter;
 
-/** JSON for control messages and files. Maps keep their compact binary form inside it. */
+/**
+ * JSON for control messages and files. Maps keep their compact binary form inside it.
+ *
+ * <p>A reader passes over fields that it doesn't know, and refuses a message that lacks one that it
+ * does. So a field that is added after a release is {@code @JsonSetter(nulls = Nulls.SET)}.
+ */
 public final class Json {
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder()
-          .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
-          .changeDefaultPropertyInclusion(
-              old -> old.withValueInclusion(JsonInclude.Include.NON_NULL))
-          .addModule(maps())
-          .addModule(raft())
-          .build();
+  private static final JsonMapper MAPPER = mapper(MapCodec::readDelta);
 
   private Json() {}
+
+  private static JsonMapper mapper(Function<ByteBuf, MapDelta> readDelta) {
+    return JsonMapper.builder()
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+        .changeDefaultPropertyInclusion(old -> old.withValueInclusion(JsonInclude.Include.NON_NULL))
+        .addModule(maps(readDelta))
+        .addModule(raft())
+        .build();
+  }
 
   public static byte[] write(Object value) {
     return MAPPER.writeValueAsBytes(value);
@@ -68,8 +81,17 @@ public final class Json {
 
   /** Throws {@link IllegalArgumentException} if the bytes are not of that type. */
   public static <T> T read(byte[] json, Class<T> type) {
+    return read(MAPPER, json, type);
+  }
+
+  /** As {@link #read}, for a control file whose maps are those of {@link OldMaps}. */
+  static <T> T readOld(byte[] json, Class<T> type) {
+    return read(mapper(OldMaps::readDelta), json, type);
+  }
+
+  private static <T> T read(JsonMapper mapper, byte[] json, Class<T> type) {
     try {
-      T value = MAPPER.readValue(json, type);
+      T value = mapper.readValue(json, type);
       if (value == null) {
         throw new IllegalArgumentException("empty " + type.getSimpleName());
       }
@@ -79,11 +101,32 @@ public final class Json {
     }
   }
 
-  private static SimpleModule maps() {
+  private static SimpleModule maps(Function<ByteBuf, MapDelta> readDelta) {
     SimpleModule module = new SimpleModule("maps");
-    addBinary(module, MapDelta.class, delta -> delta, delta -> delta);
-    addBinary(module, ClusterMap.class, map -> MapDelta.between(null, map), Json::wholeMap);
+    Function<byte[], MapDelta> delta = bytes -> readDelta.apply(Unpooled.wrappedBuffer(bytes));
+    addBinary(module, MapDelta.class, Json::bytesOf, delta);
+    addBinary(
+        module,
+        ClusterMap.class,
+        map -> bytesOf(MapDelta.between(null, map)),
+        delta.andThen(Json::wholeMap));
+    addBinary(
+        module,
+        MemberTraits.class,
+        traits -> traits.fields().toByteArray(),
+        bytes -> new MemberTraits(Protobuf.parse(bytes, MapProto.MemberTraits.parser())));
+    addBinary(
+        module,
+        MapHeader.class,
+        header -> header.fields().toByteArray(),
+        bytes -> new MapHeader(Protobuf.parse(bytes, MapProto.MapHeader.parser())));
     return module;
+  }
+
+  private static byte[] bytesOf(MapDelta delta) {
+    ByteBuf out = Unpooled.buffer();
+    MapCodec.writeDelta(out, delta);
+    return ByteBufUtil.getBytes(out);
   }
 
   private static ClusterMap wholeMap(MapDelta delta) {
@@ -94,21 +137,19 @@ public final class Json {
   }
 
   private static <T> void addBinary(
-      SimpleModule module, Class<T> type, Function<T, MapDelta> to, Function<MapDelta, T> from) {
+      SimpleModule module, Class<T> type, Function<T, byte[]> to, Function<byte[], T> from) {
     var writer =
         new StdConverter<T, byte[]>() {
           @Override
           public byte[] convert(T value) {
-            ByteBuf out = Unpooled.buffer();
-            MapCodec.writeDelta(out, to.apply(value));
-            return ByteBufUtil.getBytes(out);
+            return to.apply(value);
           }
         };
     var reader =
         new StdConverter<byte[], T>() {
           @Override
           public T convert(byte[] bytes) {
-            return from.apply(MapCodec.readDelta(Unpooled.wrappedBuffer(bytes)));
+            return from.apply(bytes);
           }
         };
     module.addSerializer(type, new StdConvertingSerializer(type, writer));

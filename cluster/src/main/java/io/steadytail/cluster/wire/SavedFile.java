@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class SavedFile<T> {
   private static final Logger LOG = LoggerFactory.getLogger(SavedFile.class);
 
-  /** Version 1 had fields that its releases insist on, and that are now ignored. */
-  private static final int FORMAT_VERSION = 2;
+  /** Up to version 2, maps had a layout that could not grow. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int HEADER_BYTES = 12;
   private static final int MAX_BYTES = 64 << 20;
@@ -172,7 +172,7 @@ public final class SavedFile<T> {
     }
     byte[] json = new byte[length];
     in.get(HEADER_BYTES, json);
-    return Json.read(json, type);
+    return in.getInt(4) < 3 ? Json.readOld(json, type) : Json.read(json, type);
   }
 
   private void write() {

@@ -8,10 +8,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.steadytail.cluster.plan.FirstMap;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapDelta;
+import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.MemberTraits;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Protobuf;
+import io.steadytail.protocol.proto.MapProto;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -35,6 +41,36 @@ class ControlCodecTest {
     assertThat(codec.decode(bytes.readUnsignedByte(), bytes)).isEqualTo(charter);
   }
 
+  @Test
+  void fieldsOfALaterReleaseArePassedOver() {
+    Control hello = new Control.Hello(members.getFirst(), 1, false);
+    ByteBuf bytes = encoded(hello);
+    int type = bytes.readUnsignedByte();
+    String later = bytes.toString(UTF_8).replace("{", "{\"later\":[1,{}],");
+    assertThat(codec.decode(type, Unpooled.copiedBuffer(later, UTF_8))).isEqualTo(hello);
+  }
+
+  @Test
+  void fieldsOfTheMapThatOnlyALaterReleaseKnowsAreKept() {
+    byte[] field1000IsOne = {(byte) 0xc0, 0x3e, 1};
+    var traits = new MemberTraits(Protobuf.parse(field1000IsOne, MapProto.MemberTraits.parser()));
+    var header = new MapHeader(Protobuf.parse(field1000IsOne, MapProto.MapHeader.parser()));
+    Member first = members.getFirst().withTraits(traits);
+    ClusterMap later =
+        MapDelta.next(map, List.of(first), new TreeMap<>()).withHeader(header).applyTo(map);
+
+    ClusterMap held = Json.read(Json.write(later), ClusterMap.class);
+    Member leaving = held.member(1).placedLike(members.getLast()).withStatus(Member.Status.LEAVING);
+    ClusterMap changed = MapDelta.next(held, List.of(leaving), new TreeMap<>()).applyTo(held);
+    ClusterMap passedOn = Json.read(Json.write(changed), ClusterMap.class);
+
+    assertThat(held.digest()).isEqualTo(later.digest());
+    assertThat(held.digest()).isNotEqualTo(held.withHeader(MapHeader.EMPTY).digest());
+    assertThat(passedOn.header().fields().toByteArray()).isEqualTo(field1000IsOne);
+    assertThat(passedOn.member(1).traits().fields().toByteArray()).isEqualTo(field1000IsOne);
+    assertThat(Json.read(Json.write(first), Member.class)).isEqualTo(first);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -43,9 +79,9 @@ class ControlCodecTest {
         "{}",
         "{\"self\":null,\"token\":1,\"relayed\":false}",
         "{\"token\":1,\"relayed\":false,\"self\":{\"id\":0,\"name\":\"n\",\"zone\":\"z\","
-            + "\"host\":\"h\",\"port\":1,\"shards\":0,\"status\":\"ACTIVE\"}}",
+            + "\"host\":\"h\",\"port\":1,\"shards\":0,\"status\":\"ACTIVE\",\"traits\":\"\"}}",
         "{\"token\":1,\"relayed\":false,\"self\":{\"id\":0,\"name\":\"n\",\"zone\":\"z\","
-            + "\"host\":\"h\",\"port\":70000,\"shards\":1,\"status\":\"ACTIVE\"}}"
+            + "\"host\":\"h\",\"port\":70000,\"shards\":1,\"status\":\"ACTIVE\",\"traits\":\"\"}}"
       })
   void aMalformedHelloIsRefused(String json) {
     int type = encoded(new Control.Hello(members.getFirst(), 1, false)).readUnsignedByte();

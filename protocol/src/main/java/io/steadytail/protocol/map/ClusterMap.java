@@ -1,5 +1,6 @@
 package io.steadytail.protocol.map;
 
+import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -14,9 +15,38 @@ import org.jspecify.annotations.Nullable;
  * @param placements by partition; their number is a power of two, fixed at creation
  */
 public record ClusterMap(
-    UUID clusterId, long version, SortedMap<Integer, Member> members, List<Placement> placements) {
+    UUID clusterId,
+    long version,
+    SortedMap<Integer, Member> members,
+    List<Placement> placements,
+    MapHeader header) {
   /** Enough to spread 1,000 nodes within a fifth of the mean. */
   public static final int DEFAULT_PARTITIONS = 2048;
+
+  /** A map with an empty header. To change a map, use the methods that keep its header. */
+  public ClusterMap(
+      UUID clusterId,
+      long version,
+      SortedMap<Integer, Member> members,
+      List<Placement> placements) {
+    this(clusterId, version, members, placements, MapHeader.EMPTY);
+  }
+
+  public ClusterMap withVersion(long newVersion) {
+    return new ClusterMap(clusterId, newVersion, members, placements, header);
+  }
+
+  public ClusterMap withPlacements(List<Placement> newPlacements) {
+    return new ClusterMap(clusterId, version, members, newPlacements, header);
+  }
+
+  public ClusterMap withHeader(MapHeader newHeader) {
+    return new ClusterMap(clusterId, version, members, placements, newHeader);
+  }
+
+  public int clusterVersion() {
+    return header.clusterVersion();
+  }
 
   public int partitionOf(byte[] key) {
     return Slots.of(key) * placements.size() / Slots.COUNT;
@@ -36,11 +66,21 @@ public record ClusterMap(
                   member.address(),
                   member.shards(),
                   member.status().name()));
+      hash = mix(hash, member.traits().fields());
     }
     for (Placement placement : placements) {
       hash = Placement.mix(hash, placement.fingerprint());
     }
-    return hash;
+    return mix(hash, header.fields());
+  }
+
+  /** Empty fields add nothing, since the Raft logs of releases without them hold digests. */
+  private static long mix(long hash, MessageLite fields) {
+    long mixed = hash;
+    for (byte each : fields.toByteArray()) {
+      mixed = Placement.mix(mixed, each);
+    }
+    return mixed;
   }
 
   /** Null if the node joined after this view was made. */

@@ -1,17 +1,19 @@
 package io.steadytail.protocol.map;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.steadytail.protocol.net.Protobuf.twin;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
-import io.steadytail.protocol.net.Wire;
-import java.util.List;
+import io.steadytail.protocol.net.Protobuf;
+import io.steadytail.protocol.proto.MapProto;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 
-/** The bytes of {@link Follow} and {@link MapDelta}. */
+/** The bytes of {@link Follow} and {@link MapDelta}: a type, and a message of {@code map.proto}. */
 public final class MapCodec implements Codec {
   private static final int FOLLOW = 64;
   private static final int DELTA = 65;
@@ -29,7 +31,9 @@ public final class MapCodec implements Codec {
   @Override
   public void encode(Message message, ByteBuf out) {
     if (message instanceof Follow(long version, long digest)) {
-      out.writeByte(FOLLOW).writeLong(version).writeLong(digest);
+      Protobuf.write(
+          out.writeByte(FOLLOW),
+          MapProto.Follow.newBuilder().setVersion(version).setDigest(digest).build());
     } else {
       writeDelta(out.writeByte(DELTA), (MapDelta) message);
     }
@@ -37,55 +41,72 @@ public final class MapCodec implements Codec {
 
   @Override
   public Message decode(int type, ByteBuf in) {
-    return type == FOLLOW ? new Follow(in.readLong(), in.readLong()) : readDelta(in);
+    if (type == DELTA) {
+      return readDelta(in);
+    }
+    MapProto.Follow follow = Protobuf.read(in, MapProto.Follow.parser());
+    return new Follow(follow.getVersion(), follow.getDigest());
   }
 
   public static void writeDelta(ByteBuf out, MapDelta delta) {
-    out.writeLong(delta.clusterId().getMostSignificantBits());
-    out.writeLong(delta.clusterId().getLeastSignificantBits());
-    out.writeLong(delta.from()).writeLong(delta.to());
-    Wire.writeList(out, delta.members(), MapCodec::writeMember);
-    out.writeShort(delta.placements().size());
-    delta.placements().forEach((partition, each) -> each.write(out.writeShort(partition)));
+    ByteBuf placements = Unpooled.buffer();
+    delta.placements().forEach((partition, each) -> each.write(placements.writeShort(partition)));
+    Protobuf.write(
+        out,
+        MapProto.MapDelta.newBuilder()
+            .setClusterIdHigh(delta.clusterId().getMostSignificantBits())
+            .setClusterIdLow(delta.clusterId().getLeastSignificantBits())
+            .setFrom(delta.from())
+            .setTo(delta.to())
+            .addAllMembers(delta.members().stream().map(MapCodec::write).toList())
+            .setPlacements(ByteString.copyFrom(placements.nioBuffer()))
+            .setHeader(delta.header().fields())
+            .build());
   }
 
   public static MapDelta readDelta(ByteBuf in) {
-    UUID clusterId = new UUID(in.readLong(), in.readLong());
-    long from = in.readLong();
-    long to = in.readLong();
-    List<Member> members = Wire.readList(in, MapCodec::readMember);
+    MapProto.MapDelta delta = Protobuf.read(in, MapProto.MapDelta.parser());
     SortedMap<Integer, Placement> placements = new TreeMap<>();
-    for (int left = in.readUnsignedShort(); left > 0; left--) {
-      placements.put(in.readUnsignedShort(), Placement.read(in));
+    ByteBuf listed = Unpooled.wrappedBuffer(delta.getPlacements().toByteArray());
+    while (listed.isReadable()) {
+      placements.put(listed.readUnsignedShort(), Placement.read(listed));
     }
-    if (from == MapDelta.NOTHING
+    if (delta.getFrom() == MapDelta.NOTHING
         && (Integer.bitCount(placements.size()) != 1
             || placements.lastKey() != placements.size() - 1)) {
       throw new IllegalArgumentException("a whole map lacks partitions");
     }
-    return new MapDelta(clusterId, from, to, members, placements);
+    return new MapDelta(
+        new UUID(delta.getClusterIdHigh(), delta.getClusterIdLow()),
+        delta.getFrom(),
+        delta.getTo(),
+        delta.getMembersList().stream().map(MapCodec::read).toList(),
+        placements,
+        new MapHeader(delta.getHeader()));
   }
 
-  private static void writeMember(ByteBuf out, Member member) {
-    out.writeInt(member.id());
-    for (String text : List.of(member.name(), member.zone(), member.host())) {
-      Wire.writeKey(out, text.getBytes(UTF_8));
-    }
-    out.writeShort(member.port()).writeShort(member.shards()).writeByte(member.status().ordinal());
+  private static MapProto.Member write(Member member) {
+    return MapProto.Member.newBuilder()
+        .setId(member.id())
+        .setName(member.name())
+        .setZone(member.zone())
+        .setHost(member.host())
+        .setPort(member.port())
+        .setShards(member.shards())
+        .setStatus(twin(member.status(), MapProto.Member.Status::valueOf))
+        .setTraits(member.traits().fields())
+        .build();
   }
 
-  private static Member readMember(ByteBuf in) {
+  private static Member read(MapProto.Member member) {
     return new Member(
-        in.readInt(),
-        readText(in),
-        readText(in),
-        readText(in),
-        in.readUnsignedShort(),
-        in.readUnsignedShort(),
-        Member.Status.values()[in.readUnsignedByte()]);
-  }
-
-  private static String readText(ByteBuf in) {
-    return new String(Wire.readKey(in), UTF_8);
+        member.getId(),
+        member.getName(),
+        member.getZone(),
+        member.getHost(),
+        member.getPort(),
+        member.getShards(),
+        twin(member.getStatus(), Member.Status::valueOf),
+        new MemberTraits(member.getTraits()));
   }
 }

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * What changed between two versions of a map. With equal versions it says that nothing is new.
  *
  * @param from {@link #NOTHING} if this is a whole map
+ * @param header the newer map's, whether or not it changed
  */
 public record MapDelta(
     UUID clusterId,
     long from,
     long to,
     List<Member> members,
-    SortedMap<Integer, Placement> placements)
+    SortedMap<Integer, Placement> placements,
+    MapHeader header)
     implements Message {
   public static final long NOTHING = 0;
 
@@ -40,17 +42,23 @@ public record MapDelta(
       }
     }
     long from = old == null ? NOTHING : old.version();
-    return new MapDelta(map.clusterId(), from, map.version(), members, placements);
+    return new MapDelta(map.clusterId(), from, map.version(), members, placements, map.header());
   }
 
   public static MapDelta nothingNew(ClusterMap map) {
-    return new MapDelta(map.clusterId(), map.version(), map.version(), List.of(), new TreeMap<>());
+    return new MapDelta(
+        map.clusterId(), map.version(), map.version(), List.of(), new TreeMap<>(), map.header());
   }
 
   /** The step from a map to its next version. */
   public static MapDelta next(
       ClusterMap map, List<Member> members, SortedMap<Integer, Placement> placements) {
-    return new MapDelta(map.clusterId(), map.version(), map.version() + 1, members, placements);
+    return new MapDelta(
+        map.clusterId(), map.version(), map.version() + 1, members, placements, map.header());
+  }
+
+  public MapDelta withHeader(MapHeader newHeader) {
+    return new MapDelta(clusterId, from, to, members, placements, newHeader);
   }
 
   /** Whether it turns this map into a newer one. */
@@ -68,12 +76,16 @@ public record MapDelta(
   public ClusterMap applyTo(@Nullable ClusterMap map) {
     if (map == null || from == NOTHING) {
       return new ClusterMap(
-          clusterId, to, merged(new TreeMap<>()), List.copyOf(placements.values()));
+          clusterId, to, merged(new TreeMap<>()), List.copyOf(placements.values()), header);
     }
     List<Placement> all = new ArrayList<>(map.placements());
     placements.forEach(all::set);
     return new ClusterMap(
-        clusterId, to, members.isEmpty() ? map.members() : merged(map.members()), List.copyOf(all));
+        clusterId,
+        to,
+        members.isEmpty() ? map.members() : merged(map.members()),
+        List.copyOf(all),
+        header);
   }
 
   private SortedMap<Integer, Member> merged(SortedMap<Integer, Member> old) {

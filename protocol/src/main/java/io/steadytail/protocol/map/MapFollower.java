@@ -189,8 +189,7 @@ public final class MapFollower implements MapSource, Receiver {
     map.offer(
         shown == null || next.version() > shown.version()
             ? next
-            : new ClusterMap(
-                next.clusterId(), shown.version() + 1, next.members(), next.placements()));
+            : next.withVersion(shown.version() + 1));
   }
 
   private final class FirstMap implements SeedPoll.Verdict {

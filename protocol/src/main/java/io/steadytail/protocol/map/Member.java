@@ -9,7 +9,14 @@ import io.steadytail.protocol.net.Endpoint;
  * @param shards how many loops share its partitions, fixed when it joins
  */
 public record Member(
-    int id, String name, String zone, String host, int port, int shards, Status status) {
+    int id,
+    String name,
+    String zone,
+    String host,
+    int port,
+    int shards,
+    Status status,
+    MemberTraits traits) {
   /** Stands for no node. */
   public static final int NONE = 0;
 
@@ -24,6 +31,12 @@ public record Member(
       throw new IllegalArgumentException(
           "a name, zone or host has at most " + MAX_TEXT_LENGTH + " characters");
     }
+  }
+
+  /** A new member. To change one, use the methods that keep its traits. */
+  public Member(
+      int id, String name, String zone, String host, int port, int shards, Status status) {
+    this(id, name, zone, host, port, shards, status, MemberTraits.NONE);
   }
 
   /** Whether a node should hold data. */
@@ -67,14 +80,18 @@ public record Member(
 
   /** This member at the other's address and zone. */
   public Member placedLike(Member other) {
-    return new Member(id, name, other.zone, other.host, other.port, shards, status);
+    return new Member(id, name, other.zone, other.host, other.port, shards, status, traits);
   }
 
   public Member withId(int newId) {
-    return new Member(newId, name, zone, host, port, shards, status);
+    return new Member(newId, name, zone, host, port, shards, status, traits);
   }
 
   public Member withStatus(Status newStatus) {
-    return new Member(id, name, zone, host, port, shards, newStatus);
+    return new Member(id, name, zone, host, port, shards, newStatus, traits);
+  }
+
+  public Member withTraits(MemberTraits newTraits) {
+    return new Member(id, name, zone, host, port, shards, status, newTraits);
   }
 }

@@ -13,6 +13,12 @@ import java.util.stream.Stream;
  * @param members three node ids; during a move, the old set
  */
 public record Placement(int epoch, List<Integer> members, Phase phase, int leaver, int newcomer) {
+  /** The most that {@link #write} takes. */
+  public static final int MAX_BYTES = 25;
+
+  /** The phases by their numbers, which are on disks and in fingerprints, and so never change. */
+  private static final List<Phase> NUMBERED = List.of(Phase.STABLE, Phase.COPYING, Phase.SWAPPED);
+
   /** How far a move has come. */
   public enum Phase {
     STABLE,
@@ -60,7 +66,7 @@ public record Placement(int epoch, List<Integer> members, Phase phase, int leave
 
   /** Tells apart placements that forked maps gave one epoch. It is the same in every process. */
   public long fingerprint() {
-    long hash = mix(mix(mix(epoch, phase.ordinal()), leaver), newcomer);
+    long hash = mix(mix(mix(epoch, NUMBERED.indexOf(phase)), leaver), newcomer);
     for (int member : members) {
       hash = mix(hash, member);
     }
@@ -75,7 +81,7 @@ public record Placement(int epoch, List<Integer> members, Phase phase, int leave
   public void write(ByteBuf out) {
     out.writeInt(epoch);
     members.forEach(out::writeInt);
-    out.writeByte(phase.ordinal());
+    out.writeByte(NUMBERED.indexOf(phase));
     if (phase != Phase.STABLE) {
       out.writeInt(leaver).writeInt(newcomer);
     }
@@ -84,7 +90,7 @@ public record Placement(int epoch, List<Integer> members, Phase phase, int leave
   public static Placement read(ByteBuf in) {
     int epoch = in.readInt();
     List<Integer> members = List.of(in.readInt(), in.readInt(), in.readInt());
-    Phase phase = Phase.values()[in.readUnsignedByte()];
+    Phase phase = NUMBERED.get(in.readUnsignedByte());
     return phase == Phase.STABLE
         ? stable(epoch, members)
         : new Placement(epoch, members, phase, in.readInt(), in.readInt());

@@ -95,7 +95,7 @@ public final class Wire {
     return list;
   }
 
-  private static byte[] readBytes(ByteBuf in, int length, int limit) {
+  static byte[] readBytes(ByteBuf in, int length, int limit) {
     byte[] bytes = new byte[checkLength(in, length, limit)];
     in.readBytes(bytes);
     return bytes;

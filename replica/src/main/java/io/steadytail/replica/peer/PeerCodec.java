@@ -1,23 +1,24 @@
 package io.steadytail.replica.peer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.steadytail.protocol.net.Protobuf.twin;
 
 import io.netty.buffer.ByteBuf;
-import io.steadytail.core.pace.Work;
-import io.steadytail.engine.Entry;
-import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
-import io.steadytail.protocol.net.Wire;
+import io.steadytail.protocol.net.Protobuf;
 import io.steadytail.replica.peer.PeerMessage.Claim;
+import io.steadytail.replica.peer.PeerMessage.Displaced;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.PeerMessage.Inquire;
 import io.steadytail.replica.peer.PeerMessage.Moved;
+import io.steadytail.replica.peer.PeerMessage.OfKeptCopy;
 import io.steadytail.replica.peer.PeerMessage.Ping;
 import io.steadytail.replica.peer.PeerMessage.Pong;
 import io.steadytail.replica.peer.PeerMessage.Verdict;
+import io.steadytail.replica.proto.PeerProto;
+import java.util.List;
 
-/** The bytes of peer messages: each record's fields, in the order of their declaration. */
+/** The bytes of peer messages: a type byte, and the message of that name in {@code peer.proto}. */
 public final class PeerCodec implements Codec {
   private static final int PING = 32;
   private static final int PONG = 33;
@@ -28,16 +29,7 @@ public final class PeerCodec implements Codec {
   private static final int VERDICT = 38;
   private static final int OF_KEPT_COPY = 39;
   private static final int DISPLACED = 40;
-
-  private static final int HELLO = 1;
-  private static final int NEWS = 2;
-  private static final int LIST_CHANGES = 3;
-  private static final int FETCH = 4;
-  private static final int NOTED = 5;
-  private static final int LISTING = 6;
-  private static final int ITEMS = 7;
-  private static final int LIST_VERSIONS = 8;
-  private static final int VERSIONS = 9;
+  private static final int LAST_OF_FAMILY = 63;
 
   @Override
   public boolean encodes(Message message) {
@@ -46,210 +38,140 @@ public final class PeerCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return type >= PING && type <= DISPLACED;
+    return type >= PING && type <= LAST_OF_FAMILY;
   }
 
   @Override
   public void encode(Message message, ByteBuf out) {
     switch ((PeerMessage) message) {
-      case Ping ping -> out.writeByte(PING).writeInt(ping.from()).writeLong(ping.sentNanos());
-      case Pong pong -> {
-        Wire.writeList(
-            out.writeByte(PONG).writeLong(pong.pingSentNanos()).writeLong(pong.wallMillis()),
-            pong.silentNodes(),
-            ByteBuf::writeInt);
-        out.writeByte(pong.fitness().ordinal()).writeLong(pong.life()).writeBoolean(pong.assured());
-        out.writeLong(pong.mapVersion());
-      }
-      case Claim(int heir, int partition, long call, long life, int term) ->
-          out.writeByte(CLAIM)
-              .writeInt(heir)
-              .writeShort(partition)
-              .writeLong(call)
-              .writeLong(life)
-              .writeInt(term);
-      case Verdict(long call, boolean granted) ->
-          out.writeByte(VERDICT).writeLong(call).writeBoolean(granted);
-      case PeerMessage.Displaced(long life, String address) ->
-          Wire.writeKey(out.writeByte(DISPLACED).writeLong(life), address.getBytes(ISO_8859_1));
-      case Exchange exchange -> writeExchange(out.writeByte(EXCHANGE), exchange);
-      case PeerMessage.OfKeptCopy(Exchange call) ->
-          writeExchange(out.writeByte(OF_KEPT_COPY), call);
-      case Moved(
-              int partition,
-              long call,
-              Tenure tenure,
-              boolean whole,
-              boolean full,
-              AcceptedLoss loss) -> {
-        tenure.placement().write(out.writeByte(MOVED).writeShort(partition).writeLong(call));
-        out.writeInt(tenure.since()).writeBoolean(tenure.pledged()).writeBoolean(whole);
-        out.writeBoolean(full);
-        PeerFields.writeLoss(out, loss);
-      }
-      case Inquire(int from, int partition, long call, boolean news) ->
-          out.writeByte(INQUIRE)
-              .writeInt(from)
-              .writeShort(partition)
-              .writeLong(call)
-              .writeBoolean(news);
+      case Exchange exchange -> ExchangeCodec.write(out.writeByte(EXCHANGE), exchange);
+      case OfKeptCopy(Exchange call) -> ExchangeCodec.write(out.writeByte(OF_KEPT_COPY), call);
+      case Ping ping -> Protobuf.write(out.writeByte(PING), write(ping));
+      case Pong pong -> Protobuf.write(out.writeByte(PONG), write(pong));
+      case Claim claim -> Protobuf.write(out.writeByte(CLAIM), write(claim));
+      case Verdict verdict -> Protobuf.write(out.writeByte(VERDICT), write(verdict));
+      case Displaced displaced -> Protobuf.write(out.writeByte(DISPLACED), write(displaced));
+      case Inquire inquire -> Protobuf.write(out.writeByte(INQUIRE), write(inquire));
+      case Moved moved -> Protobuf.write(out.writeByte(MOVED), write(moved));
     }
   }
 
   @Override
   public Message decode(int type, ByteBuf in) {
     return switch (type) {
-      case PING -> new Ping(in.readInt(), in.readLong());
-      case PONG ->
-          new Pong(
-              in.readLong(),
-              in.readLong(),
-              Wire.readList(in, ByteBuf::readInt),
-              Fitness.values()[in.readUnsignedByte()],
-              in.readLong(),
-              in.readBoolean(),
-              in.readLong());
-      case CLAIM ->
-          new Claim(
-              in.readInt(), in.readUnsignedShort(), in.readLong(), in.readLong(), in.readInt());
-      case VERDICT -> new Verdict(in.readLong(), in.readBoolean());
-      case DISPLACED ->
-          new PeerMessage.Displaced(in.readLong(), new String(Wire.readKey(in), ISO_8859_1));
-      case EXCHANGE -> readExchange(in);
-      case OF_KEPT_COPY -> new PeerMessage.OfKeptCopy(readExchange(in));
-      case MOVED ->
-          new Moved(
-              in.readUnsignedShort(),
-              in.readLong(),
-              new Tenure(Placement.read(in), in.readInt(), in.readBoolean()),
-              in.readBoolean(),
-              in.readBoolean(),
-              PeerFields.readLoss(in));
-      case INQUIRE ->
-          new Inquire(in.readInt(), in.readUnsignedShort(), in.readLong(), in.readBoolean());
+      case EXCHANGE -> ExchangeCodec.read(in);
+      case OF_KEPT_COPY -> new OfKeptCopy(ExchangeCodec.read(in));
+      case PING -> read(Protobuf.read(in, PeerProto.Ping.parser()));
+      case PONG -> read(Protobuf.read(in, PeerProto.Pong.parser()));
+      case CLAIM -> read(Protobuf.read(in, PeerProto.Claim.parser()));
+      case VERDICT -> read(Protobuf.read(in, PeerProto.Verdict.parser()));
+      case DISPLACED -> read(Protobuf.read(in, PeerProto.Displaced.parser()));
+      case INQUIRE -> read(Protobuf.read(in, PeerProto.Inquire.parser()));
+      case MOVED -> read(Protobuf.read(in, PeerProto.Moved.parser()));
       default -> throw new IllegalArgumentException("unknown peer message " + type);
     };
   }
 
-  private static void writeExchange(ByteBuf out, Exchange exchange) {
-    out.writeInt(exchange.from()).writeShort(exchange.partition()).writeLong(exchange.call());
-    writeStanding(out, exchange.standing());
-    writeBody(out, exchange.body());
+  private static PeerProto.Ping write(Ping ping) {
+    return PeerProto.Ping.newBuilder().setFrom(ping.from()).setSentNanos(ping.sentNanos()).build();
   }
 
-  private static Exchange readExchange(ByteBuf in) {
-    return new Exchange(
-        in.readInt(), in.readUnsignedShort(), in.readLong(), readStanding(in), readBody(in));
+  private static Ping read(PeerProto.Ping ping) {
+    return new Ping(ping.getFrom(), ping.getSentNanos());
   }
 
-  private static void writeStanding(ByteBuf out, Standing standing) {
-    standing.placement().write(out);
-    PeerFields.writeFence(out, standing.fence());
-    PeerFields.writeEras(out.writeInt(standing.reserved()), standing.eras());
-    PeerFields.writeWatermarks(out, standing.watermarks());
-    out.writeBoolean(standing.bad()).writeBoolean(standing.sealed()).writeBoolean(standing.whole());
-    PeerFields.writeEscrow(out.writeBoolean(standing.voting()), standing.escrow());
-    PeerFields.writeCursor(out, standing.cursor());
-    PeerFields.writeIncarnations(out, standing.incarnations());
-    Presence presence = standing.presence();
-    out.writeLong(presence.life()).writeBoolean(presence.fenced());
-    out.writeBoolean(presence.reachesReceiver()).writeBoolean(presence.setAside());
-    out.writeBoolean(presence.unheard()).writeLong(presence.proven());
+  private static PeerProto.Pong write(Pong pong) {
+    return PeerProto.Pong.newBuilder()
+        .setPingSentNanos(pong.pingSentNanos())
+        .setWallMillis(pong.wallMillis())
+        .addAllSilentNodes(pong.silentNodes())
+        .setFitness(twin(pong.fitness(), PeerProto.Fitness::valueOf))
+        .setLife(pong.life())
+        .setAssured(pong.assured())
+        .setMapVersion(pong.mapVersion())
+        .build();
   }
 
-  private static Standing readStanding(ByteBuf in) {
-    return new Standing(
-        Placement.read(in),
-        PeerFields.readFence(in),
-        in.readInt(),
-        PeerFields.readEras(in),
-        PeerFields.readWatermarks(in),
-        in.readBoolean(),
-        in.readBoolean(),
-        in.readBoolean(),
-        in.readBoolean(),
-        PeerFields.readEscrow(in),
-        PeerFields.readCursor(in),
-        PeerFields.readIncarnations(in),
-        new Presence(
-            in.readLong(),
-            in.readBoolean(),
-            in.readBoolean(),
-            in.readBoolean(),
-            in.readBoolean(),
-            in.readLong()));
+  private static Pong read(PeerProto.Pong pong) {
+    return new Pong(
+        pong.getPingSentNanos(),
+        pong.getWallMillis(),
+        List.copyOf(pong.getSilentNodesList()),
+        twin(pong.getFitness(), Fitness::valueOf),
+        pong.getLife(),
+        pong.getAssured(),
+        pong.getMapVersion());
   }
 
-  private static void writeBody(ByteBuf out, Body body) {
-    switch (body) {
-      case Body.OfRecords ofRecords -> RoundCodec.write(out, ofRecords);
-      case Body.Hello _ -> out.writeByte(HELLO);
-      case Body.News _ -> out.writeByte(NEWS);
-      case Body.Noted _ -> out.writeByte(NOTED);
-      case Body.ListChanges list -> {
-        PeerFields.writePosition(out.writeByte(LIST_CHANGES), list.after());
-        out.writeByte(list.work().ordinal()).writeByte(list.purpose().ordinal());
-      }
-      case Body.Fetch fetch -> {
-        Wire.writeList(out.writeByte(FETCH), fetch.keys(), Wire::writeKey);
-        out.writeByte(fetch.work().ordinal()).writeBoolean(fetch.cachedOnly());
-      }
-      case Body.ListVersions list ->
-          Wire.writeList(out.writeByte(LIST_VERSIONS), list.keys(), Wire::writeKey);
-      case Body.Versions versions ->
-          Wire.writeList(out.writeByte(VERSIONS), versions.entries(), PeerCodec::writeEntry);
-      case Body.Listing listing -> {
-        Wire.writeList(out.writeByte(LISTING), listing.entries(), PeerCodec::writeEntry);
-        Wire.writeList(out, listing.records(), PeerCodec::writeEntry);
-        PeerFields.writeStranded(out, listing.stranded());
-        PeerFields.writePosition(out, listing.next());
-        out.writeBoolean(listing.last());
-      }
-      case Body.Items items -> {
-        Wire.writeList(out.writeByte(ITEMS), items.items(), Wire::writeItem);
-        out.writeBoolean(items.complete());
-      }
-    }
+  private static PeerProto.Claim write(Claim claim) {
+    return PeerProto.Claim.newBuilder()
+        .setHeir(claim.heir())
+        .setPartition(claim.partition())
+        .setCall(claim.call())
+        .setLife(claim.life())
+        .setTerm(claim.term())
+        .build();
   }
 
-  private static Body readBody(ByteBuf in) {
-    int kind = in.readUnsignedByte();
-    return switch (kind) {
-      case HELLO -> new Body.Hello();
-      case NEWS -> new Body.News();
-      case NOTED -> new Body.Noted();
-      case LIST_CHANGES ->
-          new Body.ListChanges(
-              PeerFields.readPosition(in),
-              readWork(in),
-              Body.Purpose.values()[in.readUnsignedByte()]);
-      case FETCH ->
-          new Body.Fetch(Wire.readList(in, Wire::readKey), readWork(in), in.readBoolean());
-      case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(in, Wire::readKey));
-      case VERSIONS -> new Body.Versions(Wire.readList(in, PeerCodec::readEntry));
-      case LISTING ->
-          new Body.Listing(
-              Wire.readList(in, PeerCodec::readEntry),
-              Wire.readList(in, PeerCodec::readEntry),
-              PeerFields.readStranded(in),
-              PeerFields.readPosition(in),
-              in.readBoolean());
-      case ITEMS -> new Body.Items(Wire.readList(in, Wire::readItem), in.readBoolean());
-      default -> RoundCodec.read(kind, in);
-    };
+  private static Claim read(PeerProto.Claim claim) {
+    return new Claim(
+        claim.getHeir(), claim.getPartition(), claim.getCall(), claim.getLife(), claim.getTerm());
   }
 
-  static Work readWork(ByteBuf in) {
-    return Work.values()[in.readUnsignedByte()];
+  private static PeerProto.Verdict write(Verdict verdict) {
+    return PeerProto.Verdict.newBuilder()
+        .setCall(verdict.call())
+        .setGranted(verdict.granted())
+        .build();
   }
 
-  private static void writeEntry(ByteBuf out, Entry entry) {
-    Wire.writeKey(out, entry.key());
-    Wire.writeVersion(out, entry.version());
-    out.writeLong(entry.expiresAtMillis()).writeInt(entry.valueBytes());
+  private static Verdict read(PeerProto.Verdict verdict) {
+    return new Verdict(verdict.getCall(), verdict.getGranted());
   }
 
-  private static Entry readEntry(ByteBuf in) {
-    return new Entry(Wire.readKey(in), Wire.readVersion(in), in.readLong(), in.readInt());
+  private static PeerProto.Displaced write(Displaced displaced) {
+    return PeerProto.Displaced.newBuilder()
+        .setLife(displaced.life())
+        .setAddress(displaced.address())
+        .build();
+  }
+
+  private static Displaced read(PeerProto.Displaced displaced) {
+    return new Displaced(displaced.getLife(), displaced.getAddress());
+  }
+
+  private static PeerProto.Inquire write(Inquire inquire) {
+    return PeerProto.Inquire.newBuilder()
+        .setFrom(inquire.from())
+        .setPartition(inquire.partition())
+        .setCall(inquire.call())
+        .setNews(inquire.news())
+        .build();
+  }
+
+  private static Inquire read(PeerProto.Inquire inquire) {
+    return new Inquire(
+        inquire.getFrom(), inquire.getPartition(), inquire.getCall(), inquire.getNews());
+  }
+
+  private static PeerProto.Moved write(Moved moved) {
+    return PeerProto.Moved.newBuilder()
+        .setPartition(moved.partition())
+        .setCall(moved.call())
+        .setTenure(Protos.write(moved.tenure()))
+        .setWhole(moved.whole())
+        .setFull(moved.full())
+        .setLoss(Protos.write(moved.loss()))
+        .build();
+  }
+
+  private static Moved read(PeerProto.Moved moved) {
+    return new Moved(
+        moved.getPartition(),
+        moved.getCall(),
+        Protos.read(moved.getTenure()),
+        moved.getWhole(),
+        moved.getFull(),
+        Protos.read(moved.getLoss()));
   }
 }

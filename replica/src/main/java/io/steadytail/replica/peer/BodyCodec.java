@@ -1,0 +1,202 @@
+package io.steadytail.replica.peer;
+
+import static io.steadytail.protocol.net.Protobuf.twin;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.core.Item;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Entry;
+import io.steadytail.protocol.net.Wire;
+import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.protocol.quorum.Time;
+import io.steadytail.replica.proto.PeerProto;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of an exchange's body. Its fields are in {@code peer.proto}. Its bulk, which is keys,
+ * entries and items, is written by hand after the message, so that values are copied only once.
+ */
+final class BodyCodec {
+  private static final PeerProto.Plain PLAIN = PeerProto.Plain.getDefaultInstance();
+
+  private BodyCodec() {}
+
+  static PeerProto.Exchange.Builder withFields(PeerProto.Exchange.Builder head, Body body) {
+    return switch (body) {
+      case Body.Hello _ -> head.setHello(PLAIN);
+      case Body.News _ -> head.setNews(PLAIN);
+      case Body.Noted _ -> head.setNoted(PLAIN);
+      case Body.ListVersions _ -> head.setListVersions(PLAIN);
+      case Body.Versions _ -> head.setVersions(PLAIN);
+      case Body.ListChanges list ->
+          head.setListChanges(
+              PeerProto.ListChanges.newBuilder()
+                  .setAfter(Protos.write(list.after()))
+                  .setWork(write(list.work()))
+                  .setPurpose(twin(list.purpose(), PeerProto.ListChanges.Purpose::valueOf)));
+      case Body.Listing listing ->
+          head.setListing(
+              PeerProto.Listing.newBuilder()
+                  .setStranded(Protos.write(listing.stranded()))
+                  .setNext(Protos.write(listing.next()))
+                  .setLast(listing.last()));
+      case Body.Fetch fetch ->
+          head.setFetch(
+              PeerProto.Fetch.newBuilder()
+                  .setWork(write(fetch.work()))
+                  .setCachedOnly(fetch.cachedOnly()));
+      case Body.Items items ->
+          head.setItems(PeerProto.Fetched.newBuilder().setComplete(items.complete()));
+      case Body.FetchRecords fetch ->
+          head.setFetchRecords(PeerProto.Fetch.newBuilder().setWork(write(fetch.work())));
+      case Body.Copies copies ->
+          head.setCopies(PeerProto.Fetched.newBuilder().setComplete(copies.complete()));
+      case Body.Prepare prepare ->
+          head.setPrepare(
+              PeerProto.Prepare.newBuilder()
+                  .setFenceRank(prepare.ballot().fenceRank())
+                  .setEpoch(prepare.ballot().epoch())
+                  .setNumber(prepare.ballot().number()));
+      case Body.Accept accept ->
+          head.setAccept(
+              PeerProto.Accept.newBuilder().setEra(accept.era()).setSettled(accept.settled()));
+      case Body.Commit commit -> head.setCommit(PeerProto.Commit.newBuilder().setEra(commit.era()));
+      case Body.Promise promise ->
+          head.setPromise(
+              PeerProto.Promise.newBuilder()
+                  .setStamp(write(promise.stamp()))
+                  .setEras(Protos.write(promise.eras()))
+                  .setMillis(promise.time().millis())
+                  .setTimeSettled(promise.time().settled()));
+      case Body.Voted voted ->
+          head.setVoted(PeerProto.Voted.newBuilder().setStamp(write(voted.stamp())));
+      case Body.Outbid outbid ->
+          head.setOutbid(PeerProto.Outbid.newBuilder().setNumber(outbid.number()));
+    };
+  }
+
+  static void writeBulk(ByteBuf out, Body body) {
+    switch (body) {
+      case Body.ListVersions list -> Wire.writeList(out, list.keys(), Wire::writeKey);
+      case Body.Versions found -> Wire.writeList(out, found.entries(), BodyCodec::writeEntry);
+      case Body.Listing listing -> {
+        Wire.writeList(out, listing.entries(), BodyCodec::writeEntry);
+        Wire.writeList(out, listing.records(), BodyCodec::writeEntry);
+      }
+      case Body.Fetch fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
+      case Body.Items items -> Wire.writeList(out, items.items(), Wire::writeItem);
+      case Body.FetchRecords fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
+      case Body.Copies copies -> Wire.writeList(out, copies.copies(), BodyCodec::writeCopy);
+      case Body.Prepare prepare -> Wire.writeKey(out, prepare.key());
+      case Body.Accept accept -> Wire.writeItem(out, accept.record());
+      case Body.Commit commit -> writeCopy(out, commit.copy());
+      case Body.Promise promise -> writeCopy(out, promise.copy());
+      default -> {}
+    }
+  }
+
+  static Body read(PeerProto.Exchange head, ByteBuf bulk) {
+    return switch (head.getBodyCase()) {
+      case HELLO -> new Body.Hello();
+      case NEWS -> new Body.News();
+      case NOTED -> new Body.Noted();
+      case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(bulk, Wire::readKey));
+      case VERSIONS -> new Body.Versions(Wire.readList(bulk, BodyCodec::readEntry));
+      case LIST_CHANGES ->
+          new Body.ListChanges(
+              Protos.read(head.getListChanges().getAfter()),
+              read(head.getListChanges().getWork()),
+              twin(head.getListChanges().getPurpose(), Body.Purpose::valueOf));
+      case LISTING ->
+          new Body.Listing(
+              Wire.readList(bulk, BodyCodec::readEntry),
+              Wire.readList(bulk, BodyCodec::readEntry),
+              Protos.read(head.getListing().getStranded()),
+              Protos.read(head.getListing().getNext()),
+              head.getListing().getLast());
+      case FETCH ->
+          new Body.Fetch(
+              Wire.readList(bulk, Wire::readKey),
+              read(head.getFetch().getWork()),
+              head.getFetch().getCachedOnly());
+      case ITEMS ->
+          new Body.Items(Wire.readList(bulk, Wire::readItem), head.getItems().getComplete());
+      case FETCH_RECORDS ->
+          new Body.FetchRecords(
+              Wire.readList(bulk, Wire::readKey), read(head.getFetchRecords().getWork()));
+      case COPIES ->
+          new Body.Copies(Wire.readList(bulk, BodyCodec::readCopy), head.getCopies().getComplete());
+      case PREPARE -> {
+        PeerProto.Prepare prepare = head.getPrepare();
+        yield new Body.Prepare(
+            Wire.readKey(bulk),
+            new Ballot(prepare.getFenceRank(), prepare.getEpoch(), prepare.getNumber()));
+      }
+      case ACCEPT ->
+          new Body.Accept(
+              Wire.readItem(bulk), head.getAccept().getEra(), head.getAccept().getSettled());
+      case COMMIT -> new Body.Commit(readCopy(bulk), head.getCommit().getEra());
+      case PROMISE -> {
+        PeerProto.Promise promise = head.getPromise();
+        yield new Body.Promise(
+            read(promise.getStamp()),
+            Protos.read(promise.getEras()),
+            readCopy(bulk),
+            new Time(promise.getMillis(), promise.getTimeSettled()));
+      }
+      case VOTED -> new Body.Voted(read(head.getVoted().getStamp()));
+      case OUTBID -> new Body.Outbid(head.getOutbid().getNumber());
+      case BODY_NOT_SET -> throw new IllegalArgumentException("an exchange of an unknown kind");
+    };
+  }
+
+  private static PeerProto.Work write(Work work) {
+    return twin(work, PeerProto.Work::valueOf);
+  }
+
+  private static Work read(PeerProto.Work work) {
+    return twin(work, Work::valueOf);
+  }
+
+  private static PeerProto.Stamp write(Stamp stamp) {
+    return PeerProto.Stamp.newBuilder()
+        .setEpoch(stamp.epoch())
+        .setFence(stamp.fence())
+        .setEra(stamp.era())
+        .build();
+  }
+
+  private static Stamp read(PeerProto.Stamp stamp) {
+    return new Stamp(stamp.getEpoch(), stamp.getFence(), stamp.getEra());
+  }
+
+  private static void writeEntry(ByteBuf out, Entry entry) {
+    Wire.writeKey(out, entry.key());
+    Wire.writeVersion(out, entry.version());
+    out.writeLong(entry.expiresAtMillis()).writeInt(entry.valueBytes());
+  }
+
+  private static Entry readEntry(ByteBuf in) {
+    return new Entry(Wire.readKey(in), Wire.readVersion(in), in.readLong(), in.readInt());
+  }
+
+  private static void writeCopy(ByteBuf out, KeyCopy copy) {
+    writeIfAny(out, copy.item());
+    writeIfAny(out, copy.record());
+  }
+
+  private static KeyCopy readCopy(ByteBuf in) {
+    return new KeyCopy(readIfAny(in), readIfAny(in));
+  }
+
+  private static void writeIfAny(ByteBuf out, @Nullable Item item) {
+    out.writeBoolean(item != null);
+    if (item != null) {
+      Wire.writeItem(out, item);
+    }
+  }
+
+  private static @Nullable Item readIfAny(ByteBuf in) {
+    return in.readBoolean() ? Wire.readItem(in) : null;
+  }
+}

@@ -1,0 +1,92 @@
+package io.steadytail.replica.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.steadytail.protocol.net.Protobuf;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.replica.proto.PeerProto;
+
+/** The bytes of an exchange: its message in {@code peer.proto}, and then its body's bulk. */
+final class ExchangeCodec {
+  private ExchangeCodec() {}
+
+  static void write(ByteBuf out, Exchange exchange) {
+    var head =
+        PeerProto.Exchange.newBuilder()
+            .setFrom(exchange.from())
+            .setPartition(exchange.partition())
+            .setCall(exchange.call())
+            .setStanding(write(exchange.standing()));
+    Protobuf.write(out, BodyCodec.withFields(head, exchange.body()).build());
+    BodyCodec.writeBulk(out, exchange.body());
+  }
+
+  static Exchange read(ByteBuf in) {
+    PeerProto.Exchange head = Protobuf.read(in, PeerProto.Exchange.parser());
+    return new Exchange(
+        head.getFrom(),
+        head.getPartition(),
+        head.getCall(),
+        read(head.getStanding()),
+        BodyCodec.read(head, in));
+  }
+
+  private static PeerProto.Standing write(Standing standing) {
+    var out =
+        PeerProto.Standing.newBuilder()
+            .setPlacement(Protos.write(standing.placement()))
+            .setFence(Protos.write(standing.fence()))
+            .setReserved(standing.reserved())
+            .setEras(Protos.write(standing.eras()))
+            .setWatermarks(Protos.write(standing.watermarks()))
+            .setBad(standing.bad())
+            .setSealed(standing.sealed())
+            .setWhole(standing.whole())
+            .setVoting(standing.voting())
+            .setCursor(Protos.write(standing.cursor()))
+            .addAllIncarnations(Protos.write(standing.incarnations()))
+            .setPresence(write(standing.presence()));
+    Escrow escrow = standing.escrow();
+    if (escrow != null) {
+      out.setEscrow(Protos.write(escrow));
+    }
+    return out.build();
+  }
+
+  private static Standing read(PeerProto.Standing standing) {
+    return new Standing(
+        Protos.readPlacement(standing.getPlacement()),
+        Protos.read(standing.getFence()),
+        standing.getReserved(),
+        Protos.read(standing.getEras()),
+        Protos.read(standing.getWatermarks()),
+        standing.getBad(),
+        standing.getSealed(),
+        standing.getWhole(),
+        standing.getVoting(),
+        standing.hasEscrow() ? Protos.read(standing.getEscrow()) : null,
+        Protos.read(standing.getCursor()),
+        Protos.readIncarnations(standing.getIncarnationsList()),
+        read(standing.getPresence()));
+  }
+
+  private static PeerProto.Presence write(Presence presence) {
+    return PeerProto.Presence.newBuilder()
+        .setLife(presence.life())
+        .setFenced(presence.fenced())
+        .setReachesReceiver(presence.reachesReceiver())
+        .setSetAside(presence.setAside())
+        .setUnheard(presence.unheard())
+        .setProven(presence.proven())
+        .build();
+  }
+
+  private static Presence read(PeerProto.Presence presence) {
+    return new Presence(
+        presence.getLife(),
+        presence.getFenced(),
+        presence.getReachesReceiver(),
+        presence.getSetAside(),
+        presence.getUnheard(),
+        presence.getProven());
+  }
+}
