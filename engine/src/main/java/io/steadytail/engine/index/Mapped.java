@@ -49,7 +49,12 @@ final class Mapped {
     if (start.address() == -1) {
       throw new OutOfMemoryError("no addresses for the index or the cache");
     }
-    return start.reinterpret(bytes, Arena.ofAuto(), Mapped::unmap);
+    MemorySegment memory = start.reinterpret(bytes, Arena.ofAuto(), Mapped::unmap);
+    // Linux joins neighbouring mappings only if they have the same advice, and descend from one
+    // that
+    // had been written to. Otherwise each huge page would take one of a process's 65,530 mappings.
+    preferHugePages(memory, false);
+    return memory;
   }
 
   /** Makes reserved addresses usable. */

@@ -1,5 +1,7 @@
 package io.steadytail.engine.index;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
@@ -158,10 +160,14 @@ final class Slabs {
 
   private void growTo(long end) {
     if (mapped != null && hugePages != null) {
-      long needed = Math.min(end + HugePages.LEAD_BYTES, mapped.byteSize());
+      // Past the lead, so that the next stretch never borders on a page that is being advised.
+      long needed = Math.min(end + 2 * HugePages.LEAD_BYTES, mapped.byteSize());
       if (needed > limit) {
         long opened = Math.clamp(limit + OPENED_AT_ONCE_BYTES, needed, mapped.byteSize());
         Mapped.open(mapped.asSlice(limit, opened - limit));
+        if (limit == 0) {
+          mapped.set(JAVA_BYTE, 0, (byte) 0); // See Mapped.reserve.
+        }
         limit = opened;
       }
       hugePages.grewTo(end);
