@@ -11,8 +11,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * What {@code status} shows.
  *
- * @param healthy whether every partition has three running voters that hold every value, and the
- *     map's Raft group has healed
+ * @param healthy whether every partition has three running voters that hold every value and have
+ *     room for more, and the map's Raft group has healed
  * @param balanced whether it is healthy, and no copy is still to be moved
  * @param unavailablePartitions those with fewer than two voters
  * @param movesLeft null while the leader is planning, or there is none

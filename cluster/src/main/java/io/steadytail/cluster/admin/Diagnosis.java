@@ -295,8 +295,7 @@ final class Diagnosis {
                 ", and %d%% of it is deleted or expired keys".formatted(100 * tombstones / keys);
             remedy = TOMBSTONES_GO;
           }
-          boolean sick = partitions > 0 || report.sickness() != Trouble.NONE;
-          (sick ? problems : warnings).add(new Problem(what, partitions, null, remedy));
+          problems.add(new Problem(what, partitions, null, remedy));
         });
     return starved.values().stream().anyMatch(partitions -> partitions > 0);
   }

@@ -61,6 +61,26 @@ class SmallIndexTest {
     KnownBug.expectFailure("index is full", () -> assertThat(centre.status().problems()).isEmpty());
   }
 
+  /** Each copy is whole, and still the cluster can't do its job. */
+  @Test
+  void aClusterThatRefusesNewKeysIsNotHealthy() {
+    new Traffic(centre, 100);
+    centre.runFor(5);
+    long used =
+        centre.status().node(small.name).figures().get("engine").get(0).get("indexBytes").asLong();
+    centre.machines.forEach(Machine::kill);
+    for (Machine each : centre.machines) {
+      each.engine = each.engine.withMemory(each.engine.cacheBytes(), used * 9 / 10);
+      each.start();
+    }
+    ClusterStatus status = centre.await(now -> now.wholePartitions() == 2 && now.leader() != null);
+
+    assertThat(status.healthy()).isFalse();
+    assertThat(status.problems())
+        .hasSize(3)
+        .allMatch(problem -> problem.what().endsWith("index is full, so it refuses new keys"));
+  }
+
   private void assertIsBlamedAndThenCured() {
     centre.runFor(15);
     long fetched = fetchedBytes();
