@@ -41,6 +41,7 @@ spec:
       labels:
         app: steadytail
     spec:
+      terminationGracePeriodSeconds: 30 # A node ends within 25 s of SIGTERM.
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       affinity:
         podAntiAffinity:
@@ -105,9 +106,11 @@ spec:
           readinessProbe:
             httpGet: {path: /ready, port: http}
             periodSeconds: 2
+            timeoutSeconds: 6 # A node waits up to 5 s for its loops.
           livenessProbe:
             httpGet: {path: /health, port: http}
             initialDelaySeconds: 30
+            timeoutSeconds: 6
             failureThreshold: 6
           # No CPU limit: a throttled period stalls every read for up to 100 ms.
           resources:
