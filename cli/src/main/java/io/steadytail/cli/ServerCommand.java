@@ -2,6 +2,7 @@ package io.steadytail.cli;
 
 import io.steadytail.server.config.ConfigWriter;
 import io.steadytail.server.config.NodeConfig;
+import io.steadytail.server.process.MemoryPlan;
 import io.steadytail.server.process.NodeProcess;
 import io.steadytail.transport.Sockets;
 import java.io.IOException;
@@ -30,12 +31,14 @@ public final class ServerCommand implements Subcommand {
     NodeConfig config = NodeConfig.read(file);
     if (check) {
       System.out.print(ConfigWriter.text(config));
+      MemoryPlan.of(config).shortfall(config).ifPresent(System.err::println);
       return 0;
     }
+    Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
     var process = new NodeProcess(config, found, Steadytail::halt);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process), "stop"));
+    Daemon.onExit(() -> stop(process));
     NodeProcess.Failure failure = process.awaitFailure();
     throw new CommandFailure(failure.reason(), failure.dismissed() ? DISMISSED : 1);
   }

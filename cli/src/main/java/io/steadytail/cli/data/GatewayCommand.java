@@ -1,6 +1,7 @@
 package io.steadytail.cli.data;
 
 import io.steadytail.cli.ClusterOptions;
+import io.steadytail.cli.Daemon;
 import io.steadytail.cli.ListenOptions;
 import io.steadytail.cli.Steadytail;
 import io.steadytail.cli.Subcommand;
@@ -40,6 +41,7 @@ public final class GatewayCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
     var access = cluster.access();
     var httpAddress = listen.httpAddress();
@@ -71,7 +73,7 @@ public final class GatewayCommand implements Subcommand {
         doors.add(new Listener.Front(lane.loop(), front::install));
       }
       Listener listener = listen.open(security, port, doors, Steadytail::halt);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(listener, fronts)));
+      Daemon.onExit(() -> stop(listener, fronts));
       if (httpAddress.isPresent()) {
         var observer =
             new GatewayObserver(

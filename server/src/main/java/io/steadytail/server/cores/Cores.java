@@ -20,7 +20,8 @@ public final class Cores {
   public static Cores deal(List<Loop> shards) {
     // Netty's epoll library tells Linux from other systems.
     int[] allowed = Epoll.isAvailable() ? Threads.allowedCores() : new int[0];
-    Cores cores = new Cores(allowed.length == shards.size() ? allowed : new int[0]);
+    boolean underQuota = Runtime.getRuntime().availableProcessors() < allowed.length;
+    Cores cores = new Cores(allowed.length == shards.size() && !underQuota ? allowed : new int[0]);
     for (int shard = 0; shard < cores.numbers.length; shard++) {
       int core = cores.numbers[shard];
       shards.get(shard).execute(() -> settle(core));

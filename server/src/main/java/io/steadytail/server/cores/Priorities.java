@@ -31,7 +31,7 @@ final class Priorities implements Runnable {
           // A flood's garbage takes more than a tenth of a core, and the heap grows by what it
           // lacks.
           new Rule("ZWorker", 5, 5),
-          new Rule("HTTP", 5, 10),
+          new Rule("http-port", 5, 10),
           new Rule("ForkJoinPool", 5, 10),
           new Rule("control", 5, 10));
 

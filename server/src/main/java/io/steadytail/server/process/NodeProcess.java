@@ -77,6 +77,8 @@ public final class NodeProcess {
       throws IOException {
     this.config = config;
     this.onFatal = onFatal;
+    MemoryPlan memory = MemoryPlan.of(config);
+    memory.shortfall(config).ifPresent(LOG::warn);
     security = loadSecurity(config);
     InetSocketAddress address = address();
     InetSocketAddress httpAddress = httpAddress();
@@ -89,7 +91,7 @@ public final class NodeProcess {
       lanes.add(lane(shard, "shard-" + shard));
     }
     cores = Cores.deal(lanes.stream().map(Lane::loop).toList());
-    node = new Node(settings(shards, found), control, lanes, new Progress(shards));
+    node = new Node(settings(shards, memory, found), control, lanes, new Progress(shards));
     List<KeyRouter.Lane> coordinators =
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
@@ -224,7 +226,7 @@ public final class NodeProcess {
     return new Lane(loop, network, EpollReadiness.disk(loop, folder.subfolder(name), direct));
   }
 
-  private NodeSettings settings(int shards, boolean found) {
+  private NodeSettings settings(int shards, MemoryPlan memory, boolean found) {
     return new NodeSettings(
         config.name(),
         config.zone(),
@@ -232,7 +234,7 @@ public final class NodeProcess {
         config.addresses().port(),
         config.seeds(),
         found ? config.seeds() : List.of(),
-        EngineSettings.defaults(config.cacheBytes() / shards, config.indexBytes() / shards),
+        EngineSettings.defaults(memory.cacheBytes() / shards, memory.indexBytes() / shards),
         ReplicaSettings.defaults(),
         config.background(),
         CoordinatorSettings.defaults(),

@@ -1,0 +1,79 @@
+package io.steadytail.server.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.steadytail.server.config.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+
+/**
+ * How a node divides the memory that its machine or container has. The cache and the index are
+ * taken as data arrives, so settings that are too large would have the kernel kill every node, days
+ * later.
+ */
+public record MemoryPlan(long cacheBytes, long indexBytes) {
+  private static final long MIB = 1 << 20;
+  private static final long HEAP_BYTES_PER_SHARD = 240 * MIB;
+  private static final long GATEWAY_HEAP_BYTES = 512 * MIB;
+  private static final long MOST_HEAP_BYTES = 4096 * MIB;
+
+  /** The JVM's code and threads, and the usual buffers. */
+  private static final long OWN_BYTES = 192 * MIB;
+
+  private static final long LEAST_DATA_BYTES = 32 * MIB;
+
+  /** The size that a heap starts with and keeps to, and the size that it never passes. */
+  public record Heap(long usualBytes, long mostBytes) {
+    /** Garbage comes with the load, and so with the shards. */
+    public static Heap ofNode(int shards, long totalBytes) {
+      return within(HEAP_BYTES_PER_SHARD * Math.clamp(shards, 2, 8), totalBytes);
+    }
+
+    public static Heap ofGateway(long totalBytes) {
+      return within(GATEWAY_HEAP_BYTES, totalBytes);
+    }
+
+    private static Heap within(long wantedBytes, long totalBytes) {
+      return new Heap(
+          Math.min(wantedBytes, totalBytes / 3), Math.min(MOST_HEAP_BYTES, totalBytes / 2));
+    }
+  }
+
+  /** The container's limit, or else the machine's memory. */
+  public static long totalBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** For this process, with the heap that it was in fact given. */
+  public static MemoryPlan of(NodeConfig config) throws IOException {
+    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
+    return new MemoryPlan(config.cacheBytes(), config.indexBytes())
+        .fittedTo(totalBytes(), heapBytes);
+  }
+
+  /**
+   * A small cache only costs time, and a small index refuses keys. So the cache gives way first,
+   * down to a quarter of the room. An index may go a quarter past its setting.
+   */
+  MemoryPlan fittedTo(long totalBytes, long heapBytes) throws IOException {
+    long slackBytes = totalBytes / 16; // For floods, and for what the kernel holds.
+    long room = totalBytes - heapBytes - OWN_BYTES - slackBytes;
+    if (room < LEAST_DATA_BYTES) {
+      throw new IOException(
+          "%d MiB of memory leave no room for data beside a heap of %d MiB: give the node more"
+              .formatted(totalBytes / MIB, heapBytes / MIB));
+    }
+    long cache = Math.min(cacheBytes, Math.max(room - indexBytes - indexBytes / 4, room / 4));
+    long index = indexBytes + indexBytes / 4 <= room - cache ? indexBytes : (room - cache) / 5 * 4;
+    return new MemoryPlan(cache, index);
+  }
+
+  /** What to tell the operator, if this is less than the settings ask for. */
+  public Optional<String> shortfall(NodeConfig config) {
+    return cacheBytes == config.cacheBytes() && indexBytes == config.indexBytes()
+        ? Optional.empty()
+        : Optional.of(
+            "'cache' and 'index' don't fit in %d MiB of memory, so the cache gets %d MiB and the index %d MiB"
+                .formatted(totalBytes() / MIB, cacheBytes / MIB, indexBytes / MIB));
+  }
+}

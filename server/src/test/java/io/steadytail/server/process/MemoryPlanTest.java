@@ -1,0 +1,43 @@
+package io.steadytail.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class MemoryPlanTest {
+  private static final long GIB = 1L << 30;
+
+  @Test
+  void settingsThatFitAreKept() throws IOException {
+    var kubernetes = new MemoryPlan(2 * GIB, GIB);
+    assertThat(kubernetes.fittedTo(6 * GIB, GIB / 2)).isEqualTo(kubernetes);
+  }
+
+  @Test
+  void theCacheGivesWayBeforeTheIndex() throws IOException {
+    MemoryPlan plan = new MemoryPlan(500 * GIB, 2 * GIB).fittedTo(16 * GIB, GIB);
+    assertThat(plan.indexBytes()).isEqualTo(2 * GIB);
+    assertThat(plan.cacheBytes()).isBetween(11 * GIB, 12 * GIB);
+  }
+
+  @Test
+  void everythingFitsWhateverTheLimit() throws IOException {
+    for (long total = GIB / 2; total < 100 * GIB; total += total / 3) {
+      MemoryPlan.Heap heap = MemoryPlan.Heap.ofNode(16, total);
+      MemoryPlan plan = new MemoryPlan(64 * GIB, 64 * GIB).fittedTo(total, heap.usualBytes());
+
+      assertThat(heap.mostBytes()).isBetween(heap.usualBytes(), total / 2);
+      assertThat(plan.cacheBytes()).isPositive().isLessThan(plan.indexBytes());
+      assertThat(plan.cacheBytes() + plan.indexBytes() * 5 / 4 + heap.usualBytes())
+          .isLessThan(total - GIB / 8);
+    }
+  }
+
+  @Test
+  void tooLittleMemoryIsNamed() {
+    assertThatThrownBy(() -> new MemoryPlan(GIB, GIB).fittedTo(GIB / 4, GIB / 12))
+        .hasMessageContaining("256 MiB of memory leave no room");
+  }
+}
