@@ -14,5 +14,6 @@
 
 **Cost.** One `INFO` for each 1,000 keys, and a round trip a key from a source that is quite full. An import from a cache that is evicting now exits with 1.
 
-**What remains.** An independent tester (a model) of this fix showed a source within 50 KiB of its limit that evicted a key for the import's first connection. Redis does that before any command can read the count, for every new client, so the import can't know, and exits with 0.
-`FullRedisImportTest.anImportThatSucceedsHasCopiedEveryKey` leaves a real Redis 8 KiB, and is expected to fail.
+**The first connection.** An independent tester (a model) of this fix showed a source within 50 KiB of its limit that evicted a key for the import's first connection. Redis does that before any command can read the count, so comparing two counts missed it,
+and the import exited with 0. That was first thought to have no cure. But a count of zero does prove that nothing was evicted. So on a source that can evict, any count above zero now fails the import, unless `--allow-evictions` is given.
+The price is that a cache which evicted long ago needs that option, or `CONFIG RESETSTAT`. `FullRedisImportTest` leaves a real Redis 8 KiB.

@@ -3,7 +3,6 @@ package io.steadytail.compat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -18,7 +17,7 @@ class FullRedisImportTest {
 
   @TempDir Path dir;
 
-  /** An open bug: Redis evicts the key before any command can read its count of evictions. */
+  /** Redis evicts the key before any command can read its count of evictions. */
   @Test
   void anImportThatSucceedsHasCopiedEveryKey() throws Exception {
     try (var cluster = TestCluster.started(dir.resolve("cluster"), 3)) {
@@ -37,15 +36,19 @@ class FullRedisImportTest {
       fill(redis);
       assertThat(redis.dbSize()).as("keys before the import").isEqualTo(2);
 
-      Shell copy = cluster.run("import", TestCluster.HOST + ":" + cluster.sparePort);
+      String source = TestCluster.HOST + ":" + cluster.sparePort;
+      Shell copy = cluster.run("import", source);
 
-      KnownBug.expectFailure(
-          "Imported 1 keys",
-          () ->
-              assertThat(copy.output())
-                  .contains(copy.status() == 0 ? "Imported 2 keys" : "maxmemory"));
-      assertThat(copy.status()).as(copy.output()).isZero();
       assertThat(redis.info("stats").lines()).contains("evicted_keys:1");
+      assertThat(copy.output()).contains("Imported 1 keys", "maxmemory");
+      assertThat(copy.status()).as(copy.output()).isOne();
+      assertThat(cluster.run("import", source, "--overwrite", "--allow-evictions").succeeded())
+          .contains("Imported 1 keys");
+
+      redis.configSet("maxmemory", "0");
+      assertThat(cluster.run("import", source, "--overwrite").succeeded())
+          .as("a source that no longer evicts")
+          .contains("Imported 1 keys");
     }
   }
 

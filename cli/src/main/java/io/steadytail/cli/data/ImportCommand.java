@@ -27,6 +27,11 @@ public final class ImportCommand implements Subcommand {
   @Option(names = "--overwrite", description = "Allow a cluster that already holds keys.")
   private boolean overwrite;
 
+  @Option(
+      names = "--allow-evictions",
+      description = "Succeed although the source has evicted keys.")
+  private boolean allowEvictions;
+
   private HostAndPort reading = new HostAndPort("", 0);
 
   @Override
@@ -83,10 +88,11 @@ public final class ImportCommand implements Subcommand {
     if (copier.large.count > 0) {
       throw new CommandFailure(
           "left out " + copier.large.describe("of over 1 KiB, or with values of over 4 MiB"));
-    } else if (servers.evicted() > 0) {
+    } else if (servers.evicted() > 0 && !allowEvictions) {
       throw new CommandFailure(
-          ("the source evicted %,d keys meanwhile, which may be missing from the copy;"
-                  + " raise its maxmemory for an exact one")
+          ("the source evicted %,d keys, perhaps during the import, so the copy may lack some."
+                  + " For an exact one, raise its maxmemory, run CONFIG RESETSTAT on it and repeat"
+                  + " with --overwrite. For a cache, give --allow-evictions")
               .formatted(servers.evicted()));
     }
   }

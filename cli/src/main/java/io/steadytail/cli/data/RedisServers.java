@@ -32,7 +32,7 @@ final class RedisServers {
 
   private final Map<String, HostAndPort> primaries = new TreeMap<>();
   private final Map<HostAndPort, String> processes = new HashMap<>();
-  private final Map<HostAndPort, Long> evictedAtFirst = new HashMap<>();
+  private final Map<HostAndPort, Long> evictedBefore = new HashMap<>();
   private final Map<HostAndPort, Long> evictedSince = new HashMap<>();
 
   RedisServers(Jedis redis, HostAndPort source) {
@@ -79,10 +79,14 @@ final class RedisServers {
       checkNoSlotIsOpen(redis, address);
     }
     long evicted = number(redis.info("stats"), "evicted_keys");
-    evictedSince.put(address, evicted - evictedAtFirst.computeIfAbsent(address, _ -> evicted));
+    long before = evictedBefore.computeIfAbsent(address, _ -> evicts(redis) ? 0 : evicted);
+    evictedSince.put(address, evicted - before);
   }
 
-  /** How many keys the servers dropped for want of memory between their first and last checks. */
+  /**
+   * How many keys the servers may have evicted since the import began. A full server evicts for a
+   * new connection before any command can read its count, so all of that count is suspect.
+   */
   long evicted() {
     return evictedSince.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -92,6 +96,12 @@ final class RedisServers {
     String memory = redis.info("memory");
     long most = number(memory, "maxmemory");
     return most == 0 ? Long.MAX_VALUE : most - number(memory, "used_memory");
+  }
+
+  private static boolean evicts(Jedis redis) {
+    String memory = redis.info("memory");
+    return number(memory, "maxmemory") > 0
+        && !field(memory, "maxmemory_policy").equals("noeviction");
   }
 
   /** Some of its keys may be on a primary that has no slot yet. Only its two ends show it. */
