@@ -4,11 +4,13 @@ import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -107,9 +110,44 @@ public final class Operator {
     }
   }
 
-  /** Notes whether commands can't reach a node, which may outlast the faults. */
-  public void setCutOff(SimNode node, boolean isCutOff) {
-    var _ = isCutOff ? cutOff.add(node) : cutOff.remove(node);
+  /**
+   * Removes a node that runs on, cut off from the control plane. The cut outlasts the faults, but
+   * not the removal: a map that forgets that has a member again, which must hear of it.
+   *
+   * @return what lifts the cut sooner
+   */
+  public Runnable removeCutOff(SimNode node) {
+    SimNetwork.Filter cut = controlCut(node);
+    cluster.network().addFilter(cut);
+    cutOff.add(node);
+    Runnable lift =
+        () -> {
+          cluster.network().removeFilter(cut);
+          cutOff.remove(node);
+        };
+    BooleanSupplier isRemoved = () -> cluster.map().isRemoved(node.id());
+    once(isRemoved, () -> once(() -> !isRemoved.getAsBoolean(), lift));
+    remove(node);
+    return lift;
+  }
+
+  /** Drops all that a node's control lane sends or is sent. */
+  public static SimNetwork.Filter controlCut(SimNode node) {
+    return (from, to, _, _) ->
+        !(from.host().equals(node.name()) && from.lane() == Endpoint.CONTROL)
+            && !(to.host().equals(node.name()) && to.lane() == Endpoint.CONTROL);
+  }
+
+  private void once(BooleanSupplier condition, Runnable task) {
+    loop.schedule(
+        RETRY_NANOS / 10,
+        () -> {
+          if (condition.getAsBoolean()) {
+            task.run();
+          } else {
+            once(condition, task);
+          }
+        });
   }
 
   boolean reaches(SimNode node) {

@@ -2,8 +2,8 @@ package io.steadytail.sim.run;
 
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
-import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.Operator;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimNetwork;
@@ -64,21 +64,18 @@ final class MembershipFaults {
     if (dice.oneIn(2)) {
       chaos.note("death", node);
       node.destroy();
+      cluster.operator().remove(node);
     } else {
       chaos.note("removal of a live node", node);
-      SimNetwork.Filter exile = controlCut(node);
-      cluster.network().addFilter(exile);
-      cluster.operator().setCutOff(node, true);
+      Runnable liftCut = cluster.operator().removeCutOff(node);
       chaos.repeat(
           1000,
           () -> {
             if (node.isRetired() && dice.oneIn(4)) {
-              cluster.network().removeFilter(exile);
-              cluster.operator().setCutOff(node, false);
+              liftCut.run();
             }
           });
     }
-    cluster.operator().remove(node);
   }
 
   private void fallSilent() {
@@ -93,7 +90,7 @@ final class MembershipFaults {
   private void cutControl() {
     SimNode node = chaos.anyNode();
     chaos.note("control lane cut", node);
-    SimNetwork.Filter cut = controlCut(node);
+    SimNetwork.Filter cut = Operator.controlCut(node);
     cluster.network().addFilter(cut);
     chaos.undoAfter(dice.millis(200, 2000), () -> cluster.network().removeFilter(cut));
   }
@@ -137,11 +134,5 @@ final class MembershipFaults {
         .map(member -> cluster.withId(member.id()))
         .filter(node -> !node.isRetired() && !losses.isGoing(node))
         .toList();
-  }
-
-  private static SimNetwork.Filter controlCut(SimNode node) {
-    return (from, to, _, _) ->
-        !(from.host().equals(node.name()) && from.lane() == Endpoint.CONTROL)
-            && !(to.host().equals(node.name()) && to.lane() == Endpoint.CONTROL);
   }
 }
