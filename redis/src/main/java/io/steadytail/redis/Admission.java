@@ -40,9 +40,6 @@ final class Admission {
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
 
-  /** More than a closed client leaves in the two sockets, with Linux's usual limits. */
-  private static final long AHEAD_OF_A_CLOSE_BYTES = 16 << 20;
-
   /** A few tenths of a second of parsing. */
   private static final long MUCH_REFUSED_BYTES = 4 << 20;
 
@@ -402,11 +399,6 @@ final class Admission {
     /** Says how much input has no room yet. Those who {@code readReplies} are the last to shed. */
     void queue(long bytes, boolean readReplies) {
       queued.hold(counted(bytes), readReplies);
-    }
-
-    /** Whether it may queue still more input, to find a close behind it. Half is left to others. */
-    boolean maySeekAClose(long queuedBytes) {
-      return queuedBytes < AHEAD_OF_A_CLOSE_BYTES && input.heldBytes() < INPUT_BYTES / 2;
     }
 
     void refused(long bytes) {

@@ -5,18 +5,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.Session;
-import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.OutageWatch;
 import io.steadytail.redis.pipeline.Pipeline;
+import io.steadytail.redis.pipeline.Pulse;
+import io.steadytail.redis.pipeline.WriteGuard;
 import io.steadytail.redis.resp.Resp;
-import io.steadytail.transport.Presence;
-import io.steadytail.transport.Pulse;
-import io.steadytail.transport.Silence;
+import io.steadytail.transport.ClientSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -30,8 +30,11 @@ import org.slf4j.LoggerFactory;
  * <p>Backpressure runs backwards: unsent replies stop the pipeline, and a full pipeline stops the
  * reading. Many clients send a whole batch before they read any reply, so while replies are stuck
  * the reading goes on, or both sides would wait for ever. Input that finds no room is refused.
+ *
+ * <p>Commands that have arrived run even if the client has closed or reset the connection. Only the
+ * {@link WriteGuard} cancels them.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in onSent.
 final class Connection extends ChannelInboundHandlerAdapter implements Admission.Holder {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
@@ -41,13 +44,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private static final int BATCH_END_CHECKS = 20;
   private static final long MAX_STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** How long a client has to come to a pause, once the process is stopping. */
+  /** How long a client has to come to a pause, once its connection is to end. */
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** How long a stop may keep replies back. They must be out well before the process ends. */
   private static final long MOST_KEPT_BACK_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final String STOPPING = Failures.refused(Failures.STOPPING);
+  /** After this, a stop discards input unparsed, so that a flood can't hold up the last replies. */
+  private static final long MOST_PARSED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final String OVERLOADED =
       Failures.refused("this server has more commands waiting than it can serve in time");
   private static final String UNREAD =
@@ -59,11 +64,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final Admission.Ticket ticket;
   private final StallWatch stalls;
   private final Linger linger;
-  private final Presence presence;
+  private final ClientSocket socket;
+  private final WriteGuard guard;
   private final Pipeline pipeline;
-  private final WriteHold hold;
   private final WalkWatch walks;
-  private final EarlyByte early = new EarlyByte();
   private final Intake intake;
   private final Runnable turn = this::turn;
 
@@ -71,6 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private long reads;
   private boolean turnDue;
   private boolean leaving;
+  private long leavingSinceNanos;
   private boolean repliesOverdue;
   private boolean inputEnded;
   private boolean closed;
@@ -83,6 +88,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** The error that its input gets for now. */
   private @Nullable String refusal;
+
+  /** The refusal of a connection that has had its time to come to a pause. */
+  private @Nullable String farewell;
 
   Connection(
       Channel channel,
@@ -98,7 +106,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     this.ticket = admission.open(this);
     this.stalls = new StallWatch(loop, this::onStall);
     this.linger = new Linger(channel, loop);
-    this.presence = new Presence(channel, pulse);
+    this.socket = new ClientSocket(channel);
+    this.guard = new WriteGuard(pulse, socket::hasClosed);
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
         new Pipeline(
@@ -106,12 +115,32 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             operations,
             ticket,
             session::speaksResp3,
-            presence::awaits,
+            guard,
             this::wake,
             slow -> session.logSlow(slow, client));
-    this.hold = new WriteHold(loop, presence, new Silence(channel, pulse), pipeline, this::wake);
-    this.walks = new WalkWatch(loop, presence, pipeline, this::wake);
+    this.walks = new WalkWatch(loop, pipeline, this::wake);
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) { // Some clients send no FIN until their alert is answered.
+      tls.sslCloseFuture().addListener(_ -> loop.execute(this::onInputEnded));
+    }
+  }
+
+  /** A connection with nothing to write, and nothing unread, can hold no old command. */
+  void onStandstill(long lengthNanos) {
+    if (!intake.isBetweenRequests() || pipeline.hasWrites() || socket.mayHaveUnread()) {
+      guard.onStandstill(lengthNanos);
+      wake();
+    }
+  }
+
+  /** Call it before its first input, which may have waited for so long. */
+  void onArrivedAfterStandstill(long lengthNanos) {
+    guard.onStandstill(lengthNanos);
   }
 
   /**
@@ -119,11 +148,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
    * redis-py's cluster client would send all of that again, the applied commands too. Within a
    * transaction, Lettuce would send the rest, which would then run without the first part.
    */
-  void leave() {
-    leaving = true;
-    loop.schedule(GRACE_NANOS, this::refuseTheRest);
-    loop.schedule(MOST_KEPT_BACK_NANOS, this::releaseReplies);
-    wake();
+  void leave(String why, long sinceNanos) {
+    if (!leaving) {
+      leaving = true;
+      leavingSinceNanos = sinceNanos;
+      long lateNanos = loop.nowNanos() - sinceNanos;
+      loop.schedule(Math.max(0, GRACE_NANOS - lateNanos), () -> refuseTheRest(why));
+      loop.schedule(Math.max(0, MOST_KEPT_BACK_NANOS - lateNanos), this::releaseReplies);
+      wake();
+    }
   }
 
   private void releaseReplies() {
@@ -131,12 +164,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     wake();
   }
 
-  private void refuseTheRest() {
-    pipeline.stop();
+  private void refuseTheRest(String why) {
+    pipeline.stop(why);
     if (pipeline.awaitsSession()) {
       session.end();
     } else {
-      refusal = STOPPING;
+      farewell = Failures.refused(why);
+      refusal = farewell;
     }
     wake();
   }
@@ -165,7 +199,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     long queuedBytes = intake.queuedBytes();
     try {
       if (intake.hasRequests() && isNotWorthRefusing()) {
-        close(); // A crowd that has left can leave more input than the loop parses in seconds.
+        session.end(); // The commands before are still answered.
+        intake.clear();
       } else if (!intake.refuse(error)) {
         evict("buffers are full, and it sends commands while it signs in");
       } else {
@@ -177,15 +212,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   /**
-   * A client that seems to have given up may yet read, so it is refused while that is cheap. In a
-   * stop it always is, since it may then send again whatever was not answered.
+   * A crowd can send more than the loop parses in seconds. A client that has closed may yet read,
+   * so it is refused while that is cheap.
    */
   private boolean isNotWorthRefusing() {
-    return presence.isReset()
-        || (!leaving
-            && ticket.refusalsHoldUpTheLoop()
-            && !presence.isInDoubt()
-            && !presence.awaits());
+    if (noticeReset()) {
+      return true;
+    } else if (leaving) {
+      return loop.nowNanos() - leavingSinceNanos > MOST_PARSED_NANOS && !session.isInTransaction();
+    }
+    return ticket.refusalsHoldUpTheLoop() && socket.hasClosed();
   }
 
   /** Every other socket may be read before its next turn, so the answers count at once. */
@@ -218,11 +254,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (closed || session.hasEnded()) {
       bytes.release();
     } else {
-      int length = bytes.readableBytes();
-      stalls.moved(length);
+      stalls.moved(bytes.readableBytes());
       intake.add(bytes);
       pipeline.onInput();
-      hold.onInput(length);
       reads++;
       if (refusal != null) {
         refuseBetweenTurns(refusal);
@@ -239,14 +273,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      inputEnded = true;
-      presence.look();
-      if (closed) {
-        channel.close();
-      }
-      wake();
+      onInputEnded();
     }
     context.fireUserEventTriggered(event);
+  }
+
+  private void onInputEnded() {
+    inputEnded = true;
+    if (closed) {
+      channel.close();
+    }
+    wake();
   }
 
   @Override
@@ -258,7 +295,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof IOException) {
-      close();
+      pipeline.onUnheard();
+      onInputEnded();
     } else {
       evict(cause.toString());
     }
@@ -277,7 +315,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       return;
     }
     boolean wrote = sendReplies();
-    hold.check();
+    if (guard.isCancelled()) {
+      leave(Failures.STOOD_STILL, loop.nowNanos());
+    }
     try {
       startCommands();
     } catch (RuntimeException bug) {
@@ -285,20 +325,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     wrote |= sendReplies();
     turnDue = false;
-    hold.awaitClose();
-    wrote |= sendOpening();
+    if (inputEnded && walks.watch()) {
+      wrote |= probeForReader();
+    }
     if (wrote) {
-      if (!pipeline.isEmpty() || intake.hasRequests()) {
-        presence.look();
-      }
       channel.flush();
     }
-    if (inputEnded && walks.isForNobody()) {
-      close();
+    if (guard.isBehind() && awaitsNoWrite()) {
+      guard.onProgress();
     }
     if (!closed) {
       prepareNextTurn();
     }
+  }
+
+  /** Whatever is left waits for the client, or behind other commands. */
+  private boolean awaitsNoWrite() {
+    return !pipeline.isWriting() && !(channel.config().isAutoRead() && socket.mayHaveUnread());
   }
 
   private void startCommands() {
@@ -323,52 +366,54 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
     if (replies == null) {
       return false;
-    } else if (!early.trim(replies)) {
+    } else if (pipeline.isUnheard()) {
+      replies.release();
+      ticket.progressed();
+      return false;
+    } else if (!walks.trim(replies)) {
       channel.writeAndFlush(replies);
       close();
       return false;
     }
-    send(replies, true);
+    send(replies);
     return true;
   }
 
-  private boolean sendOpening() {
-    if (unsentBytes > 0 || early.isOut()) {
+  private boolean probeForReader() {
+    if (noticeReset()) {
       return false;
     }
-    // A walk may end minutes after its first byte was taken, so that vouches for no later write.
-    return sendEarly(hold.ask(), true) || (inputEnded && sendEarly(walks.ask(), false));
-  }
-
-  private boolean sendEarly(byte opening, boolean vouches) {
-    if (opening == Call.NO_OPENING) {
-      return false;
+    byte early = unsentBytes == 0 ? walks.takeEarlyByte() : WalkWatch.NO_BYTE;
+    if (early != WalkWatch.NO_BYTE) {
+      send(channel.alloc().ioBuffer(1).writeByte(early));
     }
-    early.onSent(opening);
-    send(channel.alloc().ioBuffer(1).writeByte(opening), vouches);
-    return true;
+    return early != WalkWatch.NO_BYTE;
   }
 
-  /** Taking bytes that {@code vouch} shows that the client still waits for its writes. */
-  private void send(ByteBuf replies, boolean vouch) {
+  private boolean noticeReset() {
+    if (socket.isReset()) {
+      pipeline.onUnheard();
+    }
+    return pipeline.isUnheard();
+  }
+
+  private void send(ByteBuf replies) {
     int bytes = replies.capacity();
     unsentBytes += bytes;
-    stalls.write(channel, replies).addListener(write -> onSent(bytes, vouch, write.isSuccess()));
+    stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
   }
 
-  private void onSent(int bytes, boolean vouch, boolean success) {
+  private void onSent(int bytes, boolean success) {
     unsentBytes -= bytes;
-    if (vouch) {
-      presence.onSent();
-    }
     linger.onTraffic();
     stalls.moved(bytes);
     ticket.progressed();
     stopStuckTimer();
     deaf = false;
     if (!success) {
-      close();
-    } else if (!closed) {
+      pipeline.onUnheard();
+    }
+    if (!closed) {
       prepareNextTurn();
     }
   }
@@ -381,7 +426,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       intake.clear();
     }
     boolean ending = session.hasEnded() || inputEnded;
-    if (ending && !intake.hasRequests() && pipeline.isEmpty() && unsentBytes == 0) {
+    if (ending && !intake.hasRequests() && isDone()) {
       closeAfterReplies();
       return;
     }
@@ -412,12 +457,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     stalls.watch(awaitsClient());
   }
 
+  private boolean isDone() {
+    return pipeline.isUnheard() ? !pipeline.hasWrites() : pipeline.isEmpty() && unsentBytes == 0;
+  }
+
   private boolean isAtAPause() {
     return intake.isBetweenRequests() && pipeline.isEmpty() && !session.isInTransaction();
   }
 
   private boolean refusesBatch() {
-    return UNREAD.equals(refusal) || STOPPING.equals(refusal);
+    return UNREAD.equals(refusal) || (farewell != null && farewell.equals(refusal));
   }
 
   private boolean keepsRepliesBack() {
@@ -438,7 +487,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             batchEnd = null;
             refusal = null;
             if (pipeline.isStopping() && session.isInTransaction()) {
-              loop.schedule(GRACE_NANOS, this::refuseTheRest);
+              loop.schedule(GRACE_NANOS, () -> refuseTheRest(pipeline.whyStopping()));
             } else if (pipeline.isStopping()) {
               session.end();
             }
@@ -474,8 +523,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (!intake.hasRequests() || (deaf && !session.isAnonymous())) {
       return true;
     }
-    return (!ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES)
-        || (hold.needsInput() && ticket.maySeekAClose(intake.queuedBytes()));
+    return !ticket.awaitsMuchMemory() && intake.queuedBytes() < MAX_BACKLOG_BYTES;
   }
 
   /** Whether its input piles up because the client does not read. */
@@ -504,7 +552,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void closeAfterReplies() {
-    if (inputEnded) {
+    if (inputEnded || pipeline.isUnheard()) {
       close();
     } else {
       release();

@@ -7,6 +7,8 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.pipeline.Failures;
+import io.steadytail.redis.pipeline.Pulse;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.topology.Deal;
@@ -14,8 +16,8 @@ import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.ClientSocket;
 import io.steadytail.transport.NettyLoop;
-import io.steadytail.transport.Pulse;
 import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Serves the Redis protocol on one loop, where all of its methods are called. */
@@ -55,10 +58,23 @@ public final class RedisFront {
       Supplier<Rights> ownRights,
       IntSupplier selfId,
       SlowLog slowLog) {
+    this(loop, operations, maps, authenticator, ownRights, selfId, slowLog, loop::nowNanos);
+  }
+
+  /** Standstills are measured on {@code clock}. */
+  RedisFront(
+      NettyLoop loop,
+      Operations operations,
+      MapSource maps,
+      Authenticator authenticator,
+      Supplier<Rights> ownRights,
+      IntSupplier selfId,
+      SlowLog slowLog,
+      LongSupplier clock) {
     this.loop = loop;
     this.operations = operations;
     admission = new Admission(loop);
-    pulse = new Pulse(loop);
+    pulse = new Pulse(clock);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
     var walks = new WalkPace(loop);
@@ -76,6 +92,16 @@ public final class RedisFront {
                 slowLog,
                 connections::size);
     nodePort = hosts.apply(new DealByNode());
+    loop.execute(this::keepBeating);
+  }
+
+  private void keepBeating() {
+    beat();
+    loop.schedule(Pulse.BEAT_NANOS, this::keepBeating);
+  }
+
+  void beat() {
+    pulse.beat(nanos -> connections.forEach(connection -> connection.onStandstill(nanos)));
   }
 
   /** Takes over a channel of this loop. Bytes that were already read are passed on afterwards. */
@@ -99,6 +125,10 @@ public final class RedisFront {
             host, ++lastId, (InetSocketAddress) channel.localAddress(), Visitor.of(channel));
     var connection =
         new Connection(channel, loop, operations, host.maps(), session, admission, pulse);
+    long stillNanos = pulse.metByNewcomerNanos(new ClientSocket(channel).ageNanos());
+    if (stillNanos > 0) {
+      connection.onArrivedAfterStandstill(stillNanos);
+    }
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     channel.pipeline().addLast(connection);
@@ -106,8 +136,12 @@ public final class RedisFront {
 
   /** Takes no more connections, and closes each once its commands are answered. */
   void leave() {
+    leave(loop.nowNanos());
+  }
+
+  private void leave(long sinceNanos) {
     leaving = true;
-    connections.forEach(Connection::leave);
+    connections.forEach(connection -> connection.leave(Failures.STOPPING, sinceNanos));
   }
 
   /**
@@ -116,7 +150,8 @@ public final class RedisFront {
    */
   public CompletableFuture<Boolean> drain() {
     var drained = new CompletableFuture<Boolean>();
-    loop.execute(this::leave);
+    long now = loop.nowNanos(); // A flooded loop may hear of it seconds later.
+    loop.execute(() -> leave(now));
     loop.execute(() -> drainInto(drained));
     return drained.completeOnTimeout(false, 7, TimeUnit.SECONDS);
   }

@@ -1,50 +1,76 @@
 package io.steadytail.redis;
 
+import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Loop;
-import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.pipeline.WalkCall;
-import io.steadytail.transport.Presence;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Finds out whether anyone still waits for a {@code KEYS} or {@code DBSIZE}, once the input has
- * ended. Either may take minutes, and sends nothing meanwhile that would draw a reset.
+ * ended. Either may take minutes. So the first byte of its reply goes ahead: a client that has
+ * closed answers that with a reset, and one that has only ended its output does not.
  */
 final class WalkWatch {
+  static final byte NO_BYTE = 0;
+
   /** A walk that ends sooner costs little, and can still answer with a whole error. */
   private static final long UNASKED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** Nothing announces a reset once the input has ended. */
   private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Loop loop;
-  private final Presence presence;
   private final Pipeline pipeline;
-  private final Recheck recheck;
+  private final Runnable wake;
+  private byte sent = NO_BYTE;
+  private boolean recheckDue;
 
-  WalkWatch(Loop loop, Presence presence, Pipeline pipeline, Runnable wake) {
+  WalkWatch(Loop loop, Pipeline pipeline, Runnable wake) {
     this.loop = loop;
-    this.presence = presence;
     this.pipeline = pipeline;
-    this.recheck = new Recheck(loop, RECHECK_NANOS, wake);
+    this.wake = wake;
+  }
+
+  /** Whether a walk runs. While one does, the connection is woken to ask again. */
+  boolean watch() {
+    boolean runs = pipeline.readingWalk() != null;
+    if (runs && !recheckDue) {
+      recheckDue = true;
+      loop.schedule(
+          RECHECK_NANOS,
+          () -> {
+            recheckDue = false;
+            wake.run();
+          });
+    }
+    return runs;
+  }
+
+  /** The byte to send now, if any. */
+  byte takeEarlyByte() {
+    WalkCall walk = pipeline.readingWalk();
+    if (sent != NO_BYTE || walk == null || loop.nowNanos() - walk.startedNanos() < UNASKED_NANOS) {
+      return NO_BYTE;
+    }
+    sent = walk.firstByte();
+    return sent;
   }
 
   /**
-   * Whether a walk runs for nobody. While one runs for somebody, the connection is woken to ask.
+   * Drops the early byte from the next replies. False if they begin with an error instead. Only its
+   * text is then left, with no line end, so no client takes it for an answer.
    */
-  boolean isForNobody() {
-    if (pipeline.readingWalk() == null) {
-      return false;
+  boolean trim(ByteBuf replies) {
+    byte promised = sent;
+    sent = NO_BYTE;
+    if (promised == NO_BYTE) {
+      return true;
+    } else if (replies.getByte(replies.readerIndex()) == promised) {
+      replies.skipBytes(1);
+      return true;
     }
-    recheck.schedule();
-    return presence.isReset();
-  }
-
-  /** The {@link EarlyByte} to send, if any. */
-  byte ask() {
-    WalkCall walk = pipeline.readingWalk();
-    return walk == null || loop.nowNanos() - walk.startedNanos() < UNASKED_NANOS
-        ? Call.NO_OPENING
-        : walk.firstByte();
+    replies.writerIndex(replies.readerIndex() + replies.bytesBefore((byte) '\r'));
+    return false;
   }
 }

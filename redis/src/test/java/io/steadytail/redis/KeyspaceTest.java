@@ -122,22 +122,17 @@ class KeyspaceTest {
     assertThat(client.rest()).isEqualTo("*-REFUSED not applied: injected");
   }
 
-  /** The walk may end minutes after its client took that byte. */
   @Test
-  void takingTheFirstByteOfAListDoesNotVouchForALaterWrite() throws Exception {
+  void aWriteBehindAWalkForNobodyIsStillApplied() throws Exception {
+    fill(3000);
     server.store.asksForCallers = true;
     holdScans();
-    client.send("KEYS *\r\nSET k abandoned\r\n");
-    Thread.sleep(300);
-    client.socket.shutdownOutput();
-    awaitFirstByte();
-    Thread.sleep(100);
-    server.cut(true);
+    client.send("KEYS *\r\nSET after v\r\n");
     client.socket.close();
+    eventually(() -> assertThat(server.store.started).hasValue(8));
     server.onLoop(() -> server.store.hold(false));
 
-    eventually(() -> assertThat(server.store.callersAskedFor).hasValue(1));
-    assertThat(server.store.values).isEmpty();
+    eventually(() -> assertThat(server.store.values).containsKey("after"));
   }
 
   @Test

@@ -39,8 +39,6 @@ final class MemoryOperations implements Operations {
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
 
-  final AtomicInteger callersAskedFor = new AtomicInteger();
-
   /** Whether a write is refused once its caller has gone, as a coordinator does. */
   volatile boolean asksForCallers;
 
@@ -115,18 +113,15 @@ final class MemoryOperations implements Operations {
   }
 
   private void whileAwaited(byte[] key, Outcome<?> outcome, Runnable effect) {
-    // For such a key it is the sync that is slow, which comes after the asking.
-    boolean askedFirst = asksForCallers && text(key).startsWith("slowSync") && outcome.isAwaited();
     later(
         text(key),
         outcome,
         () -> {
-          if (asksForCallers && !askedFirst && !outcome.isAwaited()) {
-            outcome.failed(Failure.REFUSED, "gone");
+          if (asksForCallers && !outcome.isAwaited()) {
+            outcome.failed(Failure.REFUSED, Outcome.GONE);
           } else {
             effect.run();
           }
-          callersAskedFor.incrementAndGet();
         });
   }
 

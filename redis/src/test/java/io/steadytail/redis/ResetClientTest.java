@@ -131,7 +131,6 @@ class ResetClientTest {
     }
   }
 
-  /** An open bug. See journal/bug-refusals-outlast-a-stop.md. */
   @Test
   void writesAreAnsweredThoughACrowdsInputTakesLongerToParseThanAStop() throws Exception {
     int clients = 100;
@@ -153,9 +152,7 @@ class ResetClientTest {
       for (Client each : crowd) {
         assertThat(each.reply()).isEqualTo("+OK");
       }
-      boolean inTime = drained.complete(false);
-      KnownBug.expectFailure(
-          "answered in time", () -> assertThat(inTime).as("answered in time").isTrue());
+      assertThat(drained.complete(false)).as("answered in time").isTrue();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.steadytail.redis;
 
+import static io.steadytail.testkit.process.Shell.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.ClientSocket;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.NettyLoop;
 import java.io.BufferedInputStream;
@@ -30,6 +32,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A real port in front of {@link MemoryOperations}. It calls itself node 1. */
@@ -37,13 +41,15 @@ final class TestServer implements AutoCloseable {
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final ChannelOption<Integer> IP_MINTTL =
       new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
-  private static final ChannelOption<Integer> TCP_CORK =
-      new IntegerUnixChannelOption("TCP_CORK", 6, 3);
 
   private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
   final NettyLoop loop = new NettyLoop("redis-test", fatal::add);
   final MemoryOperations store = new MemoryOperations(loop);
   final LocalMap maps = new LocalMap();
+
+  /** Only {@link #standStill} and {@link #runFor} move it, so a busy machine is no standstill. */
+  private final AtomicLong clockNanos = new AtomicLong();
+
   final RedisFront front;
   private final Listener listener;
   private final List<Channel> channels = new CopyOnWriteArrayList<>();
@@ -52,7 +58,15 @@ final class TestServer implements AutoCloseable {
 
   TestServer(Authenticator authenticator) throws IOException {
     front =
-        new RedisFront(loop, store, maps, authenticator, () -> Rights.NODE, () -> 1, new SlowLog());
+        new RedisFront(
+            loop,
+            store,
+            maps,
+            authenticator,
+            () -> Rights.NODE,
+            () -> 1,
+            new SlowLog(),
+            clockNanos::get);
     listener =
         Listener.open(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -112,16 +126,51 @@ final class TestServer implements AutoCloseable {
         .forEach(channel -> channel.config().setOption(IP_MINTTL, on ? 255 : 0));
   }
 
-  /** The kernel now keeps each short reply on the connections so far unsent for 200 ms. */
-  void delayReplies() {
-    channels.stream()
-        .filter(Channel::isOpen)
-        .forEach(channel -> channel.config().setOption(TCP_CORK, 1));
+  interface Action {
+    void run() throws Exception;
   }
 
-  /** Whether it takes more input from any connection. */
-  boolean reads() {
-    return channels.stream().anyMatch(channel -> channel.config().isAutoRead());
+  /** The loop does nothing {@code meanwhile}, and then finds that so much time has passed. */
+  void standStill(long millis, Action meanwhile) throws Exception {
+    var stopped = new CompletableFuture<Boolean>();
+    var resumed = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          stopped.complete(true);
+          resumed.join();
+        });
+    stopped.join();
+    try {
+      meanwhile.run();
+      clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
+    } finally {
+      resumed.complete(true);
+    }
+  }
+
+  /** Time passes while the loop runs. */
+  void runFor(long millis) {
+    for (long passed = 0; passed < millis; passed += 100) {
+      onLoop(
+          () -> {
+            front.beat();
+            return clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(100));
+          });
+    }
+  }
+
+  /** Waits until the server's kernel has input for the newest connection. */
+  void awaitUnread() throws Exception {
+    eventually(() -> assertThat(newestSocket().mayHaveUnread()).isTrue());
+  }
+
+  /** Waits until the server's kernel knows that the newest connection's client has closed. */
+  void awaitClose() throws Exception {
+    eventually(() -> assertThat(newestSocket().hasClosed()).isTrue());
+  }
+
+  private ClientSocket newestSocket() {
+    return new ClientSocket(channels.getLast());
   }
 
   <T> T onLoop(Supplier<T> task) {

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.net.Rights;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -35,6 +36,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   private @Nullable SignIn signIn;
   private boolean encrypted;
   private boolean decided;
+  private boolean forFront;
   private boolean inputEnded;
 
   Doorway(Listener listener, Channel channel, Supplier<Listener.@Nullable Front> fronts) {
@@ -43,6 +45,9 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     // A command and the end of input may arrive together, and the command must still run.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    // Nor may a write that fails close a socket which still holds commands.
+    channel.config().setAutoClose(false);
+    new ClientSocket(channel).onAccepted();
     // Pools open Redis connections long before they use them. With TLS, even those say hello.
     if (listener.tls() != null) {
       startDeadline();
@@ -95,6 +100,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     } else if (!listener.headcount().admit(channel, false)) {
       turnAway(Unpooled.copiedBuffer("-ERR max number of clients reached\r\n", US_ASCII));
     } else {
+      forFront = true;
       moveTo(front.loop(), () -> front.install().accept(channel));
     }
   }
@@ -159,6 +165,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   }
 
   private void toLane(Hello hello, Rights rights) {
+    channel.config().setAutoClose(true);
     NettyNetwork lane =
         hello.lane() == Trunk.LANE ? listener.nextHome() : listener.lane(hello.lane());
     if (lane == null) {
@@ -269,6 +276,8 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     if (cause instanceof Error) {
       listener.loop().fail(cause);
     }
-    channel.close();
+    if (!(forFront && cause instanceof IOException)) { // A reset also ends the input.
+      channel.close();
+    }
   }
 }

@@ -11,18 +11,13 @@ import java.util.function.ToLongFunction;
  * A Redis command on one key, as a step of a conditional write.
  *
  * @param format sees only answers that are done or skipped
- * @param opening the first byte of whatever {@code format} gives, or {@link Call#NO_OPENING}
  */
-public record Atom(Command command, Function<Answer, Resp> format, byte opening) {
+public record Atom(Command command, Function<Answer, Resp> format) {
   public static final String TOO_LARGE = "ERR a conditional write takes values of at most 1 MiB";
-
-  public Atom(Command command, Function<Answer, Resp> format) {
-    this(command, format, Call.NO_OPENING);
-  }
 
   /** One whose reply is an integer. */
   public static Atom counting(Command command, ToLongFunction<Answer> count) {
-    return new Atom(command, answer -> Resp.of(count.applyAsLong(answer)), (byte) ':');
+    return new Atom(command, answer -> Resp.of(count.applyAsLong(answer)));
   }
 
   Resp reply(Answer answer) {

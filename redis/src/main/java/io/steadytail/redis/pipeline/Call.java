@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** One command, from its arrival until its reply is written. */
 public abstract sealed class Call
     permits Call.Answered, Call.Deferred, ChangeCall, KeyByKey, ScanCall, SetCall, WalkCall {
-  public static final byte NO_OPENING = 0;
-
   static final byte[][] NO_KEYS = {};
   private static final int[] NO_SLOTS = {};
 
@@ -49,7 +47,7 @@ public abstract sealed class Call
   boolean aheadOfReads;
 
   /** Set as it starts. The loop that coordinates its key asks it. */
-  BooleanSupplier clientWaits = () -> true;
+  BooleanSupplier mayWrite = () -> true;
 
   /** Its answer, if an earlier call has taken it along. */
   @Nullable Resp foregone;
@@ -144,11 +142,6 @@ public abstract sealed class Call
     return writes;
   }
 
-  /** How its reply begins if it succeeds, where that is known and it has writes yet to start. */
-  byte opening() {
-    return NO_OPENING;
-  }
-
   /** The room to keep for the values that it will bring into memory. */
   int bytesToCome(Pipeline pipeline) {
     return asideBytes();
@@ -181,7 +174,7 @@ public abstract sealed class Call
 
     @Override
     public final boolean isAwaited() {
-      return clientWaits.getAsBoolean();
+      return mayWrite.getAsBoolean();
     }
   }
 

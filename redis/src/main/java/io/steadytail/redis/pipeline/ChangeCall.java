@@ -37,7 +37,6 @@ public final class ChangeCall extends Call {
 
   private int commandWeight;
   private long commandBytes;
-  private byte opening = NO_OPENING;
 
   private ChangeCall(byte[] key, List<Atom> atoms, Function<List<Resp>, Resp> join) {
     super(new byte[][] {key}, true);
@@ -51,9 +50,7 @@ public final class ChangeCall extends Call {
   }
 
   public static Call of(byte[] key, Atom atom) {
-    var call = new ChangeCall(key, List.of(atom), List::getFirst);
-    call.opening = atom.opening();
-    return call;
+    return new ChangeCall(key, List.of(atom), List::getFirst);
   }
 
   /**
@@ -107,11 +104,6 @@ public final class ChangeCall extends Call {
     commandBytes += rider.commandBytes;
     commands.addAll(rider.commands);
     return riders.add(rider);
-  }
-
-  @Override
-  byte opening() {
-    return hadTurn ? NO_OPENING : opening;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
 import io.steadytail.redis.resp.Resp;
 
 /**
@@ -14,6 +15,7 @@ import io.steadytail.redis.resp.Resp;
  */
 public final class Failures {
   public static final String STOPPING = "this server is stopping";
+  public static final String STOOD_STILL = "this server stood still while the command waited";
 
   private static final String REFUSED = "REFUSED not applied: ";
   private static final String UNCERTAIN = "UNCERTAIN ";
@@ -28,7 +30,8 @@ public final class Failures {
     return Resp.error(UNCERTAIN + what + ": " + reason);
   }
 
-  static Resp of(Failure failure, String reason) {
+  static Resp of(Failure failure, String why) {
+    String reason = why.equals(Outcome.GONE) ? STOOD_STILL : why; // The WriteGuard said no.
     return switch (failure) {
       case REFUSED -> Resp.error(refused(reason));
       case UNCERTAIN -> uncertain("the write may or may not take effect", reason);

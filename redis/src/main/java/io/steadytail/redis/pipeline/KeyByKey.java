@@ -30,6 +30,7 @@ abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
   }
 
   final void keyEnded(Pipeline pipeline, boolean carryOn) {
+    pipeline.onStep();
     running--;
     stopped |= !carryOn;
     if (!issuing) {
@@ -37,14 +38,14 @@ abstract sealed class KeyByKey extends Call permits ReadCall, WriteCall {
     }
   }
 
-  final boolean hasKeysLeft() {
+  private boolean hasKeysLeft() {
     return !stopped && issued < keys.length;
   }
 
   private void advance(Pipeline pipeline) {
     if (pipeline.isStopping() && hasKeysLeft()) {
       stopped = true;
-      fail(Failure.REFUSED, Failures.STOPPING);
+      fail(Failure.REFUSED, pipeline.whyStopping());
     }
     issuing = true;
     while (hasKeysLeft() && running < pipeline.keysAtOnce()) {

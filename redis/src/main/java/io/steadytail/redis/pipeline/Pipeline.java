@@ -48,24 +48,16 @@ public final class Pipeline {
   /** For so long after a read has queued behind a write, more are expected to. */
   private static final long MIXED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Which writes must wait, though their turn has come. */
-  public enum Hold {
-    NONE,
-    /** The one whose reply is next may start. */
-    ALL_BUT_FIRST,
-    ALL
-  }
-
   private final Loop loop;
   private final Operations operations;
   private final Room room;
   private final BooleanSupplier resp3;
-  private final BooleanSupplier clientWaits;
+  private final WriteGuard guard;
+  private final BooleanSupplier mayWrite;
   private final Runnable onProgress;
   private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
-  private final ArrayDeque<Call> heldBack = new ArrayDeque<>(0);
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
   private final WriteWindow writes = new WriteWindow(MAX_KEYS);
@@ -74,8 +66,8 @@ public final class Pipeline {
   private long answeredBytes;
   private int recentValueBytes;
   private int aloneCalls;
-  private Hold hold = Hold.NONE;
-  private boolean stopping;
+  private @Nullable String whyStopping;
+  private boolean unheard;
   private boolean abandoned;
 
   /** Every command that has yet to be added had arrived by then. */
@@ -92,14 +84,15 @@ public final class Pipeline {
       Operations operations,
       Room room,
       BooleanSupplier resp3,
-      BooleanSupplier clientWaits,
+      WriteGuard guard,
       Runnable onProgress,
       Consumer<SlowLog.Command> onSlow) {
     this.onSlow = onSlow;
     mixedUntilNanos = loop.nowNanos();
     this.room = room;
     this.resp3 = resp3;
-    this.clientWaits = clientWaits;
+    this.guard = guard;
+    mayWrite = guard::allowsWrites;
     this.loop = loop;
     this.operations = operations;
     this.onProgress = onProgress;
@@ -246,32 +239,14 @@ public final class Pipeline {
     }
   }
 
-  public void holdWrites(Hold which) {
-    hold = which;
-    if (which != Hold.ALL && hasHeldWrites()) {
-      ready.addAll(heldBack);
-      heldBack.clear();
-    }
+  /** Whether any write has yet to end. */
+  public boolean hasWrites() {
+    return window.stream().anyMatch(call -> call.changesKeys() && call.reply == null);
   }
 
-  public boolean hasHeldWrites() {
-    return !heldBack.isEmpty();
-  }
-
-  private boolean isHeld(Call call) {
-    return (hold == Hold.ALL || (hold == Hold.ALL_BUT_FIRST && call != window.peek()))
-        && call.changesKeys()
-        && call.foregone == null;
-  }
-
-  /** Whether the next reply is that of a write which is held back. */
-  public boolean holdsHead() {
-    return !window.isEmpty() && heldBack.contains(window.element());
-  }
-
-  /** The {@link Call#opening} of the next reply. */
-  public byte opening() {
-    return window.isEmpty() || hasReplies() ? Call.NO_OPENING : window.element().opening();
+  /** Whether a write has started and not ended. */
+  public boolean isWriting() {
+    return window.stream().anyMatch(call -> call.writes && call.hadTurn && call.reply == null);
   }
 
   /** The walk that is under way, unless it deletes. Its reply is the next. */
@@ -287,21 +262,21 @@ public final class Pipeline {
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
-      if (isHeld(call)) {
-        heldBack.add(call);
-        continue;
-      }
       call.hadTurn = true;
       call.startedNanos = loop.nowNanos();
       call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
       if (call.foregone != null) {
         finish(call, call.foregone);
-      } else if (stopping && call.needsReplicas()) {
-        finish(call, Failures.of(Failure.REFUSED, Failures.STOPPING));
+      } else if (unheard && call.needsReplicas() && !call.changesKeys()) {
+        finish(call, Resp.OK);
+      } else if (isStopping() && call.needsReplicas()) {
+        finish(call, Failures.of(Failure.REFUSED, whyStopping()));
+      } else if (call.changesKeys() && guard.isCancelled()) {
+        finish(call, Failures.of(Failure.REFUSED, Failures.STOOD_STILL));
       } else if (call.followsFailure && call.startedNanos - call.addedNanos > FOLLOWING_NANOS) {
         finish(call, BEHIND_FAILURE);
       } else {
-        call.clientWaits = clientWaits;
+        call.mayWrite = mayWrite;
         call.start(this);
       }
     }
@@ -409,25 +384,44 @@ public final class Pipeline {
   }
 
   /** No more operations start, so every command has its reply within one timeout. */
-  public void stop() {
-    stopping = true;
+  public void stop(String why) {
+    whyStopping = why;
   }
 
   public boolean isStopping() {
-    return stopping;
+    return whyStopping != null;
   }
 
-  /** Forgets the commands of a closed connection. Those already started run to their end. */
+  public String whyStopping() {
+    return Objects.requireNonNull(whyStopping);
+  }
+
+  /** No reply can reach the client any more, so only its writes are worth running. */
+  public void onUnheard() {
+    unheard = true;
+  }
+
+  public boolean isUnheard() {
+    return unheard;
+  }
+
+  /** Forgets all commands. Writes that have taken their place run to their end. */
   public void abandon() {
     abandoned = true;
+    guard.cancel();
     window.clear();
-    holdWrites(Hold.NONE);
     ready.forEach(this::endWork);
     ready.clear();
   }
 
+  /** Whether a walk that is under way has lost its purpose. */
   boolean isAbandoned() {
-    return abandoned;
+    return abandoned || (unheard && readingWalk() != null);
+  }
+
+  /** One of a command's operations has ended. */
+  void onStep() {
+    guard.onProgress();
   }
 
   Operations operations() {
@@ -476,6 +470,9 @@ public final class Pipeline {
   }
 
   void finish(Call call, Resp reply) {
+    if (call.needsReplicas()) {
+      onStep();
+    }
     call.reply = call.worded(reply);
     if (call.followers != null && Failures.isRefusedOrUncertain(reply)) {
       call.followers.forEach(follower -> follower.followsFailure = true);

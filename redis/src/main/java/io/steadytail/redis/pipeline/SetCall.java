@@ -62,11 +62,6 @@ final class SetCall extends Call {
   }
 
   @Override
-  byte opening() {
-    return hadTurn ? NO_OPENING : (byte) '+';
-  }
-
-  @Override
   void start(Pipeline pipeline) {
     var outcome =
         new Step<Boolean>() {

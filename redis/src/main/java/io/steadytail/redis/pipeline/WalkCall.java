@@ -69,11 +69,6 @@ public final class WalkCall extends Call {
     return purpose == Purpose.DELETE;
   }
 
-  @Override
-  byte opening() {
-    return changesKeys() ? firstByte() : NO_OPENING;
-  }
-
   /** How its reply begins if it succeeds. */
   public byte firstByte() {
     return switch (purpose) {
@@ -116,7 +111,7 @@ public final class WalkCall extends Call {
   }
 
   private void conclude(Pipeline pipeline) {
-    if (unserved && clientWaits.getAsBoolean()) {
+    if (unserved && !pipeline.isAbandoned() && mayWrite.getAsBoolean()) {
       pace.onFailure();
     }
     if (error != null) {
@@ -156,7 +151,7 @@ public final class WalkCall extends Call {
     private void step(Runnable ended) {
       stepEnded = ended;
       if (error == null && pipeline.isStopping()) {
-        giveUp(Failure.REFUSED, Failures.STOPPING);
+        giveUp(Failure.REFUSED, pipeline.whyStopping());
       }
       if (error != null || pipeline.isAbandoned()) {
         endStep(true);
@@ -239,7 +234,7 @@ public final class WalkCall extends Call {
 
       @Override
       public boolean isAwaited() {
-        return clientWaits.getAsBoolean();
+        return mayWrite.getAsBoolean();
       }
 
       @Override

@@ -48,11 +48,6 @@ public final class WriteCall extends KeyByKey {
   }
 
   @Override
-  byte opening() {
-    return hasKeysLeft() ? (byte) (values == null ? ':' : '+') : NO_OPENING;
-  }
-
-  @Override
   void issue(Pipeline pipeline, int index, long deadlineNanos) {
     var outcome =
         new Step<Boolean>() {

@@ -74,9 +74,10 @@ class WritePaceTest {
   }
 
   private final class Sender implements Room {
+    private final WriteGuard guard = new WriteGuard(new Pulse(() -> 0), () -> false);
     private final Pipeline pipeline =
         new Pipeline(
-            loop, nodes, this, () -> false, () -> true, () -> loop.execute(this::turn), _ -> {});
+            loop, nodes, this, () -> false, guard, () -> loop.execute(this::turn), _ -> {});
     private int unsent;
 
     Sender(int commands) {

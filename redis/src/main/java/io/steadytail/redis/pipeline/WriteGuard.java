@@ -1,0 +1,79 @@
+package io.steadytail.redis.pipeline;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Cancels a connection's writes if its server has stood still while they waited. Their client may
+ * have given up meanwhile, and written the same keys elsewhere.
+ *
+ * <p>A write takes its place within 2 s of the server's last progress on its connection, or never.
+ * If the client has closed, any {@linkplain Pulse standstill} is too long. A close alone cancels
+ * nothing, and neither does a wait while the loop runs.
+ *
+ * <p>Invariant: a cancellation is final, since more old commands may wait in the client's kernel.
+ */
+public final class WriteGuard {
+  private static final long BOUND_NANOS = SECONDS.toNanos(2);
+
+  private final Pulse pulse;
+  private final BooleanSupplier clientHasClosed;
+  private volatile boolean cancelled;
+
+  /** There has been no progress since a standstill began. Otherwise each beat counts as some. */
+  private volatile boolean behind;
+
+  private volatile long behindSinceNanos;
+
+  /** {@code clientHasClosed} is asked only after a standstill, and on any thread. */
+  public WriteGuard(Pulse pulse, BooleanSupplier clientHasClosed) {
+    this.pulse = pulse;
+    this.clientHasClosed = clientHasClosed;
+  }
+
+  /**
+   * A write asks once its version is reserved, so that no pause can fall between the answer and its
+   * place. Any thread may ask, even before the loop has noticed a standstill.
+   */
+  public boolean allowsWrites() {
+    long beatNanos = pulse.beatNanos();
+    long progressNanos = behind ? behindSinceNanos : beatNanos;
+    long now = pulse.nowNanos();
+    if (now - progressNanos > BOUND_NANOS
+        || (now - beatNanos > Pulse.STANDSTILL_NANOS && clientHasClosed.getAsBoolean())) {
+      cancel();
+    }
+    return !cancelled;
+  }
+
+  /** The loop has just stood still, and this connection has a write or some input waiting. */
+  public void onStandstill(long lengthNanos) {
+    if (!behind) {
+      behindSinceNanos = pulse.nowNanos() - lengthNanos;
+      behind = true;
+    }
+    if (!allowsWrites() || clientHasClosed.getAsBoolean()) {
+      cancel();
+    }
+  }
+
+  /** An operation has ended, or no write is under way. */
+  public void onProgress() {
+    if (behind && allowsWrites()) {
+      behind = false;
+    }
+  }
+
+  public boolean isBehind() {
+    return behind;
+  }
+
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+}

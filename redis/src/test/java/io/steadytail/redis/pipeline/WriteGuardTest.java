@@ -1,0 +1,114 @@
+package io.steadytail.redis.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WriteGuardTest {
+  private static final long MILLI = 1_000_000;
+
+  /** The clock overflows in each test. */
+  private long nowNanos = Long.MAX_VALUE - 100 * MILLI;
+
+  private boolean closed;
+  private int timesAsked;
+  private final Pulse pulse = new Pulse(() -> nowNanos);
+  private final WriteGuard guard = new WriteGuard(pulse, () -> ++timesAsked > 0 && closed);
+
+  @ParameterizedTest
+  @CsvSource({
+    "250,true,true",
+    "251,true,false",
+    "251,false,true",
+    "2000,false,true",
+    "2001,false,false"
+  })
+  void theBoundsHoldWhetherOrNotTheLoopHasNoticed(long millis, boolean hasClosed, boolean allowed) {
+    closed = hasClosed;
+    nowNanos += millis * MILLI;
+    assertThat(new WriteGuard(pulse, () -> closed).allowsWrites()).isEqualTo(allowed);
+
+    beat();
+    assertThat(guard.allowsWrites()).isEqualTo(allowed);
+  }
+
+  @Test
+  void noWaitIsTooLongWhileTheLoopRunsAndNoneCostsASystemCall() {
+    closed = true;
+    run(60_000);
+
+    assertThat(guard.allowsWrites()).isTrue();
+    assertThat(timesAsked).isZero();
+  }
+
+  @Test
+  void aStandstillCountsAgainstTheTwoSecondsUntilThereIsProgress() {
+    standStill(1500);
+    run(500);
+    assertThat(guard.allowsWrites()).isTrue();
+
+    run(1);
+    assertThat(guard.allowsWrites()).isFalse();
+  }
+
+  @Test
+  void standstillsWithNoProgressBetweenThemAddUp() {
+    standStill(1500);
+    standStill(501);
+
+    assertThat(guard.allowsWrites()).isFalse();
+  }
+
+  @Test
+  void progressInTimeMakesUpForAStandstill() {
+    for (int i = 0; i < 3; i++) {
+      standStill(1900);
+      guard.onProgress();
+    }
+    closed = true;
+    run(60_000);
+
+    assertThat(guard.allowsWrites()).isTrue();
+  }
+
+  @Test
+  void progressThatComesTooLateDoesNot() {
+    standStill(1900);
+    run(101);
+    guard.onProgress();
+    run(1000);
+
+    assertThat(guard.allowsWrites()).isFalse();
+  }
+
+  @Test
+  void aConnectionFromBeforeTheEndOfAStandstillIsTakenToHaveMetIt() {
+    standStill(3000);
+    run(100);
+    assertThat(pulse.metByNewcomerNanos(101 * MILLI)).isEqualTo(3000 * MILLI);
+    assertThat(pulse.metByNewcomerNanos(99 * MILLI)).isZero();
+
+    standStill(300);
+    assertThat(pulse.metByNewcomerNanos(5000 * MILLI)).isEqualTo(3000 * MILLI);
+
+    run(1100);
+    assertThat(pulse.metByNewcomerNanos(5000 * MILLI)).isZero();
+  }
+
+  private void standStill(long millis) {
+    nowNanos += millis * MILLI;
+    beat();
+  }
+
+  private void run(long millis) {
+    for (long i = 0; i < millis; i++) {
+      standStill(1);
+    }
+  }
+
+  private void beat() {
+    pulse.beat(guard::onStandstill);
+  }
+}

@@ -1,0 +1,84 @@
+package io.steadytail.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the kernel knows of an accepted connection, before the process has read that far. Each
+ * question is a system call, and any thread may ask.
+ */
+public final class ClientSocket {
+  private static final int ESTABLISHED = 1;
+  private static final int CLOSE_WAIT = 8;
+
+  /** Its first field is the memory of what has been received and not yet read. */
+  private static final ChannelOption<Integer> SO_MEMINFO =
+      new IntegerUnixChannelOption("SO_MEMINFO", 1, 55);
+
+  private static final AttributeKey<Long> OPENED_NANOS = AttributeKey.valueOf("openedNanos");
+
+  private final Channel channel;
+
+  public ClientSocket(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** Until data is sent, the kernel gives the time of the handshake as that of the last send. */
+  void onAccepted() {
+    EpollTcpInfo info = info();
+    long waitedNanos = info == null ? 0 : MILLISECONDS.toNanos(info.lastDataSent());
+    channel.attr(OPENED_NANOS).set(System.nanoTime() - waitedNanos);
+  }
+
+  /** It includes the wait to be accepted. */
+  public long ageNanos() {
+    return System.nanoTime() - channel.attr(OPENED_NANOS).get();
+  }
+
+  /** Whether the client has closed, ended its output or reset the connection. */
+  public boolean hasClosed() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    EpollTcpInfo info = info();
+    return (tls != null && tls.sslCloseFuture().isDone())
+        || (info == null
+            ? ((DuplexChannel) channel).isInputShutdown()
+            : info.state() != ESTABLISHED);
+  }
+
+  /** Whether no reply can reach the client any more. What it sent may still be there to read. */
+  public boolean isReset() {
+    EpollTcpInfo info = info();
+    return info == null
+        ? !channel.isActive()
+        : info.state() != ESTABLISHED && info.state() != CLOSE_WAIT;
+  }
+
+  /** True where the system doesn't say. */
+  public boolean mayHaveUnread() {
+    try {
+      return !(channel instanceof EpollSocketChannel) || channel.config().getOption(SO_MEMINFO) > 0;
+    } catch (ChannelException closed) {
+      return true;
+    }
+  }
+
+  /** Null without epoll, or once it is closed. Its descriptor may then be another connection's. */
+  @Nullable EpollTcpInfo info() {
+    try {
+      EpollTcpInfo info = channel instanceof EpollSocketChannel socket ? socket.tcpInfo() : null;
+      return channel.isOpen() ? info : null;
+    } catch (ChannelException closed) {
+      return null;
+    }
+  }
+}
