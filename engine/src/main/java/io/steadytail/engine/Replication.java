@@ -66,12 +66,20 @@ public final class Replication {
 
   /** Up to {@code limit} entries whose current sequence number is past one, oldest first. */
   public Changes changesAfter(int partition, long sequence, int limit) {
+    return page(sequence, limit, visitor -> index.walk(partition, sequence, visitor));
+  }
+
+  /** The same, of tombstones only. */
+  public Changes tombstonesAfter(int partition, long sequence, int limit) {
+    return page(
+        sequence, limit, visitor -> index.walkTombstonesAfter(partition, sequence, visitor));
+  }
+
+  private Changes page(long sequence, int limit, Predicate<IntPredicate> walk) {
     var found = new ArrayList<Entry>();
     long[] reached = {sequence};
     boolean last =
-        index.walk(
-            partition,
-            sequence,
+        walk.test(
             ref -> {
               if (found.size() >= limit) {
                 return false;

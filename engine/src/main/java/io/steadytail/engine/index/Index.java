@@ -235,8 +235,16 @@ public final class Index {
   public void walkTombstones(int partition, long upToSequence, IntPredicate visitor) {
     PartitionIndex in = at(partition);
     if (in != null && in.tally.tombstones() > 0) {
-      in.order.walkTombstones(upToSequence, visitor);
+      in.order.walkTombstones(0, upToSequence, visitor);
     }
+  }
+
+  /** Like {@link #walk}, but visits only tombstones, and takes little time over the rest. */
+  public boolean walkTombstonesAfter(int partition, long afterSequence, IntPredicate visitor) {
+    PartitionIndex in = at(partition);
+    return in == null
+        || in.tally.tombstones() == 0
+        || in.order.walkTombstones(afterSequence, Long.MAX_VALUE, visitor);
   }
 
   public void walkExpired(int partition, long nowMillis, IntPredicate visitor) {

@@ -123,8 +123,9 @@ final class SequenceOrder {
     return true;
   }
 
-  void walkTombstones(long upToSequence, IntPredicate visitor) {
-    for (int p = 0; p < order.size(); p++) {
+  /** The same for tombstones, up to a sequence number. It passes over blocks that have none. */
+  boolean walkTombstones(long afterSequence, long upToSequence, IntPredicate visitor) {
+    for (int p = pageOf(afterSequence + 1); p < order.size(); p++) {
       Page page = order.get(p);
       for (int left = page.tombstones; left != 0; left &= left - 1) {
         int b = Integer.numberOfTrailingZeros(left);
@@ -132,8 +133,11 @@ final class SequenceOrder {
         boolean any = false;
         for (int i = 0; i < block.size(); i++) {
           if (entries.isTombstone(block.ref(i))) {
-            if (block.sequence(i) > upToSequence || !visitor.test(block.ref(i))) {
-              return;
+            if (block.sequence(i) > upToSequence) {
+              return true;
+            }
+            if (block.sequence(i) > afterSequence && !visitor.test(block.ref(i))) {
+              return false;
             }
             any = true;
           }
@@ -141,6 +145,7 @@ final class SequenceOrder {
         page.tombstones &= any ? ~0 : ~(1 << b);
       }
     }
+    return true;
   }
 
   void walkExpired(long nowMillis, IntPredicate visitor) {

@@ -148,6 +148,10 @@ class IndexModelTest {
         each -> index.walkTombstones(partition, point, each));
     expect(
         all,
+        entry -> entry.valueBytes() < 0 && entry.sequence() > point,
+        each -> index.walkTombstonesAfter(partition, point, each));
+    expect(
+        all,
         entry ->
             entry.valueBytes() >= 0
                 && entry.expiresAtMillis() != Item.NEVER
