@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * An LSM tree whose values stay in the log and whose keys all stay in memory. A version is never
  * read from the disk, and a value costs at most one read, however much compaction is owed.
  */
-public final class LsmStore implements Store, AutoCloseable {
+public final class LsmStore implements WritableStore, AutoCloseable {
   private final Parts parts;
   private final Index index;
   private final Entries entries;

@@ -39,12 +39,6 @@ public interface Store {
   void readValue(
       int partition, byte[] key, Work work, long deadlineNanos, Consumer<byte @Nullable []> done);
 
-  /** Stores an item unless one as new is accepted. An equal version replaces a damaged value. */
-  Put put(int partition, Item item, Work work);
-
-  /** The same for a key whose reads go to another replica, so it has less claim to the cache. */
-  Put putStandby(int partition, Item item, Work work);
-
   /**
    * Makes large or many values cheap to put, by first writing them apart from the log. It changes
    * nothing that can be seen. While the task runs, a put of one of these very objects logs only the
@@ -62,7 +56,7 @@ public interface Store {
    */
   <T> T drawingOnReserve(Supplier<T> puts);
 
-  /** Whether to admit a client's write. It says {@link Put#BUSY} well before {@link #put} does. */
+  /** Whether to admit a client's write. It says {@link Put#BUSY} well before a put does. */
   Put room(boolean newKey, boolean tombstone);
 
   /** How much of its budget the index uses. From 1, new keys are refused. */

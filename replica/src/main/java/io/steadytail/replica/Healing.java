@@ -9,18 +9,17 @@ import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.partition.Ingest;
+import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
-import io.steadytail.replica.peer.Standing;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -83,9 +82,6 @@ final class Healing {
 
     /** Those that answered, but may have a copy that they did not send. */
     final SortedSet<Integer> unsure = new TreeSet<>();
-
-    /** The newer versions that a peer has offered while this replica is left out. */
-    final Map<ByteBuffer, Version> offered = new HashMap<>();
 
     boolean allAnswered = true;
     boolean keepersAnswered = true;
@@ -151,10 +147,7 @@ final class Healing {
             ? new Body.FetchRecords(keys, Work.REPAIR)
             : new Body.Fetch(keys, Work.REPAIR);
     Consumer<@Nullable Exchange> answered =
-        answer -> {
-          hear(batch, source, answer);
-          ask(batch, sources.subList(1, sources.size()));
-        };
+        answer -> hear(batch, source, answer, () -> ask(batch, sources.subList(1, sources.size())));
     paced(batch, () -> partition.call(source, fetch, answered));
   }
 
@@ -195,7 +188,7 @@ final class Healing {
     }
     for (Item item : kept.items()) {
       if (item.version().equals(store.newestAccepted(place, item.key()))) {
-        take(batch, new KeyCopy(item, null), answer.standing());
+        take(batch, new KeyCopy(item, null), new ItemSource.Copy(answer.standing()));
       }
     }
   }
@@ -206,12 +199,14 @@ final class Healing {
     shard.pacer().submit(Work.REPAIR, new Cost(0, 0, bytes, bytes), fetch);
   }
 
-  private void hear(Batch batch, int source, @Nullable Exchange answer) {
+  private void hear(Batch batch, int source, @Nullable Exchange answer, Runnable then) {
     Body.Copies fetched = answer == null ? null : copiesIn(answer.body());
     if (shard.peers().isRemoved(source)) {
       batch.lostDisks.add(source);
+      then.run();
     } else if (answer == null || fetched == null) {
       batch.allAnswered = false;
+      then.run();
     } else {
       if (!partition.isGood(answer.standing())) {
         batch.lostDisks.add(source);
@@ -219,7 +214,16 @@ final class Healing {
       if (!fetched.complete()) {
         batch.unsure.add(source);
       }
-      fetched.copies().forEach(copy -> take(batch, copy, answer.standing()));
+      List<Item> items =
+          fetched.copies().stream().map(KeyCopy::item).filter(Objects::nonNull).toList();
+      partition.ingest.corroborate(
+          source,
+          answer.standing(),
+          items,
+          from -> {
+            fetched.copies().forEach(copy -> take(batch, copy, from));
+            then.run();
+          });
     }
   }
 
@@ -232,32 +236,22 @@ final class Healing {
     };
   }
 
-  private void take(Batch batch, KeyCopy copy, Standing from) {
+  private void take(Batch batch, KeyCopy copy, ItemSource from) {
     Item item = isAtRecords() ? copy.record() : copy.item();
     for (int i = 0; item != null && i < batch.left.size(); i++) {
       Entry damaged = batch.left.get(i);
       if (Arrays.equals(damaged.key(), item.key()) && item.version().isAtLeast(damaged.version())) {
-        if (partition.mayTakeFrom(from) && !mayBeOnOnePeerOnly(batch, copy.item(), from)) {
-          // If the store is too busy for it, the next pass asks again.
-          note(partition.records.put(copy, Work.REPAIR));
-          batch.left.remove(i);
-        } else {
+        Ingest.Result result = partition.ingest.take(copy, from, Work.REPAIR);
+        if (result.isRefusal()) {
           batch.allAnswered = false;
+        } else {
+          // If the store is too busy for it, the next pass asks again.
+          note(result);
+          batch.left.remove(i);
         }
         return;
       }
     }
-  }
-
-  /** A replica that is left out takes a newer version only if both others have reached it (R1). */
-  private boolean mayBeOnOnePeerOnly(Batch batch, @Nullable Item item, Standing from) {
-    if (item == null
-        || from.fence().out() != shard.self()
-        || store.newestAccepted(partition.id, item.key()).isAtLeast(item.version())) {
-      return false;
-    }
-    Version ofTheOther = batch.offered.put(ByteBuffer.wrap(item.key()), item.version());
-    return ofTheOther == null || !ofTheOther.isAtLeast(item.version());
   }
 
   /** The cache may have a value that the disk has lost, and a read error may have passed. */
@@ -279,7 +273,8 @@ final class Healing {
           }
           if (partition.isWhole() && isCurrent(entry)) {
             var item = new Item(entry.key(), entry.version(), entry.expiresAtMillis(), value);
-            note(store.put(place, item, Work.REPAIR));
+            KeyCopy copy = isAtRecords() ? new KeyCopy(null, item) : new KeyCopy(item, null);
+            note(partition.ingest.take(copy, ItemSource.OWN, Work.REPAIR));
           }
           batch.left.remove(next);
           rereadOwn(batch, next);
@@ -362,9 +357,9 @@ final class Healing {
     replica.startOver();
   }
 
-  private void note(Store.Put put) {
-    shard.counters().add(Event.VALUES_HEALED, put == Store.Put.ACCEPTED ? 1 : 0);
-    outOfRoom |= put.isFull();
+  private void note(Ingest.Result result) {
+    shard.counters().add(Event.VALUES_HEALED, result == Ingest.Result.STORED ? 1 : 0);
+    outOfRoom |= result.isFull();
   }
 
   private boolean isCurrent(Entry damaged) {

@@ -3,6 +3,7 @@ package io.steadytail.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.engine.Store;
+import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
@@ -45,7 +46,7 @@ class ServingTest {
         started(
             new ServingRig() {
               @Override
-              public Store store(Store real) {
+              public WritableStore store(Store real) {
                 return countingLookups(real);
               }
             });
@@ -61,11 +62,11 @@ class ServingTest {
     }
   }
 
-  private Store countingLookups(Store real) {
-    return (Store)
+  private WritableStore countingLookups(Store real) {
+    return (WritableStore)
         Proxy.newProxyInstance(
-            Store.class.getClassLoader(),
-            new Class<?>[] {Store.class},
+            WritableStore.class.getClassLoader(),
+            new Class<?>[] {WritableStore.class},
             (_, method, arguments) -> {
               lookups += Arrays.asList(method.getParameterTypes()).contains(byte[].class) ? 1 : 0;
               return method.invoke(real, arguments);

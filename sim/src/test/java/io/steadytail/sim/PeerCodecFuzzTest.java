@@ -91,7 +91,7 @@ class PeerCodecFuzzTest {
                 new Body.Copies(List.of(copy, new KeyCopy(null, record)), true),
                 new Body.Prepare(key, new Ballot(1, 2, 3)),
                 new Body.Accept(record, 4, 5),
-                new Body.Commit(copy, 4),
+                new Body.Commit(copy, 4, 5),
                 new Body.Promise(stamp, new Eras(5, 4, 3, 2, 1, 1), copy, new Time(9, true)),
                 new Body.Voted(stamp),
                 new Body.Outbid(7),

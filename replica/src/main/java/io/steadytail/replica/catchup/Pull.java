@@ -8,6 +8,8 @@ import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.Ingest;
+import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.MissingKeys;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
@@ -18,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -55,7 +58,7 @@ final class Pull {
   private List<Integer> lenders = List.of();
 
   /** Only for a replica that is left out. */
-  private @Nullable SecondCopies secondCopies;
+  private boolean takesSmallerValues;
 
   /** Whether something that makes room was not on both of the pair yet. */
   private boolean cameEarly;
@@ -137,8 +140,8 @@ final class Pull {
    * The same, and values that replace larger ones. Those draw on the reserve, so this is only for a
    * replica that is left out, whose reserve no read needs.
    */
-  void takeWhatMakesRoom(SecondCopies ofPartner) {
-    secondCopies = ofPartner;
+  void takeWhatMakesRoom() {
+    takesSmallerValues = true;
     takeDeletes();
   }
 
@@ -183,9 +186,10 @@ final class Pull {
       }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (onlyDeletes) {
-        whenSafe(
+        keepAdmitted(
             deletesIn(listing),
-            deletes -> storeAll(deletes, page.standing(), () -> fetchSmaller(page)));
+            page.standing(),
+            (deletes, from) -> storeAll(deletes, from, () -> fetchSmaller(page)));
       } else if (listOnly == null) {
         fetchNext(page);
       } else if (listing.entries().stream().filter(this::lacks).allMatch(listOnly::add)
@@ -197,16 +201,17 @@ final class Pull {
     }
   }
 
-  private void whenSafe(List<Item> items, Consumer<List<Item>> take) {
-    if (secondCopies == null || items.isEmpty()) {
-      take.accept(items);
-      return;
-    }
-    secondCopies.keepShared(
+  private void keepAdmitted(
+      List<Item> items, Standing shown, BiConsumer<List<Item>, ItemSource> take) {
+    partition.ingest.corroborate(
+        source,
+        shown,
         items,
-        shared -> {
-          cameEarly |= shared.size() < items.size();
-          take.accept(shared);
+        from -> {
+          List<Item> admitted =
+              items.stream().filter(item -> partition.ingest.admits(item, from)).toList();
+          cameEarly |= admitted.size() < items.size();
+          take.accept(admitted, from);
         });
   }
 
@@ -229,7 +234,7 @@ final class Pull {
       if (!entry.isTombstone() && makesRoom(entry)) {
         keys.add(entry.key());
         bytes += entry.key().length + entry.valueBytes();
-        skipped = secondCopies == null;
+        skipped = !takesSmallerValues;
       }
     }
     if (skipped || keys.isEmpty()) {
@@ -251,16 +256,18 @@ final class Pull {
         fetched.items().stream()
             .filter(item -> item.value() != null && makesRoom(item.key(), item.value().length))
             .toList();
-    whenSafe(items, safe -> storeInReserve(safe, answer.standing(), page));
+    keepAdmitted(
+        items, answer.standing(), (admitted, from) -> storeInReserve(admitted, from, page));
   }
 
-  private void storeInReserve(List<Item> items, Standing from, Page page) {
+  private void storeInReserve(List<Item> items, ItemSource from, Page page) {
     Runnable put =
         () -> {
           for (Item item : items) {
             skipped |=
                 !wanted.getAsBoolean()
-                    || !store.drawingOnReserve(() -> partition.take(item, from, work));
+                    || store.drawingOnReserve(() -> partition.ingest.take(item, from, work))
+                        != Ingest.Result.STORED;
           }
           store.whenDurable(() -> fetchSmaller(page));
         };
@@ -319,7 +326,7 @@ final class Pull {
     Cost cost = new Cost(0, 0, bytes, bytes);
     storeAll(
         tombstones,
-        page.standing(),
+        new ItemSource.Copy(page.standing()),
         () -> {
           if (values.isEmpty()) {
             fetchRecords(page);
@@ -358,7 +365,7 @@ final class Pull {
           count(fetched.items());
           storeValues(
               fetched.items(),
-              answer.standing(),
+              new ItemSource.Copy(answer.standing()),
               () -> {
                 // If the source no longer has a listed version, only a new listing can tell what we
                 // need.
@@ -389,9 +396,9 @@ final class Pull {
           if (answer != null
               && answer.body() instanceof Body.Items lent
               && !lent.items().isEmpty()
-              && partition.mayTakeFrom(answer.standing())) {
+              && partition.ingest.admits(new ItemSource.Copy(answer.standing()))) {
             count(lent.items());
-            storeValues(lent.items(), answer.standing(), fetchTheRest);
+            storeValues(lent.items(), new ItemSource.Copy(answer.standing()), fetchTheRest);
           } else {
             fetchTheRest.run();
           }
@@ -421,25 +428,29 @@ final class Pull {
         .fetch(lackingRecords(page));
   }
 
-  private void storeValues(List<Item> items, Standing from, Runnable then) {
+  private void storeValues(List<Item> items, ItemSource from, Runnable then) {
     if (!store.writeAhead(items, work, () -> storeAll(items, from, then))) {
       shard.loop().schedule(BUSY_RETRY_NANOS, () -> storeValues(items, from, then));
     }
   }
 
-  private void storeAll(List<Item> items, Standing from, Runnable then) {
-    if (!wanted.getAsBoolean() || !partition.mayTakeFrom(from)) {
+  private void storeAll(List<Item> items, ItemSource from, Runnable then) {
+    if (!wanted.getAsBoolean() || !partition.ingest.admits(from)) {
       done.accept(null);
       return;
     }
     for (int i = 0; i < items.size(); i++) {
-      Store.Put put = partition.put(items.get(i), work);
-      if (put == Store.Put.BUSY) {
+      Ingest.Result result = partition.ingest.take(items.get(i), from, work);
+      if (result == Ingest.Result.BUSY) {
         List<Item> rest = items.subList(i, items.size());
         shard.loop().schedule(BUSY_RETRY_NANOS, () -> storeAll(List.copyOf(rest), from, then));
         return;
       }
-      if (put != Store.Put.ACCEPTED) {
+      if (result.isRefusal()) {
+        done.accept(null);
+        return;
+      }
+      if (result.isFull()) {
         starve();
         return;
       }

@@ -4,13 +4,13 @@ import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
-import io.steadytail.engine.Store;
+import io.steadytail.replica.partition.Ingest;
+import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.KeyCopy;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
-import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -73,26 +73,26 @@ final class RecordPull {
 
   private void hear(@Nullable Exchange answer) {
     if (answer != null && answer.body() instanceof Body.Copies fetched) {
-      store(fetched.copies(), answer.standing());
+      store(fetched.copies(), new ItemSource.Copy(answer.standing()));
     } else {
       done.accept(Outcome.FAILED);
     }
   }
 
-  private void store(List<KeyCopy> copies, Standing from) {
-    if (!wanted.getAsBoolean() || !partition.mayTakeFrom(from)) {
+  private void store(List<KeyCopy> copies, ItemSource from) {
+    if (!wanted.getAsBoolean() || !partition.ingest.admits(from)) {
       done.accept(Outcome.FAILED);
       return;
     }
     for (int i = 0; i < copies.size(); i++) {
-      Store.Put put = partition.records.put(copies.get(i), work);
-      if (put == Store.Put.BUSY) {
+      Ingest.Result result = partition.ingest.take(copies.get(i), from, work);
+      if (result == Ingest.Result.BUSY) {
         List<KeyCopy> rest = List.copyOf(copies.subList(i, copies.size()));
         shard.loop().schedule(Pull.BUSY_RETRY_NANOS, () -> store(rest, from));
         return;
       }
-      if (put != Store.Put.ACCEPTED) {
-        done.accept(Outcome.NO_ROOM);
+      if (result != Ingest.Result.STORED) {
+        done.accept(result.isFull() ? Outcome.NO_ROOM : Outcome.FAILED);
         return;
       }
     }

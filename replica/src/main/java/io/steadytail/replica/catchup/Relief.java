@@ -27,9 +27,9 @@ final class Relief {
       new Sift(partition, pair, suffice, suffice, false, wanted, _ -> done.run()).start();
     } else {
       int source = pair.get(partition.id % pair.size());
-      int partner = pair.get((partition.id + 1) % pair.size());
+
       new Pull(partition, source, Work.REPAIR, null, false, wanted, _ -> done.run())
-          .takeWhatMakesRoom(new SecondCopies(partition, partner));
+          .takeWhatMakesRoom();
     }
   }
 }

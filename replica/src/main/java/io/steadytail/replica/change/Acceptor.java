@@ -10,6 +10,8 @@ import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.change.KeyRecord.Bounds;
 import io.steadytail.replica.partition.HeldRecords;
+import io.steadytail.replica.partition.Ingest;
+import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Ballot.Stage;
@@ -35,7 +37,7 @@ final class Acceptor {
     this.partition = partition;
     this.store = partition.shard.store();
     this.records = partition.records;
-    partition.watchExpiries(promises::noteExpiry);
+    partition.ingest.watchExpiries(promises::noteExpiry);
   }
 
   /** Only ballots that differ from this one in their number alone are served (C5). */
@@ -132,20 +134,21 @@ final class Acceptor {
       return;
     }
     // A higher ballot may be promised during the sync, on the strength of the older record.
-    acknowledge(records.put(record, Work.FOREGROUND), () -> refusal(record, era), answer);
+    Ingest.Result result =
+        partition.ingest.take(
+            new KeyCopy(null, record), new ItemSource.Proposal(era), Work.FOREGROUND);
+    acknowledge(result, () -> refusal(record, era), answer);
   }
 
   private void commit(Body.Commit commit, Consumer<Body.Answer> answer) {
-    if (partition.votes() && partition.state.eras().admits(commit.era())) {
-      acknowledge(records.put(checked(commit.copy()), Work.FOREGROUND), () -> null, answer);
-    } else {
-      answer.accept(ABSTAINS);
-    }
+    var source = new ItemSource.Commit(commit.era(), commit.fence());
+    acknowledge(
+        partition.ingest.take(checked(commit.copy()), source, Work.FOREGROUND), () -> null, answer);
   }
 
   private void acknowledge(
-      Store.Put put, Supplier<Body.@Nullable Answer> refusal, Consumer<Body.Answer> answer) {
-    if (put != Store.Put.ACCEPTED) {
+      Ingest.Result result, Supplier<Body.@Nullable Answer> refusal, Consumer<Body.Answer> answer) {
+    if (result != Ingest.Result.STORED) {
       answer.accept(ABSTAINS);
       return;
     }
@@ -163,7 +166,7 @@ final class Acceptor {
 
   private Body.@Nullable Answer refusal(Item record, int era) {
     Ballot ballot = Ballot.of(record.version());
-    if (!serves(record.key(), ballot) || !partition.state.eras().admits(era)) {
+    if (!serves(record.key(), ballot) || !partition.ingest.admits(new ItemSource.Proposal(era))) {
       return ABSTAINS;
     }
     Ballot bar = bar(record.key());

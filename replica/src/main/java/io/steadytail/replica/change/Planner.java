@@ -32,6 +32,7 @@ final class Planner {
   private final int mostReceipts;
   private final Eras eras;
   private final int era;
+  private final long fence;
   private final Time time;
   private final @Nullable KeyRecord record;
   private final Item item;
@@ -50,6 +51,7 @@ final class Planner {
     this.mostReceipts = mostReceipts;
     this.eras = one.eras().inheriting(other.eras());
     this.era = Math.min(one.stamp().era(), other.stamp().era());
+    this.fence = one.stamp().fence();
     this.time = time;
     KeyCopy a = one.copy();
     KeyCopy b = other.copy();
@@ -146,7 +148,7 @@ final class Planner {
   }
 
   private Body.Step commit(Item result, KeyRecord closed) {
-    return new Body.Commit(new KeyCopy(result, closed.spent().encode()), era);
+    return new Body.Commit(new KeyCopy(result, closed.spent().encode()), era, fence);
   }
 
   /**

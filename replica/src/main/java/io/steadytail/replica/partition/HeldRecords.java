@@ -67,22 +67,6 @@ public final class HeldRecords {
     return record != null && record.expiresAtMillis() == PINNING;
   }
 
-  public Store.Put put(Item record, Work work) {
-    Supplier<Store.Put> put = () -> store.put(id, record, work);
-    // A peer that missed the end of a round can lift its pin only by another, which starts so.
-    return record.expiresAtMillis() == PINNING && get(record.key()) != null
-        ? store.drawingOnReserve(put)
-        : closing(record.key(), put);
-  }
-
-  /** Stores the item, and only then the record (C7). */
-  public Store.Put put(KeyCopy copy, Work work) {
-    Item item = copy.item();
-    Store.Put put =
-        item == null ? Store.Put.ACCEPTED : closing(item.key(), () -> partition.put(item, work));
-    return put != Store.Put.ACCEPTED || copy.record() == null ? put : put(copy.record(), work);
-  }
-
   /**
    * Reads a key's item and record as they are now.
    *

@@ -6,9 +6,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Position;
-import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
-import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
@@ -38,8 +36,6 @@ public final class Partition {
   /** Listings and fetches wait their turn at the peer, so only silence fails them quickly. */
   private static final int RETRIES_A_PACED_CALL_LASTS = 10;
 
-  private static final int MEMBERS = 3;
-
   /** From here on, keeping a value out of the commits of small ones is worth a second sync. */
   private static final int LARGE_VALUE_BYTES = 32 << 10;
 
@@ -54,6 +50,7 @@ public final class Partition {
 
   public final HeldRecords records;
   public final Reservations reservations;
+  public final Ingest ingest;
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
   public final Set<Integer> starvedOf = new TreeSet<>();
@@ -74,7 +71,6 @@ public final class Partition {
   /** Its place among the members. A newcomer stands in its leaver's. */
   private int place;
 
-  private Consumer<Item> onExpiry = _ -> {};
   private int savesInFlight;
   private boolean closed;
 
@@ -90,6 +86,7 @@ public final class Partition {
     this.missing = new MissingKeys(shard.missingBudget());
     this.records = new HeldRecords(this);
     this.reservations = new Reservations(this);
+    this.ingest = new Ingest(this);
     this.stamp = new Stamp(0, 0, 0);
     derive();
   }
@@ -158,26 +155,11 @@ public final class Partition {
     Invariant.check(!records.pins(entry.key()), "a pinned key is not expired");
     shard.counters().add(Event.KEYS_EXPIRED, 1);
     Item tombstone = Item.tombstone(entry.key(), entry.version().expired());
-    onExpiry.accept(tombstone);
-    return shard.store().put(id, tombstone, work) == Store.Put.ACCEPTED;
+    return ingest.take(tombstone, ItemSource.OWN, work) == Ingest.Result.STORED;
   }
 
   public static boolean isWorthWritingAhead(Item item) {
     return item.value() != null && item.value().length >= LARGE_VALUE_BYTES;
-  }
-
-  public Store.Put put(Item item, Work work) {
-    if (item.version().isExpiry()) {
-      onExpiry.accept(item);
-    }
-    Store store = shard.store();
-    boolean isReadFirst = Placement.firstToRead(Slots.of(item.key()), MEMBERS) == place;
-    return isReadFirst ? store.put(id, item, work) : store.putStandby(id, item, work);
-  }
-
-  /** The one watcher hears of each expiry tombstone before it is put. */
-  public void watchExpiries(Consumer<Item> watcher) {
-    onExpiry = watcher;
   }
 
   public int place() {
@@ -240,23 +222,6 @@ public final class Partition {
   /** Whether a peer's disk is not known bad (R4). */
   public boolean isGood(Standing peer) {
     return !peer.bad() && !missedPurge(peer);
-  }
-
-  /**
-   * Whether items that a peer read under this standing may be stored now (R7, R8). A start since
-   * then may have found that no member holds them, and let conditional writes go on (R1).
-   */
-  public boolean mayTakeFrom(Standing peer) {
-    return !closed
-        && !state.eras().missedPurge()
-        && !missedPurge(peer)
-        && state.eras().admits(peer.eras().admission())
-        && peer.fence().rank() >= state.fence().rank();
-  }
-
-  /** Stores an item from a peer, unless it may not be taken or there is no room. */
-  public boolean take(Item item, Standing peer, Work work) {
-    return mayTakeFrom(peer) && put(item, work) == Store.Put.ACCEPTED;
   }
 
   /**

@@ -86,8 +86,12 @@ public sealed interface Body {
    */
   record Accept(Item record, int era, long settled) implements Step {}
 
-  /** The result, and the record that it has spent. Answered by {@link Voted}. */
-  record Commit(KeyCopy copy, int era) implements Step {}
+  /**
+   * The result, and the record that it has spent. Answered by {@link Voted}.
+   *
+   * @param fence that of the promises' stamps, since the item may be one that they only showed
+   */
+  record Commit(KeyCopy copy, int era, long fence) implements Step {}
 
   /** A vote for a step. */
   sealed interface Vote extends OfRecords, Answer, Stamped {}

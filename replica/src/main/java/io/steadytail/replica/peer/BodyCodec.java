@@ -60,7 +60,9 @@ final class BodyCodec {
       case Body.Accept accept ->
           head.setAccept(
               PeerProto.Accept.newBuilder().setEra(accept.era()).setSettled(accept.settled()));
-      case Body.Commit commit -> head.setCommit(PeerProto.Commit.newBuilder().setEra(commit.era()));
+      case Body.Commit commit ->
+          head.setCommit(
+              PeerProto.Commit.newBuilder().setEra(commit.era()).setFence(commit.fence()));
       case Body.Promise promise ->
           head.setPromise(
               PeerProto.Promise.newBuilder()
@@ -135,7 +137,8 @@ final class BodyCodec {
       case ACCEPT ->
           new Body.Accept(
               Wire.readItem(bulk), head.getAccept().getEra(), head.getAccept().getSettled());
-      case COMMIT -> new Body.Commit(readCopy(bulk), head.getCommit().getEra());
+      case COMMIT ->
+          new Body.Commit(readCopy(bulk), head.getCommit().getEra(), head.getCommit().getFence());
       case PROMISE -> {
         PeerProto.Promise promise = head.getPromise();
         yield new Body.Promise(

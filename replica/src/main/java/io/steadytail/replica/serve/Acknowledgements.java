@@ -12,6 +12,7 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.ArrayDeque;
@@ -74,7 +75,7 @@ final class Acknowledgements {
   }
 
   private void writeNow(Link link, Partition partition, Request.Write write) {
-    Reason refusal = partition.isClosed() ? Reason.NOT_VOTER : store(link, partition, write);
+    Reason refusal = store(link, partition, write);
     if (refusal != null) {
       dropWrite(link, write, refusal);
       return;
@@ -116,15 +117,24 @@ final class Acknowledgements {
     if (!link.rights().include(Rights.WRITE)) {
       return Reason.FORBIDDEN;
     }
-    if (!partition.state.eras().admits(write.era())) {
-      return Reason.OLD_ERA;
-    }
-    Reason objection = reserving.objection(partition, write);
-    if (objection != null) {
-      return objection;
+    if (!reserving.isPlausible(partition, item.key(), item.version())) {
+      return Reason.BAD_VERSION;
     }
     Item stored = item.value() == null ? Item.tombstone(item.key(), item.version()) : item;
-    return holdups.reasonFor(partition.put(stored, Work.FOREGROUND));
+    var source = new ItemSource.Coordinator(write.era(), write.fence());
+    return switch (partition.ingest.take(stored, source, Work.FOREGROUND)) {
+      case STORED -> null;
+      case BUSY -> holdups.reasonFor(Store.Put.BUSY);
+      case DISK_FULL -> Reason.DISK_FULL;
+      case INDEX_FULL -> Reason.INDEX_FULL;
+      case OLD_ERA -> Reason.OLD_ERA;
+      case LAPSED -> ifVoting(partition, Reason.OLD_ERA);
+      case OTHER_FENCE, UNSHARED -> ifVoting(partition, Reason.UNRESERVED);
+    };
+  }
+
+  private static Reason ifVoting(Partition partition, Reason reason) {
+    return partition.votes() ? reason : partition.isVoter() ? Reason.CATCHING_UP : Reason.NOT_VOTER;
   }
 
   private void acknowledge(Link link, Partition partition, long id, int attempt) {

@@ -8,9 +8,8 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
-import org.jspecify.annotations.Nullable;
 
-/** Reserves the versions of coordinators' writes, and says which may then be stored (R1). */
+/** Reserves the versions of coordinators' writes (R1). */
 final class Reserving {
   /** A replica that has been away may be behind by any number of these, which the index packs. */
   private static final long LAST_SMALL_COUNTER = (1L << 48) - 1;
@@ -35,25 +34,6 @@ final class Reserving {
     } else if (Holdups.mayVote(link, partition, reserve.id())) {
       vote(link, partition, reserve);
     }
-  }
-
-  /** Why a coordinator's write may not be stored, if so. One that changes nothing always may. */
-  @Nullable Reason objection(Partition partition, Request.Write write) {
-    byte[] key = write.item().key();
-    Version version = write.item().version();
-    if (!isPlausible(partition, key, version)) {
-      return Reason.BAD_VERSION;
-    }
-    boolean lapsed = partition.reservations.hasLapsed(version);
-    boolean takesWrites = partition.isVoter() && !partition.state.isSetAside();
-    if ((!lapsed && takesWrites && write.fence() == partition.stamp().fence())
-        || hasAccepted(partition, key, version)) {
-      return null;
-    }
-    if (!partition.votes()) {
-      return partition.isVoter() ? Reason.CATCHING_UP : Reason.NOT_VOTER;
-    }
-    return lapsed ? Reason.OLD_ERA : Reason.UNRESERVED;
   }
 
   private void vote(Link link, Partition partition, Request.Reserve reserve) {
@@ -87,7 +67,7 @@ final class Reserving {
     return shard.store().newestAccepted(partition.id, key).isAtLeast(version);
   }
 
-  private boolean isPlausible(Partition partition, byte[] key, Version version) {
+  boolean isPlausible(Partition partition, byte[] key, Version version) {
     long counter = version.counter();
     return counter > 0
         && version.step() == 0

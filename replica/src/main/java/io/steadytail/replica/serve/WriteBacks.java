@@ -9,10 +9,10 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
-import io.steadytail.replica.peer.Standing;
 import java.util.List;
 
 /** Gets a version that a reader saw elsewhere, from the peer that has it, and then votes (R3). */
@@ -49,18 +49,18 @@ final class WriteBacks {
         new Body.Fetch(List.of(settle.key()), Work.FOREGROUND),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Items fetched) {
-            store(partition, fetched.items(), answer.standing(), then);
+            store(partition, fetched.items(), new ItemSource.Copy(answer.standing()), then);
           } else {
             holdups.commitAndThen(then);
           }
         });
   }
 
-  private void store(Partition partition, List<Item> items, Standing from, Runnable then) {
+  private void store(Partition partition, List<Item> items, ItemSource from, Runnable then) {
     Runnable put =
         () -> {
           for (Item item : items) {
-            store.drawingOnReserve(() -> partition.take(item, from, Work.FOREGROUND));
+            store.drawingOnReserve(() -> partition.ingest.take(item, from, Work.FOREGROUND));
           }
           holdups.commitAndThen(then);
         };

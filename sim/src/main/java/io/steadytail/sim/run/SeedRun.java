@@ -76,6 +76,9 @@ public record SeedRun(
       ProcessFaults.offer(chaos, workload);
       NetworkFaults.offer(chaos, workload);
       DiskFaults.offer(chaos, losses);
+      if (conditional) {
+        OutsiderFaults.offer(chaos, losses);
+      }
       if (policy == Policy.ANY_THAT_SHOW) {
         BeyondTheModel.include(chaos);
       }

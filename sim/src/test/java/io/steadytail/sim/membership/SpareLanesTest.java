@@ -7,6 +7,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store;
+import io.steadytail.engine.WritableStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class SpareLanesTest {
     machine.engine = machine.engine.withMemory(0, indexBytesPerLane);
     machine.start();
     centre.world.await(() -> machine.started);
-    Store store = machine.node.store(0);
+    var store = (WritableStore) machine.node.store(0);
     int keys = 0;
     // No replica holds this partition, so none spreads its keys.
     while (store.put(1, tombstone(keys), Work.FOREGROUND) == Store.Put.ACCEPTED) {

@@ -7,7 +7,9 @@ import io.steadytail.cluster.wire.Control;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.Placement.Phase;
+import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -156,6 +158,28 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void norIsOneThatARoundWasShownBeforeAStart() {
+    stopRepair();
+    Gate roundsOfA = stop(Request.Change.class).to(a);
+    Gate end = stop(Gate.body(Body.Commit.class)).to(a);
+    Gate closing = stop(Gate.body(Body.Prepare.class)).from(a);
+    String appended = appendToNothing();
+    putOnlyOn(a, KEY);
+    Gate late = stop(Gate.body(Body.Commit.class)).from(a);
+    List.of(roundsOfA, end, closing).forEach(Gate::lift);
+    late.awaitCatch();
+    pass(5);
+    stop(Gate.body(Body.Items.class)).from(a);
+    restart(c);
+    pass(200);
+
+    late.deliver();
+    pass(20);
+
+    assertThat(valueOn(b, KEY)).isEqualTo(appended);
+  }
+
+  @Scenario
   void aFullNodeThatIsLeftOutTakesNoFailedPutFromOneOfThePair() {
     assertTheFullNodeUndoesNothingAfter(() -> putOnlyOn(a, KEY));
   }
@@ -172,6 +196,51 @@ class LapsedWriteScenariosTest extends Scene {
           deleteOnlyOnA();
           Damage.toValue(this, c, KEY);
         });
+  }
+
+  @Scenario
+  void norOneThatTheOtherPassedWithAFailedWriteOfItsOwnAfterARebuild() {
+    saved(client.put(KEY, 400, Expiry.NEVER, PATIENT, NOTHING));
+    putMany("seals the segment", 40, 500);
+    Gate repair = leaveOutFullC();
+    Gate question = stop(Gate.body(Body.ListVersions.class)).from(c).to(b);
+    deleteOnlyOnA();
+    question.awaitCatch();
+    stop(Gate.body(Body.ListChanges.class)).from(c);
+    wipe(a);
+    await(a::isSealed);
+    awaitWhole(a);
+    putOnlyOn(b, KEY);
+    question.deliver();
+    pass(20);
+
+    assertThat(valueOn(c, KEY)).isEqualTo("v400");
+    repair.lift();
+  }
+
+  @Scenario
+  void aReadRepairPutsNoFailedWriteOnANodeThatIsLeftOut() {
+    saved(client.put(KEY, 400, Expiry.NEVER, PATIENT, NOTHING));
+    Gate cut = stop(Gate.exchange(call -> !isFetchOrItems(call.body()))).across(c);
+    Gate silence = stop(PeerMessage.Pong.class).from(c);
+    awaitSeal(a, b);
+    Gate repair = stopRepair();
+    putOnlyOn(a, KEY);
+
+    Gate valueOfB =
+        stop(message -> message instanceof Reply.Held held && held.value() != null).from(b);
+    Gate versionsOfC = stop(Request.Read.class).to(c);
+    Gate copyOfB = stop(Gate.body(Body.Items.class)).to(b);
+    for (int reads = 0; c.count(Event.SETTLES) == 0; reads++) {
+      assertThat(reads).as("reads that asked C for no repair").isLessThan(100);
+      finish(client.get(KEY, true, Duration.ofMillis(200), NOTHING));
+    }
+    pass(20);
+    c.crash();
+    a.crash();
+    List.of(cut, silence, valueOfB, copyOfB, versionsOfC).forEach(Gate::lift);
+
+    assertThatCUndoesNothingAfterALosesItsDisk(repair);
   }
 
   @Scenario
@@ -277,6 +346,11 @@ class LapsedWriteScenariosTest extends Scene {
     failedWriteOnA.run();
     pass(2000);
     c.crash();
+
+    assertThatCUndoesNothingAfterALosesItsDisk(repair);
+  }
+
+  private void assertThatCUndoesNothingAfterALosesItsDisk(Gate repair) {
     wipe(a);
     repair.lift();
     awaitWhole(a, b);
@@ -289,6 +363,10 @@ class LapsedWriteScenariosTest extends Scene {
 
     assertThat(List.of(a, b, c))
         .allSatisfy(node -> assertThat(entryOn(node, KEY).version()).isEqualTo(appended));
+  }
+
+  private static boolean isFetchOrItems(Body body) {
+    return body instanceof Body.Fetch || body instanceof Body.Items;
   }
 
   /** Returns what keeps the other two from repairing each other. */
