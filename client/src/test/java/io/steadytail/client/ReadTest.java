@@ -365,4 +365,13 @@ class ReadTest {
             () -> rig.coordinator.read(new byte[1025], true, rig.deadline(), rig.new Heard<>()))
         .withMessageContaining("1025 bytes");
   }
+
+  @Test
+  void whatThisReleaseIsTooOldForIsRefusedAtOnceAndByName() {
+    rig.voters().forEach(node -> node.declines = _ -> Reason.TOO_OLD);
+    var get = rig.read();
+    assertThat(get.failure).isEqualTo(Failure.REFUSED);
+    assertThat(get.reason).contains("upgrade the client");
+    assertThat(get.tookNanos).isLessThan(5_000_000);
+  }
 }

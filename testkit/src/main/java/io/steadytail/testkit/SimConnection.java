@@ -1,14 +1,17 @@
 package io.steadytail.testkit;
 
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Message;
 
 /** One life of a link: what was sent on it never arrives on the next. */
 final class SimConnection {
+  final VersionRange versions;
   private final SimNetwork network;
   private final SimLink dialer;
   private final SimLink acceptor;
 
-  SimConnection(SimNetwork network, SimLink dialer, SimLink acceptor) {
+  SimConnection(SimNetwork network, SimLink dialer, SimLink acceptor, VersionRange versions) {
+    this.versions = versions;
     this.network = network;
     this.dialer = dialer;
     this.acceptor = acceptor;
@@ -22,7 +25,7 @@ final class SimConnection {
 
   void send(SimLink from, Message original) {
     SimLink to = otherEnd(from);
-    Message message = network.sent(from.station, original);
+    Message message = network.sent(from.station, original, versions.newest());
     for (int i = 0; i < network.filters.size(); i++) {
       Runnable release = () -> transmit(from, to, message);
       SimNetwork.Filter filter = network.filters.get(i);

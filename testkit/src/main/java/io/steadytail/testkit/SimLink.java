@@ -1,5 +1,6 @@
 package io.steadytail.testkit;
 
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -64,6 +65,11 @@ final class SimLink implements Link {
   }
 
   @Override
+  public VersionRange versions() {
+    return connection == null ? station.versions() : connection.versions;
+  }
+
+  @Override
   public void close() {
     closed = true;
     if (connection != null) {
@@ -90,7 +96,9 @@ final class SimLink implements Link {
       return;
     }
     SimNetwork.Station server = station.find(to);
+    VersionRange shared = server == null ? null : station.versions().sharedWith(server.versions());
     if (server == null
+        || shared == null
         || server.listener == null
         || !server.loop.isAlive()
         || server.loop.isPaused()
@@ -101,7 +109,7 @@ final class SimLink implements Link {
     }
     redialNanos = MIN_REDIAL_NANOS;
     SimLink accepted = new SimLink(network, server, null, server.listener);
-    SimConnection opened = new SimConnection(network, this, accepted);
+    SimConnection opened = new SimConnection(network, this, accepted, shared);
     server.loop.execute(() -> accepted.up(opened));
     up(opened);
   }

@@ -3,6 +3,7 @@ package io.steadytail.testkit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.steadytail.core.Invariant;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
@@ -38,6 +39,7 @@ public final class SimNetwork {
     final Set<SimConnection> connections = new LinkedHashSet<>();
     final Map<String, String> misroutes = new HashMap<>();
     Rights rights = Rights.NODE;
+    VersionRange versions = VersionRange.OF_THIS_RELEASE;
     long sent;
     long nanosPerKibibyteIn;
   }
@@ -47,6 +49,7 @@ public final class SimNetwork {
     final SimLoop loop;
     final Endpoint endpoint;
     final Host host;
+    private final VersionRange versions;
     @Nullable Receiver listener;
 
     /** A test double that has none answers to any. */
@@ -56,6 +59,7 @@ public final class SimNetwork {
       this.loop = loop;
       this.endpoint = endpoint;
       this.host = host(endpoint.host());
+      versions = host.versions;
     }
 
     @Override
@@ -72,6 +76,11 @@ public final class SimNetwork {
     @Override
     public void answerTo(String node) {
       name = node;
+    }
+
+    @Override
+    public VersionRange versions() {
+      return versions;
     }
 
     /** Who would accept a link that this station dials now. */
@@ -127,6 +136,11 @@ public final class SimNetwork {
   /** What {@link Link#rights} says of this host at the other end of its links. */
   public void setRights(String host, Rights rights) {
     host(host).rights = rights;
+  }
+
+  /** Makes the loops that are attached to a host from now on stand in for another release. */
+  public void setVersions(String host, VersionRange versions) {
+    host(host).versions = versions;
   }
 
   /** Passes every message through its bytes. */
@@ -223,11 +237,12 @@ public final class SimNetwork {
   }
 
   /** Counts a message, and returns it as the other end will see it. */
-  Message sent(Station from, Message message) {
+  Message sent(Station from, Message message, int linkVersion) {
     from.host.sent++;
     sentByType.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
-    for (Codec codec : codecs) {
-      if (codec.encodes(message)) {
+    for (Codec family : codecs) {
+      if (family.encodes(message)) {
+        Codec codec = family.forLinkVersion(linkVersion);
         codec.encode(message, scratch.clear());
         int type = scratch.readUnsignedByte();
         Invariant.check(codec.decodes(type), "a codec decodes the types that it encodes");

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.steadytail.core.Limits;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Lent;
 import io.steadytail.protocol.net.Link;
@@ -39,10 +40,14 @@ final class AcceptedLink extends Connection implements Link {
 
   /** The welcome is this node's word that it is the one that the dialler wants (R10). */
   void welcome(Hello hello, String name, @Nullable SignIn signIn) {
+    VersionRange shared = versions().sharedWith(hello.versions());
     if (!Endpoint.mayAnswer(name, hello.node())) {
       object("that address leads to " + name + ", not to " + hello.node());
+    } else if (shared == null) {
+      object(hello.mismatchWith(versions()));
     } else if (acceptCluster(hello.cluster())) {
-      Frames.writeWelcome(output(), tellCluster(), rights);
+      agreeOn(shared);
+      new Welcome(shared, tellCluster(), rights).write(output());
       channel.pipeline().addLast(this);
       if (signIn != null) {
         signIn.askBy(() -> loop.execute(() -> askAgain(signIn)));

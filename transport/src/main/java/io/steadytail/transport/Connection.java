@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Unhurried;
@@ -25,15 +26,18 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
   final NettyLoop loop;
   final Channel channel;
   final FrameOutput output;
-  private final Codecs codecs;
+  private final NettyNetwork network;
   private final ClusterId cluster;
   private final BufferBudget.Account account;
 
-  private final PieceSender largeOut;
+  private final PieceSender largeOut = new PieceSender();
   private final PieceReceiver largeIn = new PieceReceiver();
   private final ValueRoom.Place place;
   private final FrameInput input;
   private final Consumer<ByteBuf> frameReader = this::readFrame;
+
+  private VersionRange versions;
+  private Codecs codecs;
 
   private boolean lastWasLarge;
   private boolean pieceDue;
@@ -47,10 +51,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   Connection(NettyNetwork network, Channel channel, boolean dialled) {
     this.loop = network.loop();
-    this.codecs = network.codecs();
+    this.network = network;
+    versions = network.versions();
+    codecs = network.codecs(versions);
     this.cluster = network.cluster();
     this.channel = channel;
-    largeOut = new PieceSender(codecs);
     input = new FrameInput(channel.alloc());
     output = new FrameOutput(loop, channel, this::settleAccount, this::sent);
     account = loop.buffers().open(this::close);
@@ -77,6 +82,16 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   /** Whether to drop a large message, so that its sender offers it again later. */
   abstract boolean holdsBackLarge(long unsentBytes);
+
+  /** This end's own, until the handshake has found those that both ends have. */
+  public final VersionRange versions() {
+    return versions;
+  }
+
+  final void agreeOn(VersionRange shared) {
+    versions = shared;
+    codecs = network.codecs(shared);
+  }
 
   final boolean isOpen() {
     return !closed;
@@ -136,7 +151,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
   private void sendPiece() {
     pieceDue = false;
     if (!closed) {
-      largeOut.writeNext(output());
+      largeOut.writeNext(codecs, output());
       flush();
       sent();
     }

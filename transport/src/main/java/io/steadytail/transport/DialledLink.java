@@ -6,6 +6,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -86,6 +87,11 @@ final class DialledLink implements Link {
   @Override
   public Rights rights() {
     return Rights.NODE;
+  }
+
+  @Override
+  public VersionRange versions() {
+    return attempt == null ? network.versions() : attempt.versions();
   }
 
   @Override
@@ -225,7 +231,13 @@ final class DialledLink implements Link {
     }
 
     private void sayHello(@Nullable Credentials credentials) {
-      new Hello(tellCluster(), to.lane(), to.node(), network.isStaff(), credentials)
+      new Hello(
+              network.versions(),
+              tellCluster(),
+              to.lane(),
+              to.node(),
+              network.isStaff(),
+              credentials)
           .write(output());
     }
 
@@ -292,7 +304,7 @@ final class DialledLink implements Link {
       switch (signal) {
         case Frames.PONG -> unanswered = false;
         case Frames.REFUSED -> object(Frames.readRefusal(fields));
-        case Frames.WELCOME -> onWelcome(fields);
+        case Frames.WELCOME -> onWelcome(Welcome.read(fields));
         case Frames.SIGN_IN_AGAIN -> signInAgain();
         default -> throw new IllegalArgumentException("unexpected signal " + signal);
       }
@@ -319,9 +331,12 @@ final class DialledLink implements Link {
       }
     }
 
-    private void onWelcome(ByteBuf fields) {
-      if (!welcomed && acceptCluster(Frames.readCluster(fields))) {
-        network.welcomed(to, Frames.readRights(fields));
+    private void onWelcome(Welcome welcome) {
+      if (!welcome.versions().equals(network.versions().sharedWith(welcome.versions()))) {
+        object("it chose " + welcome.versions().describe() + ", against the offer");
+      } else if (!welcomed && acceptCluster(welcome.cluster())) {
+        agreeOn(welcome.versions());
+        network.welcomed(to, welcome.granted());
         welcomed = true;
         backoffNanos = MIN_BACKOFF_NANOS;
         loop.guarded(() -> receiver.onUp(DialledLink.this));

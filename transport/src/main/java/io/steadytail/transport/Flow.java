@@ -1,6 +1,7 @@
 package io.steadytail.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.core.VersionRange;
 import io.steadytail.linux.PacketVector;
 import io.steadytail.linux.RawAddress;
 import io.steadytail.protocol.net.Bulky;
@@ -54,16 +55,20 @@ final class Flow {
   /** Where {@link Datagrams} is filling this flow's next datagram, or -1. */
   int slot = -1;
 
-  /** {@code peer} is the trunk's other end. A node learns the client's port from its datagrams. */
+  /**
+   * {@code peer} is the trunk's other end, and the versions are the trunk's. A node learns the
+   * client's port from its datagrams.
+   */
   Flow(
       NettyNetwork network,
       UdpSocket socket,
       TrunkMessage.Pass pass,
+      VersionRange versions,
       int lane,
       InetSocketAddress peer,
       boolean atNode,
       Listener listener) {
-    this.codecs = network.codecs();
+    this.codecs = network.codecs(versions);
     this.loop = network.loop();
     this.socket = socket;
     this.session = pass.session();

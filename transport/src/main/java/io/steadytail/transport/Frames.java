@@ -3,7 +3,6 @@ package io.steadytail.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.steadytail.protocol.net.Rights;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ final class Frames {
   static final int LARGE_BYTES = 512 << 10;
   static final int SIGNAL = 0;
 
-  /** The answer to an acceptable hello. It has the cluster's id. */
+  /** A {@link Welcome}. */
   static final int WELCOME = 1;
 
   /** The last frame of a refused connection. It has the reason. */
@@ -39,7 +38,7 @@ final class Frames {
   /** The dialler's password no longer gives it its rights. */
   static final int SIGN_IN_AGAIN = 8;
 
-  /** The answer, with a name and a password as a hello has them. */
+  /** The answer, with a name and a password, each after its 16-bit length. */
   static final int SIGN_IN = 9;
 
   private static final UUID NO_CLUSTER = new UUID(0, 0);
@@ -52,15 +51,6 @@ final class Frames {
 
   static void writeSignal(ByteBuf out, int signal, @Nullable UUID cluster) {
     writeCluster(out.writeInt(18).writeByte(SIGNAL).writeByte(signal), cluster);
-  }
-
-  static void writeWelcome(ByteBuf out, @Nullable UUID cluster, Rights granted) {
-    writeCluster(out.writeInt(19).writeByte(SIGNAL).writeByte(WELCOME), cluster);
-    out.writeByte(granted.ordinal());
-  }
-
-  static Rights readRights(ByteBuf in) {
-    return Rights.values()[in.readUnsignedByte()];
   }
 
   static void writeSignIn(ByteBuf out, Credentials credentials) {
@@ -92,7 +82,7 @@ final class Frames {
     return in.readString(Math.min(in.readableBytes(), 300), UTF_8).replaceAll("\\p{Cntrl}", " ");
   }
 
-  static void writeCluster(ByteBuf out, @Nullable UUID cluster) {
+  private static void writeCluster(ByteBuf out, @Nullable UUID cluster) {
     UUID id = cluster == null ? NO_CLUSTER : cluster;
     out.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
   }

@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
@@ -9,6 +10,7 @@ import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +36,7 @@ public final class NettyNetwork implements Network {
 
   private final NettyLoop loop;
   private final List<Codec> codecList;
-  private final Codecs codecs;
+  private final Map<Integer, Codecs> codecsByVersion = new HashMap<>();
   private final ClusterId cluster;
   private final Access access;
   private final Set<DialledLink> dialled = new LinkedHashSet<>();
@@ -49,6 +51,7 @@ public final class NettyNetwork implements Network {
   private int askedInTurn;
   private volatile String name = Endpoint.ANYBODY;
   private volatile boolean staff;
+  private volatile VersionRange versions = VersionRange.OF_THIS_RELEASE;
   private boolean ticking;
   private volatile @Nullable Gathering gathering;
   private long ticks;
@@ -60,7 +63,6 @@ public final class NettyNetwork implements Network {
   public NettyNetwork(NettyLoop loop, List<Codec> codecs, ClusterId cluster, Access access) {
     this.loop = loop;
     this.codecList = List.copyOf(codecs);
-    this.codecs = new Codecs(codecs);
     this.cluster = cluster;
     this.access = access;
     handOver = new HandOver(loop);
@@ -103,6 +105,17 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public VersionRange versions() {
+    return versions;
+  }
+
+  /** Has it stand in for another release. Call it before there is a link. */
+  NettyNetwork speaking(VersionRange others) {
+    versions = others;
+    return this;
+  }
+
+  @Override
   public void settleOn(UUID id) {
     cluster.set(id);
   }
@@ -111,6 +124,7 @@ public final class NettyNetwork implements Network {
   public Network anonymous() {
     var other = new NettyNetwork(loop, codecList, ClusterId.unknown(), access);
     other.staff = staff;
+    other.versions = versions;
     return other;
   }
 
@@ -162,8 +176,12 @@ public final class NettyNetwork implements Network {
     return staff;
   }
 
-  Codecs codecs() {
-    return codecs;
+  /** For a link that has these versions. Call it on the loop. */
+  Codecs codecs(VersionRange shared) {
+    return codecsByVersion.computeIfAbsent(
+        shared.newest(),
+        version ->
+            new Codecs(codecList.stream().map(each -> each.forLinkVersion(version)).toList()));
   }
 
   ClusterId cluster() {

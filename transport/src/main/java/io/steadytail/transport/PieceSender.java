@@ -19,13 +19,8 @@ final class PieceSender {
   static final long GAP_NANOS = 150_000;
 
   private final ArrayDeque<Bulky> waiting = new ArrayDeque<>();
-  private final Codecs codecs;
   private long heldBytes;
   private int sentBytes;
-
-  PieceSender(Codecs codecs) {
-    this.codecs = codecs;
-  }
 
   static boolean isLarge(Message message) {
     return message instanceof Bulky bulky
@@ -43,7 +38,7 @@ final class PieceSender {
   }
 
   /** The last piece is followed at once by its message, with an empty value. */
-  void writeNext(ByteBuf out) {
+  void writeNext(Codecs codecs, ByteBuf out) {
     byte[] value = Objects.requireNonNull(waiting.getFirst().value());
     int length = Math.min(PIECE_BYTES, value.length - sentBytes);
     Frames.writePiece(out, value, sentBytes, length);

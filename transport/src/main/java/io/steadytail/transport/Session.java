@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.steadytail.core.VersionRange;
 import io.steadytail.linux.PacketVector;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -59,7 +60,7 @@ final class Session implements Receiver {
         to.network.handOver().offer(bytes, () -> to.onTrunk(routed.message()));
       }
     } else if (message instanceof Lane wish && wish.lane() < links.length) {
-      SessionLink to = linkTo(wish.lane());
+      SessionLink to = linkTo(wish.lane(), link.versions());
       to.network.handOver().offer(0, to::open);
     } else {
       link.close();
@@ -92,10 +93,10 @@ final class Session implements Receiver {
     return home.handOver().hasRoomFor(valueBytes);
   }
 
-  private SessionLink linkTo(int lane) {
+  private SessionLink linkTo(int lane, VersionRange versions) {
     SessionLink link = links[lane];
     if (link == null) {
-      link = new SessionLink(this, shards.get(lane), lane);
+      link = new SessionLink(this, shards.get(lane), lane, versions);
       links[lane] = link;
     }
     return link;

@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Lent;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -21,12 +22,14 @@ final class SessionLink implements Link, Flow.Listener {
   final NettyNetwork network;
   private final Session session;
   private final int lane;
+  private final VersionRange versions;
   private @Nullable Flow flow;
   private @Nullable Receiver receiver;
   private boolean byDatagram;
 
   /** Everything else is called on the shard's loop. */
-  SessionLink(Session session, NettyNetwork network, int lane) {
+  SessionLink(Session session, NettyNetwork network, int lane, VersionRange versions) {
+    this.versions = versions;
     this.session = session;
     this.network = network;
     this.lane = lane;
@@ -36,7 +39,7 @@ final class SessionLink implements Link, Flow.Listener {
   void open() {
     UdpSocket socket = network.socket();
     if (flow == null && socket != null && session.pass.allowsDatagrams()) {
-      flow = new Flow(network, socket, session.pass, lane, session.client, true, this);
+      flow = new Flow(network, socket, session.pass, versions, lane, session.client, true, this);
     }
     Receiver listener = network.listener();
     session.send(new Lane(lane, listener != null), 0);
@@ -81,7 +84,7 @@ final class SessionLink implements Link, Flow.Listener {
       return session.send(new Routed(lane, message), Flow.valueBytes(message));
     }
     ByteBuf bytes = Unpooled.buffer(Flow.valueBytes(message) + 128);
-    network.codecs().encode(message, bytes);
+    network.codecs(versions).encode(message, bytes);
     return session.send(
         new Routed(lane, new Encoded(ByteBufUtil.getBytes(bytes))), bytes.readableBytes());
   }
@@ -110,6 +113,11 @@ final class SessionLink implements Link, Flow.Listener {
   @Override
   public Rights rights() {
     return session.rights;
+  }
+
+  @Override
+  public VersionRange versions() {
+    return versions;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import io.steadytail.core.VersionRange;
 import io.steadytail.linux.PacketVector;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
@@ -68,6 +69,11 @@ final class ShardLink implements Link {
   @Override
   public Rights rights() {
     return Rights.NODE;
+  }
+
+  @Override
+  public VersionRange versions() {
+    return streaming && stream != null ? stream.versions() : trunk.versions();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -59,6 +60,10 @@ final class Trunk implements Receiver, Soundings.Path {
       link.close();
       network.forgetTrunk(to);
     }
+  }
+
+  VersionRange versions() {
+    return link.versions();
   }
 
   PathCheck path() {
@@ -155,7 +160,8 @@ final class Trunk implements Receiver, Soundings.Path {
             ? null
             : network.clientSocket();
     if (pass != null && socket != null && !flows.containsKey(lane)) {
-      var flow = new Flow(network, socket, pass, lane, link.peer(), false, new Arrivals(lane));
+      var flow =
+          new Flow(network, socket, pass, versions(), lane, link.peer(), false, new Arrivals(lane));
       flows.put(lane, flow);
       if (flows.size() == 1) {
         flow.probe();

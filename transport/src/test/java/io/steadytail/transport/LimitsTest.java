@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import static io.steadytail.core.VersionRange.OF_THIS_RELEASE;
 import static io.steadytail.transport.PieceSender.PIECE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,7 +71,8 @@ class LimitsTest {
     var random = new Random(1);
     for (int round = 0; round < 1000; round++) {
       ByteBuf valid =
-          new Hello(null, 0, "", false, new Credentials("u", "p")).write(Unpooled.buffer());
+          new Hello(OF_THIS_RELEASE, null, 0, "", false, new Credentials("u", "p"))
+              .write(Unpooled.buffer());
       Frames.writeSignal(valid, Frames.PING);
       new Codecs(List.of(Note.CODEC)).writeFrame(new Note(1, new byte[8]), valid);
       byte[] bytes = ByteBufUtil.getBytes(valid);
@@ -86,15 +88,6 @@ class LimitsTest {
       }
     }
     assertThat(heldBytes()).isZero();
-  }
-
-  @Test
-  void anotherFormatVersionIsRefusedByName() throws IOException {
-    Socket socket = open();
-    send(socket, new Hello(null, 0, "", false, null).write(Unpooled.buffer()).setShort(3, 1));
-    assertThat(socket.getInputStream().readAllBytes())
-        .asString(StandardCharsets.UTF_8)
-        .contains("speaks format version 3, not 1", "same release");
   }
 
   @Test
@@ -430,8 +423,9 @@ class LimitsTest {
 
   private Socket welcomed() throws IOException {
     Socket socket = open();
-    send(socket, new Hello(null, 0, "", false, null).write(Unpooled.buffer()));
-    assertThat(socket.getInputStream().readNBytes(23)[5]).isEqualTo((byte) Frames.WELCOME);
+    send(socket, new Hello(OF_THIS_RELEASE, null, 0, "", false, null).write(Unpooled.buffer()));
+    var in = new DataInputStream(socket.getInputStream());
+    assertThat(in.readNBytes(in.readInt())[1]).isEqualTo((byte) Frames.WELCOME);
     return socket;
   }
 

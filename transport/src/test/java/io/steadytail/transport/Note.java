@@ -1,6 +1,7 @@
 package io.steadytail.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
@@ -18,27 +19,34 @@ record Note(int number, byte[] body) implements Bulky {
     return new Note(number, value);
   }
 
-  static final Codec CODEC =
-      new Codec() {
-        @Override
-        public boolean encodes(Message message) {
-          return message instanceof Note;
-        }
+  static final Codec CODEC = new Format(ClusterVersion.FIRST);
 
-        @Override
-        public boolean decodes(int type) {
-          return type == 1;
-        }
+  /** Each later version has a layout of its own, so that a mismatch shows. */
+  private record Format(int version) implements Codec {
+    @Override
+    public Codec forLinkVersion(int other) {
+      return new Format(other);
+    }
 
-        @Override
-        public void encode(Message message, ByteBuf out) {
-          Note note = (Note) message;
-          Wire.writeValue(out.writeByte(1).writeInt(note.number), note.body);
-        }
+    @Override
+    public boolean encodes(Message message) {
+      return message instanceof Note;
+    }
 
-        @Override
-        public Message decode(int type, ByteBuf in) {
-          return new Note(in.readInt(), Wire.readValue(in));
-        }
-      };
+    @Override
+    public boolean decodes(int type) {
+      return type == 1;
+    }
+
+    @Override
+    public void encode(Message message, ByteBuf out) {
+      Note note = (Note) message;
+      Wire.writeValue(out.writeByte(1).writeZero(version - 1).writeInt(note.number), note.body);
+    }
+
+    @Override
+    public Message decode(int type, ByteBuf in) {
+      return new Note(in.skipBytes(version - 1).readInt(), Wire.readValue(in));
+    }
+  }
 }

@@ -57,6 +57,7 @@ final class Seat implements Call.Caller {
     return declined == Reason.DISK_FULL
         || declined == Reason.INDEX_FULL
         || declined == Reason.OLD_ERA
+        || declined == Reason.TOO_OLD
         || declined == Reason.BAD_VERSION;
   }
 

@@ -7,6 +7,14 @@ import io.netty.buffer.ByteBuf;
  * replicas, 32 to 63 between replicas, 64 to 79 for following the map, and 80 up for control.
  */
 public interface Codec {
+  /**
+   * The codec for links of a version. One whose layouts differ between versions returns another
+   * instance, so that no message pays for the choice.
+   */
+  default Codec forLinkVersion(int version) {
+    return this;
+  }
+
   boolean encodes(Message message);
 
   boolean decodes(int type);

@@ -1,5 +1,7 @@
 package io.steadytail.protocol.net;
 
+import io.steadytail.core.VersionRange;
+
 /**
  * A two-way channel that belongs to one loop. Messages sent in one turn of the loop leave together.
  *
@@ -36,6 +38,14 @@ public interface Link {
   }
 
   Rights rights();
+
+  /**
+   * The cluster versions that both ends can run at, while it is up. Its messages are encoded for
+   * the newest, and must need no later one.
+   */
+  default VersionRange versions() {
+    return VersionRange.OF_THIS_RELEASE;
+  }
 
   void close();
 }

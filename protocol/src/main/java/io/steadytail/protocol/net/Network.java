@@ -1,5 +1,6 @@
 package io.steadytail.protocol.net;
 
+import io.steadytail.core.VersionRange;
 import java.util.UUID;
 
 /** One loop's way to reach others. */
@@ -12,6 +13,11 @@ public interface Network {
 
   /** Says which node this loop is part of, before it listens. Links for another are refused. */
   default void answerTo(String node) {}
+
+  /** The cluster versions that this end can run at. */
+  default VersionRange versions() {
+    return VersionRange.OF_THIS_RELEASE;
+  }
 
   /** From now on, links work only with the nodes of this cluster. */
   default void settleOn(UUID cluster) {}

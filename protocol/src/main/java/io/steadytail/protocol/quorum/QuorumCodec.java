@@ -27,7 +27,13 @@ import io.steadytail.protocol.quorum.Request.Write;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes of {@link Request} and {@link Reply}: big-endian fields, with flags in one byte. */
+/**
+ * The bytes of {@link Request} and {@link Reply}: big-endian fields, with flags in one byte.
+ *
+ * <p>Every cluster version so far has this one layout. A later one gets its own through {@link
+ * #forLinkVersion}, and what an older link can't carry is declined as {@link Reason#TOO_OLD}. A
+ * constant travels as its place in its enum, so new ones go last. Whatever is unknown is refused.
+ */
 public final class QuorumCodec implements Codec {
   private static final int READ = 1;
   private static final int SETTLE = 2;
@@ -56,6 +62,8 @@ public final class QuorumCodec implements Codec {
   private static final int SHORT_OF_DISK = 4;
   private static final int HAS_RESERVED = 8;
   private static final int KEEPS_UP = 16;
+  private static final int KNOWN_FLAGS =
+      SEALED | DROPS_HEDGES | SHORT_OF_DISK | HAS_RESERVED | KEEPS_UP;
 
   private static final Want[] WANTS = Want.values();
   private static final Pending.Stage[] STAGES = Pending.Stage.values();
@@ -247,6 +255,9 @@ public final class QuorumCodec implements Codec {
   private static Held readHeld(ByteBuf in) {
     long id = in.readLong();
     int flags = in.readUnsignedByte();
+    if ((flags & ~KNOWN_FLAGS) != 0) {
+      throw new IllegalArgumentException("unknown flags " + flags);
+    }
     return new Held(
         id,
         readStamp(in),

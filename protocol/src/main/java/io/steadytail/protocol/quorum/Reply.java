@@ -144,6 +144,11 @@ public sealed interface Reply extends Message {
     /** The link's rights don't allow it. */
     FORBIDDEN,
     /** The version was reserved under another fence, and must be reserved again (R1). */
-    UNRESERVED
+    UNRESERVED,
+    /**
+     * The answer needs a later version than the link's, as for a kind of value that the client's
+     * release lacks. This is sent in its place, so that nothing is misread.
+     */
+    TOO_OLD
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -181,5 +182,22 @@ class QuorumCodecTest {
   private Message decode(byte[] bytes) {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     return codec.decode(in.readUnsignedByte(), in);
+  }
+
+  @Test
+  void constantsKeepThePlacesThatTheyTravelAs() {
+    assertThat(names(Reply.Reason.values()))
+        .startsWith(
+            "NOT_VOTER CATCHING_UP ABSTAINS BUSY DISK_FULL INDEX_FULL OLD_ERA BAD_VERSION FORBIDDEN"
+                + " UNRESERVED TOO_OLD");
+    assertThat(names(Reply.Pending.Stage.values())).startsWith("QUEUED WORKING ASKING");
+    assertThat(names(Reply.Listed.State.values())).startsWith("GONE LIVE UNSURE");
+    assertThat(names(Request.Want.values())).startsWith("VERSION VALUE TO_WRITE TO_DELETE");
+    assertThat(names(Command.When.values())).startsWith("ALWAYS ABSENT PRESENT");
+    assertThat(names(Life.Kind.values())).startsWith("KEEP ENDLESS AFTER AT");
+  }
+
+  private static String names(Enum<?>[] constants) {
+    return String.join(" ", Stream.of(constants).map(Enum::name).toList());
   }
 }

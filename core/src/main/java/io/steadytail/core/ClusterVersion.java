@@ -1,0 +1,23 @@
+package io.steadytail.core;
+
+/**
+ * The cluster versions, and what each turns on. A link's version is counted in the same numbers.
+ *
+ * <p>To add one, give it a constant here and raise {@link #NEWEST}. Whatever it brings stays off
+ * until a node runs at that version, and is never sent on a link of a lower one. A release keeps
+ * the version of the release before it, so that the two work together. See docs/contributing.md.
+ */
+public final class ClusterVersion {
+  /**
+   * Release 0.4.0: strings, Protobuf between nodes, data format 5 and control files of format 3.
+   */
+  public static final int FIRST = 1;
+
+  /** The lowest that this release can run at. */
+  public static final int OLDEST = FIRST;
+
+  /** What {@code upgrade finish} raises a cluster of this release to. */
+  public static final int NEWEST = FIRST;
+
+  private ClusterVersion() {}
+}
