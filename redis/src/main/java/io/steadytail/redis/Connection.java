@@ -17,6 +17,7 @@ import io.steadytail.redis.pipeline.Pulse;
 import io.steadytail.redis.pipeline.WriteGuard;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.transport.ClientSocket;
+import io.steadytail.transport.LostClientWatch;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +66,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final StallWatch stalls;
   private final Linger linger;
   private final ClientSocket socket;
+  private final LostClientWatch lostClient;
   private final WriteGuard guard;
   private final Pipeline pipeline;
   private final WalkWatch walks;
@@ -107,6 +109,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     this.stalls = new StallWatch(loop, this::onStall);
     this.linger = new Linger(channel, loop);
     this.socket = new ClientSocket(channel);
+    this.lostClient = new LostClientWatch(loop, socket, this::close);
     this.guard = new WriteGuard(pulse, socket::hasClosed);
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
@@ -400,6 +403,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private void send(ByteBuf replies) {
     int bytes = replies.capacity();
     unsentBytes += bytes;
+    lostClient.onSending();
     stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
   }
 
@@ -574,6 +578,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     intake.clear();
     pipeline.abandon();
     stalls.watch(false);
+    lostClient.stop();
     ticket.close();
   }
 }

@@ -72,6 +72,10 @@ public final class ClientSocket {
     }
   }
 
+  void discardUnsentOnClose() {
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
+  }
+
   /** Null without epoll, or once it is closed. Its descriptor may then be another connection's. */
   @Nullable EpollTcpInfo info() {
     try {

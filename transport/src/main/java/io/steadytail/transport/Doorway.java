@@ -48,6 +48,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     // Nor may a write that fails close a socket which still holds commands.
     channel.config().setAutoClose(false);
     new ClientSocket(channel).onAccepted();
+    Keepalive.REDIS.applyTo(channel);
     // Pools open Redis connections long before they use them. With TLS, even those say hello.
     if (listener.tls() != null) {
       startDeadline();
@@ -166,6 +167,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
 
   private void toLane(Hello hello, Rights rights) {
     channel.config().setAutoClose(true);
+    Keepalive.OTHER.applyTo(channel);
     NettyNetwork lane =
         hello.lane() == Trunk.LANE ? listener.nextHome() : listener.lane(hello.lane());
     if (lane == null) {

@@ -100,7 +100,7 @@ public final class Sockets {
       }
     }
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    Keepalive.OTHER.applyTo(channel);
     // A few reads a turn, so that one bulk sender can't hold up the others.
     channel
         .config()

@@ -8,6 +8,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.steadytail.transport.Keepalive;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ final class HttpConnections extends ChannelInitializer<Channel> {
       silent.removeFirst().close();
     }
     silent.add(channel);
+    Keepalive.OTHER.applyTo(channel);
     channel.closeFuture().addListener(_ -> silent.remove(channel));
     channel.pipeline().addLast(new HttpServerCodec(), new FirstRequest());
   }
