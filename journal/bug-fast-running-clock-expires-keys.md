@@ -15,8 +15,7 @@ Every test had moved the wall clock alone.
 | Count no reading on at all | A read of a key that has just expired would wait up to 200 ms for the next reading, which is longer than many clients' timeouts |
 | Ask for a reading whenever such a read comes | Every key that is read as it expires would cost a further round trip and a retry, to remove an error that is within the 200 ms that clocks may differ by anyway |
 
-**What remains.** What a clock gains between two readings can end a life early: 0.02 ms at an ordinary 100 ppm, and at most 200 ms for a leap.
-In `EarlyExpiryTest`, `oneMonotonicClockLeaps` is expected to fail. So is `twoClocksAreALittleFastInTurn`, whose steps of 8 ms pass for drift.
+**What remained.** What a clock gained between two readings could end a life early, by 200 ms at most. [A later design](proven-time.md) ends that.
 
 **Tests.** `ExpiryClockScenariosTest.aNodeWhoseClocksGainWhileItIsCutOffExpiresNothing` and `aSmallLeapDoesNotCarryThePeersClocksAlong`, each with a break in `sim/teeth`. In random seeds, a node that is cut off now sometimes gains time on both clocks.
 `replicasThatHearNobodyStillExpireValues` expected the faulty rule. Its successor expects a refusal, and absence once the nodes hear each other.

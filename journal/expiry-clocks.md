@@ -1,5 +1,7 @@
 # Which clocks may confirm each other
 
+[Proven time](proven-time.md) supersedes this page for when a value expires. It still holds for the time that a life starts at.
+
 ## The problem
 
 Expiry goes by the median of three clocks, so that one wrong clock expires nothing. A peer's clock was its last pong,

@@ -215,7 +215,10 @@ final class Proposer {
         knownExpiry = tombstone;
         onTurn();
       }
-      case Plan.AwaitExpiry _ -> backOff(false, 0);
+      case Plan.AwaitExpiry _ -> {
+        partition.time.askPeers();
+        backOff(false, 0);
+      }
       case Plan.Refuse _ -> {
         batch.forEach(waiting -> answer(waiting, Optional.empty()));
         backOff(false, 0);

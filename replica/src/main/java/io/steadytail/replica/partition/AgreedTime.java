@@ -25,8 +25,8 @@ public final class AgreedTime {
 
   private final Partition partition;
 
-  /** What both clocks of one of the last pairs had reached. It stands still without a pair. */
-  private long reachedMillis = Long.MIN_VALUE;
+  /** What was proven with the peers that were last heard. It stands still without one. */
+  private long provenMillis = Long.MIN_VALUE;
 
   /** The bounds that the last pairs gave, and when. */
   private long earliestMillis = Long.MIN_VALUE;
@@ -54,13 +54,21 @@ public final class AgreedTime {
     third = members.get(2);
   }
 
-  /** The median of the members' wall clocks, or less, so that one wrong clock expires nothing. */
+  /** A time that has surely come, so that one wrong clock expires nothing. */
   public long agreedMillis() {
-    long now = partition.shard.now();
-    WatchedClock own = partition.shard.peers().readOwnClock(now);
-    return comparePairs(own, now)
-        ? reachedMillis
-        : Math.min(own.earliestMillis(now), reachedMillis);
+    long proven = Math.max(provenWith(first), Math.max(provenWith(second), provenWith(third)));
+    provenMillis = proven == Long.MIN_VALUE ? provenMillis : proven;
+    return Math.min(provenMillis, partition.shard.loop().wallMillis());
+  }
+
+  /** For a request that waits for an expiry, which the next routine ping would prove too late. */
+  public void askPeers() {
+    for (int node : partition.state.placement().members()) {
+      Peer peer = peer(node);
+      if (peer != null) {
+        peer.askTheTime();
+      }
+    }
   }
 
   /** This node's clock, kept within what the median may be. */
@@ -86,6 +94,7 @@ public final class AgreedTime {
   public void tick() {
     long now = partition.shard.now();
     comparePairs(partition.shard.peers().readOwnClock(now), now);
+    var _ = agreedMillis();
   }
 
   /** The last bounds, carried forward, take the place of a second clock. */
@@ -124,8 +133,6 @@ public final class AgreedTime {
     if (one == null || other == null || !one.ranBeside(other, now)) {
       return paired;
     }
-    long reached = Math.min(one.reachedMillis(now), other.reachedMillis(now));
-    reachedMillis = paired ? Math.max(reachedMillis, reached) : reached;
     long earliest = Math.min(one.earliestMillis(now), other.earliestMillis(now));
     long latest = Math.max(one.latestMillis(now), other.latestMillis(now));
     earliestMillis = paired ? Math.max(earliestMillis, earliest) : earliest;
@@ -144,5 +151,16 @@ public final class AgreedTime {
     }
     Peer peer = partition.peer(node);
     return peer == null ? null : peer.clock();
+  }
+
+  private long provenWith(int node) {
+    Peer peer = peer(node);
+    return peer == null || !peer.clock().isFresh(partition.shard.now())
+        ? Long.MIN_VALUE
+        : peer.provenMillis();
+  }
+
+  private @Nullable Peer peer(int node) {
+    return node == partition.shard.self() ? null : partition.peer(node);
   }
 }

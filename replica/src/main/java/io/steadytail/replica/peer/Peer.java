@@ -34,6 +34,7 @@ public final class Peer implements Receiver {
   private final long patienceNanos;
   private final Link link;
   private final WatchedClock clock;
+  private final ProvenTime provenTime;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
 
   /** Starts at random, so that an answer to an earlier incarnation matches no call. */
@@ -65,6 +66,7 @@ public final class Peer implements Receiver {
       Loop loop,
       Network network,
       long pingNanos,
+      WatchedClock ownClock,
       Consumer<Displaced> onDisplaced) {
     this.self = self;
     this.node = node;
@@ -77,7 +79,8 @@ public final class Peer implements Receiver {
     this.heardNanos = loop.nowNanos();
     this.tickedNanos = heardNanos;
     this.wellNanos = heardNanos;
-    this.clock = new WatchedClock(patienceNanos, pingNanos);
+    this.clock = new WatchedClock(patienceNanos);
+    this.provenTime = new ProvenTime(ownClock);
     this.link = network.connect(endpoint, this);
   }
 
@@ -141,6 +144,18 @@ public final class Peer implements Receiver {
     return clock;
   }
 
+  /** See {@link ProvenTime}. */
+  public long provenMillis() {
+    return provenTime.millis();
+  }
+
+  /** Reads its clock now, unless a reading is on its way. */
+  public void askTheTime() {
+    if (!provenTime.awaitsAnswer()) {
+      ping();
+    }
+  }
+
   /** Notes where its log ended, which a listing of any of its partitions shows. */
   public void sawHead(Position position) {
     head = position;
@@ -175,6 +190,8 @@ public final class Peer implements Receiver {
         pong = fresh;
         pongIsCurrent = true;
         clock.record(fresh.wallMillis(), fresh.pingSentNanos(), heardNanos);
+        provenTime.answered(
+            fresh.pingSentNanos(), fresh.wallMillis(), loop.wallMillis(), heardNanos);
       }
       case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
       case PeerMessage.Verdict verdict -> answer(verdict.call(), verdict);
@@ -186,7 +203,7 @@ public final class Peer implements Receiver {
 
   @Override
   public void onUp(Link up) {
-    up.send(new Ping(self, loop.nowNanos()));
+    ping(up);
   }
 
   @Override
@@ -225,7 +242,15 @@ public final class Peer implements Receiver {
   }
 
   void ping() {
-    link.send(new Ping(self, loop.nowNanos()));
+    ping(link);
+  }
+
+  private void ping(Link through) {
+    long now = loop.nowNanos();
+    long ownMillis = loop.wallMillis();
+    if (through.send(new Ping(self, now))) {
+      provenTime.asked(ownMillis, now);
+    }
   }
 
   /** Whether it has answered a ping from that moment on, and had no newer map then. */

@@ -27,7 +27,7 @@ public final class Peers {
   private final long sealAfterNanos;
   private final long startedNanos;
   private final Long2ObjectHashMap<Peer> byShard = new Long2ObjectHashMap<>(8, 0.5f, false);
-  private final WatchedClock ownClock = new WatchedClock(Long.MAX_VALUE, 0);
+  private final WatchedClock ownClock = new WatchedClock(Long.MAX_VALUE);
   private final Witness witness;
   private final Assurance assurance;
   private final Runnable displaced;
@@ -126,6 +126,7 @@ public final class Peers {
               loop,
               network,
               pingNanos,
+              ownClock,
               this::onDisplaced);
       byShard.put(key, peer);
     }

@@ -15,7 +15,6 @@ public final class WatchedClock {
   private static final long MILLI = 1_000_000;
 
   private final long freshNanos;
-  private final long gapNanos;
   private final Reading first = new Reading();
   private final Reading last = new Reading();
   private final Steps steps = new Steps();
@@ -24,10 +23,8 @@ public final class WatchedClock {
   /**
    * @param freshNanos how long a reading counts. After a longer silence the clock may have done
    *     anything, so it is treated as if it had jumped
-   * @param gapNanos how often it is read
    */
-  WatchedClock(long freshNanos, long gapNanos) {
-    this.gapNanos = gapNanos;
+  WatchedClock(long freshNanos) {
     this.freshNanos = freshNanos;
   }
 
@@ -82,20 +79,18 @@ public final class WatchedClock {
     return last.earliest(nowNanos);
   }
 
-  /**
-   * The same, but no further than to when the next reading is due. Only the watcher's clock says
-   * how long ago the last one was, and that may run fast or leap.
-   */
-  public long reachedMillis(long nowNanos) {
-    return Math.min(last.earliest(nowNanos), last.wallMillis + gapNanos / MILLI);
-  }
-
   /** The most that it can show by now, unless it has jumped since it was read. */
   public long latestMillis(long nowNanos) {
     return last.latest(nowNanos);
   }
 
-  private boolean isFresh(long nowNanos) {
+  /** Whether no jump was seen after that moment. */
+  boolean hasRunSince(long nanos) {
+    return first.answeredNanos - nanos <= 0;
+  }
+
+  /** Whether its last reading still counts. */
+  public boolean isFresh(long nowNanos) {
     return known && nowNanos - last.answeredNanos < freshNanos;
   }
 

@@ -97,7 +97,7 @@ final class Votes {
         expires || isToWrite(read)
             ? partition.time.shown()
             : partition.time.shownAt(voice.nowNanos());
-    boolean due = entry != null && expires && entry.hasExpiredBy(partition.time.agreedMillis());
+    boolean due = entry != null && expires && isDue(partition, entry, now);
     if (partition.lacks(read.key(), entry)) {
       abstain(link, read);
     } else if (entry != null && Pins.hides(partition, entry, due)) {
@@ -120,6 +120,15 @@ final class Votes {
     } else {
       voteFromMemory(link, partition, read, entry, null, now);
     }
+  }
+
+  /** If the time may have come and is not yet proven, the coordinator asks again (R7). */
+  private static boolean isDue(Partition partition, Entry entry, Time now) {
+    boolean due = entry.hasExpiredBy(partition.time.agreedMillis());
+    if (!due && entry.hasExpiredBy(now.millis())) {
+      partition.time.askPeers();
+    }
+    return due;
   }
 
   private boolean mayVote(Link link, Partition partition, Request.Read read) {

@@ -26,7 +26,12 @@ final class Clocks {
 
   /** One clock's jump, and the errors that two clocks then shared. */
   private record Shared(
-      long atNanos, String node, long errorMillis, long aheadMillis, long behindMillis) {}
+      long atNanos,
+      String node,
+      long errorMillis,
+      long aheadMillis,
+      long unnoticedMillis,
+      long behindMillis) {}
 
   private record Leap(long atNanos, long gainedMillis) {}
 
@@ -57,7 +62,8 @@ final class Clocks {
               atNanos,
               node,
               errorMillis,
-              sorted.get(sorted.size() - 2) + unnoticedMillis(everAhead),
+              sorted.get(sorted.size() - 2),
+              unnoticedMillis(everAhead),
               sorted.get(1) - unnoticedMillis(everBehind)));
     }
   }
@@ -100,7 +106,7 @@ final class Clocks {
     long oneMillis = 0;
     for (Shared each : shared) {
       if (each.atNanos <= operation.endNanos()) {
-        twoMillis = Math.max(twoMillis, each.aheadMillis);
+        twoMillis = Math.max(twoMillis, each.aheadMillis + each.unnoticedMillis);
         oneMillis = Math.max(oneMillis, each.errorMillis);
       }
     }

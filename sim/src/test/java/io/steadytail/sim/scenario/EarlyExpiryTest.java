@@ -13,15 +13,14 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepetitionInfo;
 
 /**
- * Open bugs: a value is read as absent before any two clocks have reached its time (R7). The nodes
- * keep their default intervals. It is no {@link Scene}, whose history must keep every promise.
+ * No value is read as absent before two clocks have reached its time at once (R7). The nodes keep
+ * their default intervals, which a {@link Scene} shortens.
  */
 class EarlyExpiryTest {
   private SimWorld world;
@@ -53,18 +52,18 @@ class EarlyExpiryTest {
   }
 
   @Scenario
-  void oneMonotonicClockLeaps() throws Exception {
+  void oneMonotonicClockLeaps() {
     long earlyMillis = 0;
     // What a leap gains depends on how soon the next reading is due, so the lives end between.
     for (int lifeMillis = 2000; lifeMillis < 2200; lifeMillis += 25) {
       earlyMillis = Math.max(earlyMillis, earlyMillis(lifeMillis, 80, this::leapMonotonicClock));
     }
 
-    expectEarlyByAtMost(200, earlyMillis);
+    assertThat(earlyMillis).isZero();
   }
 
   @Scenario
-  void twoClocksAreALittleFastInTurn() throws Exception {
+  void twoClocksAreALittleFastInTurn() {
     a.setClockErrorMillis(8);
     long earlyMillis =
         earlyMillis(
@@ -75,7 +74,18 @@ class EarlyExpiryTest {
               b.setClockErrorMillis(8);
             });
 
-    expectEarlyByAtMost(10, earlyMillis);
+    assertThat(earlyMillis).isZero();
+  }
+
+  /** Pings are 200 ms apart, so only one that the read brings about can be this quick. */
+  @Scenario
+  void aReadJustAfterTheExpiryWaitsForNoRoutinePing() {
+    for (int lifeMillis = 2000; lifeMillis < 2200; lifeMillis += 25) {
+      Operation read = readWithLifeLeft(lifeMillis, -1, NOTHING);
+      assertThat(read.value()).isNull();
+      assertThat(Duration.ofNanos(read.endNanos() - read.startNanos()))
+          .isLessThan(Duration.ofMillis(30));
+    }
   }
 
   private void leapMonotonicClock() {
@@ -83,28 +93,26 @@ class EarlyExpiryTest {
     a.setClockErrorMillis(0);
   }
 
-  /**
-   * Puts a value, and reads it right after a fault that comes with so much of its life left.
-   * Returns how long before its time the client heard that it was absent, or else zero.
-   */
+  /** How long before its time the client heard that a value was absent, or else zero. */
   private long earlyMillis(long lifeMillis, long leftMillis, Runnable fault) {
+    long expiryMillis = world.wallMillis() + lifeMillis;
+    Operation read = readWithLifeLeft(lifeMillis, leftMillis, fault);
+    return read.value() == null ? Math.max(0, expiryMillis - world.wallMillis()) : 0;
+  }
+
+  /** Puts a value, and reads it right after a fault that comes with so much of its life left. */
+  private Operation readWithLifeLeft(long lifeMillis, long leftMillis, Runnable fault) {
     long expiryMillis = world.wallMillis() + lifeMillis;
     finish(client.put(Scene.KEY, 20, new Expiry.At(expiryMillis), PATIENT, NOTHING));
     world.runFor(Duration.ofMillis(expiryMillis - leftMillis - world.wallMillis()));
     fault.run();
     Operation read = client.get(Scene.KEY, true, PATIENT, NOTHING);
     finish(read);
-    return read.value() == null ? Math.max(0, expiryMillis - world.wallMillis()) : 0;
+    return read;
   }
 
   private void finish(Operation operation) {
     world.await(operation::hasEnded);
     assertThat(operation.result()).as("%s", operation).isEqualTo(Operation.Result.OK);
-  }
-
-  private static void expectEarlyByAtMost(long statedMillis, long earlyMillis) throws Exception {
-    assertThat(earlyMillis).as("the stated limit").isLessThanOrEqualTo(statedMillis);
-    String reason = "ms of life that were lost";
-    KnownBug.expectFailure(reason, () -> assertThat(earlyMillis).as(reason).isZero());
   }
 }
