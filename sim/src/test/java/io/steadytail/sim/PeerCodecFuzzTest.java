@@ -27,9 +27,11 @@ import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.KeyCopy;
+import io.steadytail.replica.peer.Level;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.Presence;
+import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
@@ -71,7 +73,8 @@ class PeerCodecFuzzTest {
             new Escrow(5, 6, true),
             Cursor.START,
             Incarnations.NONE.with(1, new Incarnation(7, 8, new FenceCount(9, 10))),
-            new Presence(8, true, true, false, true, 11));
+            new Presence(8, true, true, false, true, 11),
+            new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5));
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),

@@ -136,7 +136,7 @@ public final class Source {
   private void list(Link link, Copy copy, Exchange call, Body.ListChanges list) {
     int limit = shard.settings().pageEntries();
     // A routine listing is short, and charging it a full page would starve real repairs.
-    long bytes = call.standing().whole() ? 0 : (long) limit * LISTED_BYTES_PER_KEY;
+    long bytes = isRoutine(call) ? 0 : (long) limit * LISTED_BYTES_PER_KEY;
     paced(
         copy,
         call,
@@ -145,10 +145,18 @@ public final class Source {
         () -> answer(link, copy, call, changes(copy, list, limit)));
   }
 
+  private static boolean isRoutine(Exchange call) {
+    return call.standing().whole()
+        || (call.body() instanceof Body.ListChanges list && list.purpose() == Body.Purpose.PURGE);
+  }
+
   private Body.Answer changes(Copy copy, Body.ListChanges list, int limit) {
     Partition replica = copy.replica();
     long after = store.replication().hasReached(list.after()) ? list.after().sequence() : 0;
-    Replication.Changes changes = store.replication().changesAfter(copy.id(), after, limit);
+    Replication.Changes changes =
+        list.purpose() == Body.Purpose.PURGE
+            ? store.replication().tombstonesAfter(copy.id(), after, limit)
+            : store.replication().changesAfter(copy.id(), after, limit);
     if (replica == null) {
       // A kept copy's records may be from before a purge, and none holds an acknowledged write.
       return new Body.Listing(
@@ -281,7 +289,7 @@ public final class Source {
           call.body() instanceof Body.ListChanges list && list.purpose() == Body.Purpose.VOTE;
       // A seal is as brief as a listing for a vote, and a partition's service hangs on it too.
       boolean forSeal = call.standing().isSealing();
-      shard.debt().note(work, forVote || forSeal, call.standing().whole() && !forSeal);
+      shard.debt().note(work, forVote || forSeal, isRoutine(call) && !forSeal);
       if (call.body() instanceof Body.Fetch) {
         shard.debt().noteFetch(work, call.standing().whole());
       }

@@ -50,6 +50,7 @@ public final class Partition {
 
   public final HeldRecords records;
   public final Reservations reservations;
+  public final Barrier barrier;
   public final Ingest ingest;
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
@@ -87,6 +88,7 @@ public final class Partition {
     this.records = new HeldRecords(this);
     this.reservations = new Reservations(this);
     this.ingest = new Ingest(this);
+    this.barrier = new Barrier(this);
     this.stamp = new Stamp(0, 0, 0);
     derive();
   }
@@ -321,7 +323,8 @@ public final class Partition {
         state.escrow(),
         state.cursorInto(to),
         state.incarnations(),
-        incarnation.presenceFor(to));
+        incarnation.presenceFor(to),
+        barrier.shown());
   }
 
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */

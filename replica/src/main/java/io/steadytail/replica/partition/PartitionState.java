@@ -17,6 +17,7 @@ import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.PeerFields;
+import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
@@ -48,6 +49,8 @@ public final class PartitionState {
   private DiskTrust trust;
 
   private Eras eras = Eras.FIRST;
+  private @Nullable PurgeMark purgeMark;
+  private long completeUpTo = Stability.COMPLETE;
   private Watermarks watermarks = Watermarks.FIRST;
   private Incarnations incarnations = Incarnations.NONE;
   private long caughtUpRank;
@@ -167,6 +170,7 @@ public final class PartitionState {
   public void markDamaged() {
     markBad();
     cursors.clear(); // They claim that it holds what it has lost.
+    purgeMark = null;
   }
 
   /** A lost tombstone may have uncovered an old value, just as a rollback would (R8). */
@@ -342,6 +346,41 @@ public final class PartitionState {
     eras = eras.withClean(era);
   }
 
+  /**
+   * For a copy that has pulled the tombstones and records, but may lack values that the next purges
+   * take every member to hold. Returns whether anything changed.
+   */
+  public boolean markCleanWhileBehind(int era) {
+    boolean changes = era > eras.clean() || completeUpTo == Stability.COMPLETE;
+    eras = eras.withClean(Math.max(eras.clean(), era));
+    completeUpTo = Math.min(completeUpTo, eras.forgotten());
+    return changes;
+  }
+
+  /** As {@link Stability} describes it. */
+  long completeUpTo() {
+    return completeUpTo;
+  }
+
+  /** It has since pulled those values. Returns whether anything changed. */
+  boolean markComplete() {
+    boolean changes = completeUpTo != Stability.COMPLETE;
+    completeUpTo = Stability.COMPLETE;
+    return changes;
+  }
+
+  public @Nullable PurgeMark purgeMark() {
+    return purgeMark;
+  }
+
+  public void keepPurgeMark(PurgeMark mark) {
+    purgeMark = mark;
+  }
+
+  public void dropPurgeMark() {
+    purgeMark = null;
+  }
+
   public void beginEra() {
     eras = eras.next();
   }
@@ -454,6 +493,10 @@ public final class PartitionState {
     PeerFields.writeStranded(out, stranded);
     PeerFields.writeIncarnations(out, incarnations);
     out.writeBoolean(isSetAside()).writeBoolean(isOnlyCopied());
+    out.writeLong(completeUpTo);
+    if (purgeMark != null) {
+      out.writeLong(purgeMark.sequence()).writeLong(purgeMark.floor()).writeInt(purgeMark.era());
+    }
     return ByteBufUtil.getBytes(out);
   }
 
@@ -494,6 +537,12 @@ public final class PartitionState {
     }
     if (setAside) {
       state.trust = DiskTrust.SET_ASIDE;
+    }
+    if (format > 3 && in.isReadable()) {
+      state.completeUpTo = in.readLong();
+      if (in.isReadable()) {
+        state.purgeMark = new PurgeMark(in.readLong(), in.readLong(), in.readInt());
+      }
     }
     return state;
   }

@@ -27,7 +27,9 @@ public sealed interface Body {
   enum Purpose {
     FETCH,
     /** It can't vote until it knows. */
-    VOTE
+    VOTE,
+    /** It wants only the tombstones and the records, which may soon be purged. */
+    PURGE
   }
 
   /** Asks for the current items of some keys, or only for those that the receiver has cached. */

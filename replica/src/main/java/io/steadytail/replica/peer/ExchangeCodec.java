@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.steadytail.protocol.net.Protobuf;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.proto.PeerProto;
+import io.steadytail.replica.proto.PurgeProto;
 
 /** The bytes of an exchange: its message in {@code peer.proto}, and then its body's bulk. */
 final class ExchangeCodec {
@@ -44,7 +45,8 @@ final class ExchangeCodec {
             .setVoting(standing.voting())
             .setCursor(Protos.write(standing.cursor()))
             .addAllIncarnations(Protos.write(standing.incarnations()))
-            .setPresence(write(standing.presence()));
+            .setPresence(write(standing.presence()))
+            .setStability(write(standing.stability()));
     Escrow escrow = standing.escrow();
     if (escrow != null) {
       out.setEscrow(Protos.write(escrow));
@@ -66,7 +68,38 @@ final class ExchangeCodec {
         standing.hasEscrow() ? Protos.read(standing.getEscrow()) : null,
         Protos.read(standing.getCursor()),
         Protos.readIncarnations(standing.getIncarnationsList()),
-        read(standing.getPresence()));
+        read(standing.getPresence()),
+        read(standing.getStability()));
+  }
+
+  private static PurgeProto.Stability write(Stability stability) {
+    var out =
+        PurgeProto.Stability.newBuilder()
+            .setPulled(write(stability.pulled()))
+            .setStable(write(stability.stable()));
+    if (stability.completeUpTo() != Stability.COMPLETE) {
+      out.setCompleteUpTo(stability.completeUpTo());
+    }
+    return out.build();
+  }
+
+  private static Stability read(PurgeProto.Stability stability) {
+    return new Stability(
+        read(stability.getPulled()),
+        read(stability.getStable()),
+        stability.hasCompleteUpTo() ? stability.getCompleteUpTo() : Stability.COMPLETE);
+  }
+
+  private static PurgeProto.Level write(Level level) {
+    return PurgeProto.Level.newBuilder()
+        .setFloor(level.floor())
+        .setEra(level.era())
+        .setSettled(level.settled())
+        .build();
+  }
+
+  private static Level read(PurgeProto.Level level) {
+    return new Level(level.getFloor(), level.getEra(), level.getSettled());
   }
 
   private static PeerProto.Presence write(Presence presence) {

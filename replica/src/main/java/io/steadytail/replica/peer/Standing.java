@@ -29,7 +29,8 @@ public record Standing(
     @Nullable Escrow escrow,
     Cursor cursor,
     Incarnations incarnations,
-    Presence presence) {
+    Presence presence,
+    Stability stability) {
   /** By a plain seal, or by one in escrow. */
   public boolean holdsEveryWrite() {
     return sealed || (escrow != null && escrow.pulled());
