@@ -6,8 +6,7 @@ import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Stage;
-import io.steadytail.replica.catchup.Fencing.Fenced;
-import io.steadytail.replica.catchup.Fencing.Waiting;
+import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.catchup.Progress.Copied;
 import io.steadytail.replica.catchup.Progress.Copying;
 import io.steadytail.replica.catchup.Progress.Fetching;
@@ -26,6 +25,7 @@ import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -34,17 +34,19 @@ import java.util.function.Consumer;
  * on all other keys, and fetches the values. A known-bad disk skips the listing and votes last.
  *
  * <p>A newcomer first copies in bulk without fencing, and catches up once the map swaps it in (R6).
- * {@link Progress} has the steps, and which may follow which.
+ * {@link Progress} has the steps, and {@link Recovery} chooses and judges the sources.
  */
 public final class CatchUp {
   private final Partition partition;
   private final PartitionState state;
   private final ShardContext shard;
-  private final Coverage coverage;
   private final MissingKeys missing;
   private final Round round;
   private final Salvage salvage;
-  private final Reliance reliance;
+  private final Map<Integer, Standing> lastShown;
+
+  /** An acceptance covers one catch-up, not later losses. */
+  private final Set<Integer> acceptedLosses = new TreeSet<>();
 
   private Progress progress;
 
@@ -60,13 +62,12 @@ public final class CatchUp {
     this.partition = partition;
     this.state = partition.state;
     this.shard = partition.shard;
-    this.coverage = new Coverage(partition);
     this.missing = partition.missing;
     this.notBeforeNanos = shard.now();
     this.behindSinceNanos = shard.now();
-    this.round = new Round(partition, coverage);
-    this.salvage = new Salvage(partition, coverage);
-    this.reliance = new Reliance(partition, round, lastShown);
+    this.round = new Round(partition, source -> rules().mayLoseWith(source));
+    this.salvage = new Salvage(partition, this::rules);
+    this.lastShown = lastShown;
     this.progress = firstStep(partition);
   }
 
@@ -102,7 +103,7 @@ public final class CatchUp {
 
   public void acceptLoss(Set<Integer> nodes) {
     if (!partition.isWhole()) {
-      coverage.accept(nodes);
+      acceptedLosses.addAll(nodes);
     }
   }
 
@@ -137,16 +138,19 @@ public final class CatchUp {
   }
 
   public ShardStatus.Behind describe() {
-    Waiting doing =
+    Wait doing =
         switch (progress) {
-          case Copying _, Copied _, Whole _ -> new Waiting(stageOnceCopied(), List.of());
-          case Unfenced(Waiting waiting) -> waiting;
+          case Copying _, Copied _, Whole _ -> new Wait(stageOnceCopied(), List.of());
+          case Unfenced(Wait cause) -> cause;
           case UnderFence step when isStalled() ->
-              new Waiting(Stage.WAITING_FOR_PEERS, reliance.outOfReach(step.plan()));
-          case Sifting(Fenced plan) -> new Waiting(Stage.LISTING_VERSIONS, plan.sources());
-          case Listing(Fenced plan) ->
-              new Waiting(Stage.LISTING_VERSIONS, round.remaining(reliance.needed(plan)));
-          case Fetching(Fenced plan, _) -> whileFetching(plan);
+              Wait.forPeers(
+                  course(step.plan()).needed().stream()
+                      .filter(node -> !partition.reaches(node))
+                      .toList());
+          case Sifting(Plan plan) -> new Wait(Stage.LISTING_VERSIONS, plan.sources());
+          case Listing(Plan plan) ->
+              new Wait(Stage.LISTING_VERSIONS, round.remaining(course(plan).needed()));
+          case Fetching(Plan plan, _) -> whileFetching(plan);
         };
     Store.PartitionSize size = shard.store().size(partition.id);
     return new ShardStatus.Behind(
@@ -161,10 +165,18 @@ public final class CatchUp {
         size.values());
   }
 
+  private Recovery rules() {
+    return new Recovery(Situation.of(partition, Set.copyOf(acceptedLosses)));
+  }
+
+  private Recovery.Course course(Plan plan) {
+    return rules().steer(plan, round.pulled(), lastShown);
+  }
+
   private boolean isStalled() {
     return progress instanceof UnderFence step
         && !step.knowsEveryVersion()
-        && reliance.awaitsTrustee(step.plan());
+        && course(step.plan()).awaitsTrustee();
   }
 
   private Stage stageOnceCopied() {
@@ -176,12 +188,12 @@ public final class CatchUp {
     return partition.isStarved() ? Stage.SHORT_OF_ROOM : Stage.FETCHING_VALUES;
   }
 
-  private Waiting whileFetching(Fenced plan) {
-    List<Integer> left = round.remaining(reliance.needed(plan));
+  private Wait whileFetching(Plan plan) {
+    List<Integer> left = round.remaining(course(plan).needed());
     return left.isEmpty()
             && salvage.remaining(plan, round.pulled()).stream().anyMatch(salvage::isSilent)
-        ? new Waiting(Stage.WAITING_FOR_OPERATOR, coverage.lostDisks(round.pulled()))
-        : new Waiting(Stage.FETCHING_VALUES, left);
+        ? new Wait(Stage.WAITING_FOR_OPERATOR, rules().lostDisks(round.pulled()))
+        : new Wait(Stage.FETCHING_VALUES, left);
   }
 
   private static Progress firstStep(Partition partition) {
@@ -191,7 +203,7 @@ public final class CatchUp {
   }
 
   private static Unfenced unfenced() {
-    return new Unfenced(new Waiting(Stage.WAITING_FOR_PEERS, List.of()));
+    return new Unfenced(Wait.forPeers(List.of()));
   }
 
   private void enter(Progress next) {
@@ -267,16 +279,16 @@ public final class CatchUp {
     BooleanSupplier wanted = thisAttempt();
     new Fencing(
             partition,
-            coverage,
+            this::rules,
             wanted,
             outcome -> {
               if (wanted.getAsBoolean()) {
                 awaitsRelief = outcome instanceof Fencing.TooFull;
                 switch (outcome) {
                   case Fencing.TooFull _ -> enter(unfenced());
-                  case Fenced plan -> onFenced(plan);
-                  case Waiting waiting -> {
-                    enter(new Unfenced(waiting));
+                  case Fencing.Fenced(Plan plan) -> onFenced(plan);
+                  case Fencing.Waiting(Wait cause) -> {
+                    enter(new Unfenced(cause));
                     backOff();
                   }
                 }
@@ -290,7 +302,7 @@ public final class CatchUp {
     awaitsRelief = false;
     Relief.start(
         partition,
-        coverage,
+        this::rules,
         thisAttempt(),
         () -> {
           backOff();
@@ -298,9 +310,9 @@ public final class CatchUp {
         });
   }
 
-  private void onFenced(Fenced plan) {
+  private void onFenced(Plan plan) {
     diskChecked = true;
-    if (state.isBad() && plan.sources().stream().anyMatch(coverage::isAccepted)) {
+    if (state.isBad() && plan.sources().stream().anyMatch(rules()::isAccepted)) {
       // Such a source may keep a key that our cursor has passed, and that was since purged here.
       state.markDamaged();
     }
@@ -311,23 +323,20 @@ public final class CatchUp {
     }
   }
 
-  private void sift(Fenced plan, Runnable over) {
+  private void sift(Plan plan, Runnable over) {
     BooleanSupplier wanted = thisAttempt();
     new Sift(
             partition,
-            reliance.needed(plan),
-            answered -> stillHolds(plan, answered),
-            answered ->
-                plan.throughSeal()
-                    || coverage.isComplete(answered)
-                    || plan.trustees().areAmong(answered),
-            coverage.isAccepted(shard.self()),
+            course(plan).needed(),
+            answered -> rules().areEnough(plan, answered),
+            answered -> rules().areComplete(plan, answered),
+            rules().isAccepted(shard.self()),
             wanted,
             clean -> {
               if (clean) {
                 enter(new Fetching(plan, false));
               } else if (wanted.getAsBoolean()) {
-                if (!reliance.hasTrustee(plan)) {
+                if (!course(plan).hasTrustee()) {
                   restart();
                 }
                 backOff();
@@ -346,7 +355,7 @@ public final class CatchUp {
               sources,
               answered ->
                   answered.isEmpty() || answered.values().stream().anyMatch(partition::isGood),
-              coverage::isComplete,
+              answered -> rules().areTwoGood(answered),
               false,
               thisAttempt(),
               clean -> {
@@ -365,8 +374,8 @@ public final class CatchUp {
   }
 
   private void pull(UnderFence step, Runnable over) {
-    Fenced plan = step.plan();
-    List<Integer> sources = reliance.needed(plan);
+    Plan plan = step.plan();
+    List<Integer> sources = course(plan).needed();
     if (round.remaining(sources).stream().anyMatch(shard.peers()::isRemoved)) {
       restart();
       over.run();
@@ -382,11 +391,6 @@ public final class CatchUp {
         new Round.Order(sources, Work.REPAIR, listOnly, plan.rank()),
         () -> onAllPulled(step),
         over);
-  }
-
-  private boolean stillHolds(Fenced plan, Map<Integer, Standing> answered) {
-    return plan.trustees().areAmong(answered)
-        || (answered.keySet().containsAll(plan.sources()) && coverage.stillHolds(plan, answered));
   }
 
   private void salvageFrom(int keeper, Runnable over) {
@@ -425,14 +429,14 @@ public final class CatchUp {
   }
 
   private void afterFailure(int source) {
-    if (progress instanceof Listing(Fenced plan) && missing.isFull()) {
+    if (progress instanceof Listing(Plan plan) && missing.isFull()) {
       enter(new Fetching(plan, false));
       return;
     }
     if (progress instanceof UnderFence step
         && !step.knowsEveryVersion()
         && !partition.reaches(source)
-        && !reliance.hasTrustee(step.plan())) {
+        && !course(step.plan()).hasTrustee()) {
       // The others may have sealed since, and status should name whom we wait for.
       restart();
     }
@@ -440,8 +444,8 @@ public final class CatchUp {
   }
 
   private void onAllPulled(UnderFence step) {
-    Fenced plan = step.plan();
-    if (!stillHolds(plan, round.pulled())) {
+    Plan plan = step.plan();
+    if (!rules().areEnough(plan, round.pulled())) {
       restart();
       backOff();
       return;
@@ -457,28 +461,28 @@ public final class CatchUp {
   }
 
   /** No catch-up reaches a newcomer, which may be about to join with the last copy of one (R1). */
-  private boolean mayHaveMissedFailedWrites(Fenced plan) {
+  private boolean mayHaveMissedFailedWrites(Plan plan) {
     return (state.placement().phase() == Placement.Phase.SWAPPED && !partition.isNewcomer())
         || round.pulled().entrySet().stream()
             .anyMatch(
                 peer ->
-                    !coverage.isAccepted(peer.getKey())
+                    !rules().isAccepted(peer.getKey())
                         && !plan.setAside().contains(peer.getKey())
                         && !partition.showsAllItHas(peer.getValue()));
   }
 
-  private void becomeWhole(Fenced plan) {
+  private void becomeWhole(Plan plan) {
     boolean rebuilt = state.isBad();
-    if (rebuilt && coverage.isAccepted(shard.self())) {
+    if (rebuilt && rules().isAccepted(shard.self())) {
       partition.inherit(state.watermarks().afterLoss(shard.loop().wallMillis()));
     }
-    boolean afterLoss = salvage.isCalledFor(plan, round.pulled());
+    boolean afterLoss = rules().isAfterLoss(plan, round.pulled());
     state.caughtUp(plan.rank(), plan.throughSeal());
     if (afterLoss) {
       salvage.record(round.heads());
     }
     enter(new Whole(plan));
-    coverage.forgetAcceptances();
+    acceptedLosses.clear();
     partition.starvedOf.clear();
     partition.save();
     if (rebuilt) {

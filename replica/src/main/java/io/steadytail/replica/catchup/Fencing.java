@@ -1,7 +1,6 @@
 package io.steadytail.replica.catchup;
 
-import io.steadytail.replica.ShardStatus.Stage;
-import io.steadytail.replica.partition.Doubt;
+import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Body;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One try at taking a fence that no earlier life of this replica can have voted under (R5).
@@ -25,34 +25,27 @@ import java.util.function.Consumer;
  */
 final class Fencing {
   private final Partition partition;
-  private final Coverage coverage;
+  private final Supplier<Recovery> rules;
   private final BooleanSupplier wanted;
   private final Consumer<Outcome> done;
 
   /** How the try ended. */
   sealed interface Outcome {}
 
-  /**
-   * Listings count if the sources give them at a fence of at least this rank.
-   *
-   * @param setAside those whose copies are, and for whom this fence counts too
-   */
-  record Fenced(
-      List<Integer> sources,
-      long rank,
-      boolean throughSeal,
-      List<Integer> setAside,
-      Trustees trustees)
-      implements Outcome {}
+  record Fenced(Plan plan) implements Outcome {}
 
-  record Waiting(Stage stage, List<Integer> nodes) implements Outcome {}
+  record Waiting(Wait cause) implements Outcome {}
 
   /** The others go on without it, and it has no room to come back. */
   record TooFull() implements Outcome {}
 
-  Fencing(Partition partition, Coverage coverage, BooleanSupplier wanted, Consumer<Outcome> done) {
+  Fencing(
+      Partition partition,
+      Supplier<Recovery> rules,
+      BooleanSupplier wanted,
+      Consumer<Outcome> done) {
     this.partition = partition;
-    this.coverage = coverage;
+    this.rules = rules;
     this.wanted = wanted;
     this.done = done;
   }
@@ -61,126 +54,63 @@ final class Fencing {
     Fitness own = partition.shard.peers().ownFitness();
     if (own == Fitness.STOPPED || own == Fitness.LEAVING) {
       // A reservation would end the others' seal, and nothing would come of it (R12).
-      partition.shard.loop().execute(this::stayAside);
+      partition.shard.loop().execute(() -> waitFor(List.of()));
     } else {
       partition.incarnation.bid();
-      greet(partition.othersToFence(), this::choose);
+      greet(partition.othersToFence(), this::act);
     }
   }
 
-  private void choose(Map<Integer, Standing> answered) {
-    List<Integer> silent =
-        partition.othersToFence().stream().filter(node -> !answered.containsKey(node)).toList();
-    if (silent.isEmpty() && isBetterLeftOut(answered)) {
-      done.accept(new TooFull());
-      return;
-    }
-    if (coverage.mayHaveBeenGivenUp(answered)) {
-      done.accept(new Waiting(Stage.WAITING_FOR_PEERS, silent));
-      return;
-    }
-    Doubt doubt = partition.state.doubt();
-    List<Integer> lost = coverage.lostDisks(answered);
-    boolean needsOperator = lost.size() >= 2 && !lost.stream().allMatch(coverage::isAccepted);
-    boolean knowsMembers = partition.state.tenure().isRatified() && !doubt.ofMembers;
-    boolean allCanFence = silent.isEmpty() && coverage.suffice(answered) && knowsMembers;
-    for (var peer : answered.entrySet()) {
-      if (knowsMembers
-          && coverage.isSealed(peer.getKey(), peer.getValue())
-          && (!allCanFence || isOutUnfit(answered))) {
+  private void act(Map<Integer, Standing> answered) {
+    PartitionState state = partition.state;
+    switch (rules.get().decide(answered, mayHaveBeenGivenUp(answered))) {
+      case Decision.ThroughSeal(int source) -> {
         partition.incarnation.establish();
-        partition.state.beginCatchUp();
-        Fence fence = partition.state.fence().restarted();
+        state.beginCatchUp();
+        Fence fence = state.fence().restarted();
         partition.adopt(fence);
-        succeed(new Fenced(List.of(peer.getKey()), fence.rank(), true, List.of(), Trustees.NONE));
-        return;
+        succeed(new Plan(List.of(source), fence.rank(), true, List.of(), Map.of()));
       }
-    }
-    if (allCanFence && isOutOfReach(answered)) {
-      stayAside();
-      return;
-    }
-    if (allCanFence) {
-      partition.incarnation.establish();
-      reserveAt(answered, fenceForThoseSetAside(answered));
-      return;
-    }
-    if (knowsMembers && lost.isEmpty() && mayBeginUnfenced(answered, silent)) {
-      succeed(
-          new Fenced(List.of(), partition.state.fence().rank(), false, List.of(), Trustees.NONE));
-      return;
-    }
-    if (needsOperator) {
-      done.accept(new Waiting(Stage.WAITING_FOR_OPERATOR, lost));
-    } else if (!doubt.unheard.isEmpty()) {
-      done.accept(new Waiting(Stage.WAITING_FOR_PEERS, doubt.unheard));
-    } else {
-      List<Integer> notWhole =
-          answered.entrySet().stream()
-              .filter(peer -> !peer.getValue().whole())
-              .map(Map.Entry::getKey)
-              .toList();
-      done.accept(new Waiting(Stage.WAITING_FOR_PEERS, silent.isEmpty() ? notWhole : silent));
+      case Decision.NewTerm term -> {
+        partition.incarnation.establish();
+        open(term, List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
+      }
+      case Decision.Found _ ->
+          succeed(new Plan(List.of(), state.fence().rank(), false, List.of(), Map.of()));
+      case Decision.MakeRoom _ -> done.accept(new TooFull());
+      case Decision.Canvass(Wait meanwhile) -> {
+        state.doubt().askForCanvass();
+        done.accept(new Waiting(meanwhile));
+      }
+      case Wait wait -> done.accept(new Waiting(wait));
     }
   }
 
   /**
-   * A founder has no votes to void and no writes to get back, so it is as good as a whole replica
-   * that has missed some. It does without a fence only if another founder would be kept waiting
-   * with it.
+   * Whether the cluster may have given up on all these nodes while they were down, and has not had
+   * time to call and say so. A whole peer has had that time, unless it was paused. A founder was
+   * never down.
    */
-  private boolean mayBeginUnfenced(Map<Integer, Standing> answered, List<Integer> silent) {
-    return partition.incarnation.isFounder()
-        && answered.size() == 1
-        && !isLeftOut(answered)
-        && silent.stream().allMatch(partition.incarnation::isLongSilent);
+  private boolean mayHaveBeenGivenUp(Map<Integer, Standing> answered) {
+    boolean isFounder = partition.incarnation.isFounder();
+    return !isFounder
+        && answered.entrySet().stream()
+            .noneMatch(peer -> peer.getValue().whole() && isAssured(peer.getKey()))
+        && partition.shard.peers().mayYetHearFromOthersThan(answered.keySet());
   }
 
-  /** A full replica comes back only if the two that went on without it are in need too. */
-  private boolean isBetterLeftOut(Map<Integer, Standing> answered) {
-    return partition.shard.peers().ownFitness() != Fitness.WELL
-        && isLeftOut(answered)
-        && answered.values().stream().allMatch(Fencing::needsNoThird)
-        && answered.keySet().stream().allMatch(this::isWell);
-  }
-
-  /** A sealed one that has restarted catches up from its partner, unless it can't call out. */
-  private static boolean needsNoThird(Standing peer) {
-    return peer.whole() || (peer.sealed() && !peer.presence().mute());
-  }
-
-  /**
-   * The others would only have to seal it out again, and neither could restart meanwhile. A new
-   * process gets one try, since their links to it may just be slow to come back.
-   */
-  private boolean isOutOfReach(Map<Integer, Standing> answered) {
-    return partition.incarnation.isEstablished()
-        && isLeftOut(answered)
-        && answered.values().stream().noneMatch(peer -> peer.presence().reachesReceiver());
-  }
-
-  private boolean isLeftOut(Map<Integer, Standing> answered) {
-    return answered.values().stream().anyMatch(p -> p.fence().out() == partition.shard.self());
-  }
-
-  private boolean isOutUnfit(Map<Integer, Standing> answered) {
-    Peer out = partition.peer(partition.state.fence().out());
-    Standing shown = answered.get(partition.state.fence().out());
-    return (out != null && out.stepsAside()) || (shown != null && shown.presence().mute());
-  }
-
-  private boolean isWell(int node) {
+  private boolean isAssured(int node) {
     Peer peer = partition.peer(node);
-    return peer != null && peer.isWell();
+    return peer != null && peer.isAssured();
   }
 
-  private void succeed(Fenced plan) {
+  private void succeed(Plan plan) {
     partition.incarnation.noteFenced();
-    done.accept(plan);
+    done.accept(new Fenced(plan));
   }
 
-  private void stayAside() {
-    done.accept(new Waiting(Stage.WAITING_FOR_PEERS, List.of()));
+  private void waitFor(List<Integer> nodes) {
+    done.accept(new Waiting(Wait.forPeers(nodes)));
   }
 
   /**
@@ -200,34 +130,23 @@ final class Fencing {
     return nodes;
   }
 
-  private void reserveAt(Map<Integer, Standing> greeted, List<Integer> setAside) {
-    List<Integer> others = List.copyOf(greeted.keySet());
+  private void open(Decision.NewTerm chosen, List<Integer> others, List<Integer> setAside) {
     // Their answers have already raised our own reservation to the highest of theirs.
     int term = partition.state.reserved() + 1;
     Fence fence = Fence.opening(term);
-    Trustees trustees = Trustees.of(partition, coverage, greeted, fence.rank());
     partition.state.reserve(term);
     partition.save();
     greet(
         others,
         answered -> {
           if (answered.size() < others.size()) {
-            done.accept(
-                new Waiting(
-                    Stage.WAITING_FOR_PEERS,
-                    others.stream().filter(node -> !answered.containsKey(node)).toList()));
+            waitFor(others.stream().filter(node -> !answered.containsKey(node)).toList());
             return;
           }
           if (partition.state.fence().yieldsTo(fence)) {
             partition.adopt(fence);
           }
-          succeed(
-              new Fenced(
-                  others.stream().filter(partition.sources()::contains).toList(),
-                  fence.rank(),
-                  false,
-                  setAside,
-                  trustees));
+          succeed(new Plan(chosen.sources(), fence.rank(), false, setAside, chosen.trustees()));
         });
   }
 
@@ -241,7 +160,7 @@ final class Fencing {
               if (wanted.getAsBoolean() && partition.incarnation.leads()) {
                 then.accept(answered);
               } else {
-                done.accept(new Waiting(Stage.WAITING_FOR_PEERS, nodes));
+                waitFor(nodes);
               }
             });
     for (int node : nodes) {

@@ -1,7 +1,6 @@
 package io.steadytail.replica.catchup;
 
-import io.steadytail.replica.catchup.Fencing.Fenced;
-import io.steadytail.replica.catchup.Fencing.Waiting;
+import io.steadytail.replica.catchup.Decision.Wait;
 
 /**
  * How far a replica has come since it started (R4, R6). Any step may start over.
@@ -22,28 +21,28 @@ sealed interface Progress {
   record Copied() implements Progress {}
 
   /** It tries to take a fence, and this is why the last try failed. */
-  record Unfenced(Waiting waiting) implements Progress {}
+  record Unfenced(Wait cause) implements Progress {}
 
   /** No vote of an earlier life can combine with a later one. */
   sealed interface UnderFence extends Progress {
-    Fenced plan();
+    Plan plan();
   }
 
   /** A copy that missed a purge drops the keys that were deleted meanwhile (R8). */
-  record Sifting(Fenced plan) implements UnderFence {}
+  record Sifting(Plan plan) implements UnderFence {}
 
   /** A good disk finds out which versions it lacks. */
-  record Listing(Fenced plan) implements UnderFence {}
+  record Listing(Plan plan) implements UnderFence {}
 
   /**
    * It fetches what it lacks.
    *
    * @param listed whether it knows which keys those are, and so may vote on the others
    */
-  record Fetching(Fenced plan, boolean listed) implements UnderFence {}
+  record Fetching(Plan plan, boolean listed) implements UnderFence {}
 
   /** It has every value. */
-  record Whole(Fenced plan) implements UnderFence {}
+  record Whole(Plan plan) implements UnderFence {}
 
   default boolean knowsEveryVersion() {
     return this instanceof Whole || (this instanceof Fetching fetching && fetching.listed());

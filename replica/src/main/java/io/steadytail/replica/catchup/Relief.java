@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Lets a full replica that the others have left out give up what they have deleted or made smaller,
@@ -15,13 +16,14 @@ import java.util.function.Predicate;
 final class Relief {
   private Relief() {}
 
-  static void start(Partition partition, Coverage coverage, BooleanSupplier wanted, Runnable done) {
+  static void start(
+      Partition partition, Supplier<Recovery> rules, BooleanSupplier wanted, Runnable done) {
     List<Integer> pair = partition.sources();
     if (partition.state.eras().missedPurge()) {
       // The pair's fence stands in for one of its own: no vote that it has cast counts any more.
       Predicate<Map<Integer, Standing>> suffice =
           answered ->
-              coverage.isComplete(answered)
+              rules.get().areTwoGood(answered)
                   && answered.values().stream()
                       .allMatch(peer -> peer.fence().out() == partition.shard.self());
       new Sift(partition, pair, suffice, suffice, false, wanted, _ -> done.run()).start();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Round {
   private final Partition partition;
   private final SourceLoad load;
-  private final Coverage coverage;
+  private final IntPredicate mayLoseWith;
   private final Map<Integer, Standing> pulled = new TreeMap<>();
   private final Map<Integer, Pull> pulls = new TreeMap<>();
   private int turn;
@@ -40,10 +41,10 @@ final class Round {
     void ended(int source, boolean counts);
   }
 
-  Round(Partition partition, Coverage coverage) {
+  Round(Partition partition, IntPredicate mayLoseWith) {
     this.partition = partition;
     this.load = partition.shard.sourceLoad();
-    this.coverage = coverage;
+    this.mayLoseWith = mayLoseWith;
     // The first source sends nearly all the values, so partitions start with different ones.
     this.turn = partition.shard.loop().random().nextInt(6);
   }
@@ -78,7 +79,7 @@ final class Round {
             source,
             order.work(),
             order.listOnly(),
-            coverage.mayLoseWith(source),
+            mayLoseWith.test(source),
             wanted,
             last -> {
               load.ended(source);

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +35,14 @@ final class Salvage {
   private static final int PASSES = 3;
 
   private final Partition partition;
-  private final Coverage coverage;
+  private final Supplier<Recovery> rules;
   private final Map<Integer, Integer> passes = new TreeMap<>();
   private final Map<Integer, Position> heads = new TreeMap<>();
   private @Nullable Pull pull;
 
-  Salvage(Partition partition, Coverage coverage) {
+  Salvage(Partition partition, Supplier<Recovery> rules) {
     this.partition = partition;
-    this.coverage = coverage;
+    this.rules = rules;
   }
 
   void clear() {
@@ -50,8 +51,8 @@ final class Salvage {
   }
 
   /** The keepers that must still be pulled, given the last answers of the plan's sources. */
-  List<Integer> remaining(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    if (!isCalledFor(plan, pulled)) {
+  List<Integer> remaining(Plan plan, Map<Integer, Standing> pulled) {
+    if (!rules.get().isAfterLoss(plan, pulled)) {
       return List.of();
     }
     return keepers()
@@ -60,15 +61,7 @@ final class Salvage {
         .toList();
   }
 
-  /** Whether the catch-up goes on after a loss, given the last answers of the plan's sources. */
-  boolean isCalledFor(Fencing.Fenced plan, Map<Integer, Standing> pulled) {
-    return partition.state.isBad()
-        && !plan.throughSeal()
-        && !plan.trustees().areAmong(pulled)
-        && coverage.lostDisks(pulled).size() >= 2;
-  }
-
-  /** Ends such a catch-up, and records which copies it has taken in. */
+  /** Ends a catch-up after a loss, and records which copies it has taken in. */
   void record(List<Position> ofSources) {
     List<Position> used = new ArrayList<>(ofSources);
     used.add(partition.shard.store().replication().head());

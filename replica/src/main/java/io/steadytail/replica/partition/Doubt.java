@@ -27,12 +27,15 @@ public final class Doubt {
     onWanted = task;
   }
 
-  /** Whether an accepted loss may be acted on. If not, the nodes are canvassed. */
-  public boolean allowsLoss() {
+  public void askForCanvass() {
     if (canvass == Canvass.UNWANTED) {
       canvass = Canvass.WANTED;
       onWanted.run();
     }
+  }
+
+  /** Whether a canvass has found none, so that an accepted loss may be acted on. */
+  public boolean hasNoRivals() {
     return canvass == Canvass.DONE;
   }
 

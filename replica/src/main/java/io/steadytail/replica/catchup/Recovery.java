@@ -1,0 +1,297 @@
+package io.steadytail.replica.catchup;
+
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.catchup.Decision.Wait;
+import io.steadytail.replica.catchup.Situation.Age;
+import io.steadytail.replica.peer.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose logs give a replica every acknowledged write, and whom it waits for if none do (R4, R6).
+ *
+ * <p>These rules are pure: they see a {@link Situation} and the peers' answers, by node, and change
+ * nothing. {@link #decide} chooses the sources, {@link #steer} says which are still needed, and
+ * {@link #areEnough} judges their last answers. A replica votes only after that.
+ */
+record Recovery(Situation own) {
+  /**
+   * Whom a catch-up goes on with.
+   *
+   * @param needed the sources to pull from, or to wait for
+   * @param hasTrustee starting over would throw one away, since its seal has ended
+   * @param awaitsTrustee its trustees are only silent. A new fence would wait for them as well
+   */
+  record Course(List<Integer> needed, boolean hasTrustee, boolean awaitsTrustee) {}
+
+  // Choosing the sources.
+
+  /**
+   * @param answered those of the holders to fence whose answers name this process
+   * @param mayHaveBeenGivenUp the cluster may have gone on without this node, and not yet said so
+   */
+  Decision decide(Map<Integer, Standing> answered, boolean mayHaveBeenGivenUp) {
+    List<Integer> silent =
+        own.links().keySet().stream().filter(node -> !answered.containsKey(node)).toList();
+    if (silent.isEmpty() && isBetterLeftOut(answered)) {
+      return new Decision.MakeRoom();
+    }
+    Decision pull = own.members().known() ? choosePull(answered, silent) : null;
+    if (pull == null) {
+      return waitFor(answered, silent);
+    }
+    if (mayHaveBeenGivenUp) {
+      return Wait.forPeers(silent);
+    }
+    return pull instanceof Decision.NewTerm && isOutOfReach(answered)
+        ? Wait.forPeers(List.of())
+        : pull;
+  }
+
+  /** Null if these peers are not enough. */
+  private @Nullable Decision choosePull(Map<Integer, Standing> answered, List<Integer> silent) {
+    boolean allCanFence = silent.isEmpty() && coverEveryWrite(answered);
+    List<Integer> sealed = those(answered, node -> isEnoughAlone(node, answered));
+    if (!sealed.isEmpty() && (!allCanFence || isOutUnfit(answered))) {
+      return new Decision.ThroughSeal(sealed.getFirst());
+    }
+    if (allCanFence) {
+      return new Decision.NewTerm(those(answered, own::isSource), trustees(answered));
+    }
+    return mayFound(answered, silent) ? new Decision.Found() : null;
+  }
+
+  private Decision waitFor(Map<Integer, Standing> answered, List<Integer> silent) {
+    List<Integer> lost = lostDisks(answered);
+    if (lost.size() >= 2 && !own.accepted().containsAll(lost)) {
+      return new Wait(Stage.WAITING_FOR_OPERATOR, lost);
+    }
+    List<Integer> awaited = own.members().unheard();
+    if (awaited.isEmpty()) {
+      awaited = silent.isEmpty() ? showing(answered, peer -> !peer.whole()) : silent;
+    }
+    return lost.size() >= 2 && silent.isEmpty() && !own.members().canvassed()
+        ? new Decision.Canvass(Wait.forPeers(awaited))
+        : Wait.forPeers(awaited);
+  }
+
+  /**
+   * A founder has no votes to void and no writes to get back, so it is as good as a whole replica
+   * that has missed some. It does without a fence only if another founder would be kept waiting
+   * with it.
+   */
+  private boolean mayFound(Map<Integer, Standing> answered, List<Integer> silent) {
+    return own.age() == Age.FOUNDER
+        && lostDisks(answered).isEmpty()
+        && answered.size() == 1
+        && !isLeftOut(answered)
+        && silent.stream().allMatch(node -> own.link(node).longSilent());
+  }
+
+  private Map<Integer, Long> trustees(Map<Integer, Standing> answered) {
+    Map<Integer, Long> lives = new TreeMap<>();
+    // Two other disks may both have forgotten a later term, and a newcomer may be about to vote.
+    if (own.placement().members().stream().noneMatch(own::isRemoved)
+        && lostDisks(answered).size() <= 1
+        && own.placement().phase() != Placement.Phase.SWAPPED) {
+      answered.forEach(
+          (node, peer) -> {
+            if (peer.whole() && isSealedAgainstUs(peer)) {
+              lives.put(node, peer.presence().life());
+            }
+          });
+    }
+    return lives;
+  }
+
+  private boolean isSealedAgainstUs(Standing peer) {
+    return peer.holdsEveryWrite()
+        && peer.fence().out() == own.self()
+        && peer.fence().term() == own.reserved();
+  }
+
+  // Staying out, where coming back would be safe but would help nobody (R12).
+
+  /** A full replica comes back only if the two that went on without it are in need too. */
+  private boolean isBetterLeftOut(Map<Integer, Standing> answered) {
+    return !own.well()
+        && isLeftOut(answered)
+        && answered.values().stream().allMatch(Recovery::needsNoThird)
+        && answered.keySet().stream().allMatch(node -> own.link(node).well());
+  }
+
+  /** A sealed one that has restarted catches up from its partner, unless it can't call out. */
+  private static boolean needsNoThird(Standing peer) {
+    return peer.whole() || (peer.sealed() && !peer.presence().mute());
+  }
+
+  /**
+   * The others would only have to seal it out again, and neither could restart meanwhile. A new
+   * process gets one try, since their links to it may just be slow to come back.
+   */
+  private boolean isOutOfReach(Map<Integer, Standing> answered) {
+    return own.age() != Age.NEW
+        && isLeftOut(answered)
+        && answered.values().stream().noneMatch(peer -> peer.presence().reachesReceiver());
+  }
+
+  private boolean isLeftOut(Map<Integer, Standing> answered) {
+    return answered.values().stream().anyMatch(peer -> peer.fence().out() == own.self());
+  }
+
+  private boolean isOutUnfit(Map<Integer, Standing> answered) {
+    Standing shown = answered.get(own.fence().out());
+    return own.link(own.fence().out()).stepsAside() || (shown != null && shown.presence().mute());
+  }
+
+  // Pulling from them.
+
+  /**
+   * With a trustee at hand, a source that is out of reach is not waited for.
+   *
+   * @param pulled the last answers of the sources that it has finished with
+   * @param lastShown may be old, so it only steers
+   */
+  Course steer(Plan plan, Map<Integer, Standing> pulled, Map<Integer, Standing> lastShown) {
+    List<Integer> yetToPull =
+        those(lastShown, node -> !pulled.containsKey(node) && isTrustee(plan, node, lastShown));
+    if (hasTrustee(plan, pulled) || yetToPull.stream().anyMatch(this::isReachable)) {
+      return new Course(plan.sources().stream().filter(this::isReachable).toList(), true, false);
+    }
+    return yetToPull.stream().anyMatch(this::mayReturn)
+        ? new Course(plan.sources().stream().filter(this::mayReturn).toList(), true, true)
+        : new Course(plan.sources(), false, false);
+  }
+
+  private boolean isReachable(int node) {
+    return own.link(node).reachable();
+  }
+
+  private boolean mayReturn(int node) {
+    return !own.isRemoved(node);
+  }
+
+  /**
+   * Whether a value that a source can't give may be left out. A bad disk here may have had it too.
+   */
+  boolean mayLoseWith(int source) {
+    return isAccepted(source) && (!own.bad() || own.isNewcomer() || isAccepted(own.self()));
+  }
+
+  /** It must still be heard, unless it is removed: what its disk holds may be all that is left. */
+  boolean isAccepted(int node) {
+    return own.accepted().contains(node);
+  }
+
+  // Judging their answers, all given since the fence.
+
+  /** Whether the plan has held, so that a replica which has pulled from these may vote. */
+  boolean areEnough(Plan plan, Map<Integer, Standing> answered) {
+    if (hasTrustee(plan, answered)) {
+      return true;
+    }
+    return answered.keySet().containsAll(plan.sources())
+        && (plan.throughSeal()
+            ? isEnoughAlone(plan.sources().getFirst(), answered)
+            : coverEveryWrite(answered));
+  }
+
+  /** Whether these peers hold every acknowledged write even without this replica's own disk. */
+  boolean areComplete(Plan plan, Map<Integer, Standing> answered) {
+    return plan.throughSeal() || areTwoGood(answered) || hasTrustee(plan, answered);
+  }
+
+  boolean areTwoGood(Map<Integer, Standing> answered) {
+    return showing(answered, this::isGood).size() >= 2;
+  }
+
+  /** Whether a rebuild from these goes on without writes that were acknowledged. */
+  boolean isAfterLoss(Plan plan, Map<Integer, Standing> answered) {
+    return own.bad()
+        && !plan.throughSeal()
+        && !hasTrustee(plan, answered)
+        && lostDisks(answered).size() >= 2;
+  }
+
+  /** The members whose disks are known bad or gone, given those that answered. */
+  List<Integer> lostDisks(Map<Integer, Standing> answered) {
+    return own.placement().members().stream().filter(node -> isLost(node, answered)).toList();
+  }
+
+  private boolean isLost(int member, Map<Integer, Standing> answered) {
+    if (member == own.self()) {
+      return own.bad();
+    }
+    Standing peer = answered.get(member);
+    return peer == null ? own.isRemoved(member) : !isGood(peer);
+  }
+
+  /** Whether these peers' disks and our own are enough, given that every other one is removed. */
+  private boolean coverEveryWrite(Map<Integer, Standing> answered) {
+    List<Integer> lost = lostDisks(answered);
+    boolean tolerable =
+        lost.size() <= 1 || (own.accepted().containsAll(lost) && own.members().canvassed());
+    if (!own.isNewcomer()) {
+      return tolerable;
+    }
+    int whole = showing(answered, peer -> peer.whole() && !missedPurge(peer)).size();
+    return whole >= 2 || (lost.size() >= 2 && tolerable && whole + lost.size() >= 3);
+  }
+
+  /**
+   * A peer's seal must be from our own term, with nothing reserved since, or it could be one that
+   * ended and came back with an old disk.
+   */
+  private boolean isEnoughAlone(int node, Map<Integer, Standing> answered) {
+    Standing peer = answered.get(node);
+    return peer != null
+        && peer.sealed()
+        && !own.isNewcomer()
+        && !missedPurge(peer)
+        && isOfOurTerm(peer)
+        && own.isSource(node)
+        && own.isSource(peer.fence().out());
+  }
+
+  private boolean isOfOurTerm(Standing peer) {
+    return peer.fence().term() == own.reserved()
+        && peer.fence().term() == own.fence().term()
+        && peer.fence().out() == own.fence().out();
+  }
+
+  private static boolean hasTrustee(Plan plan, Map<Integer, Standing> answered) {
+    return showing(answered, peer -> peer.fence().rank() == plan.rank()).stream()
+        .anyMatch(node -> isTrustee(plan, node, answered));
+  }
+
+  /** As far as its standing shows, which may predate the fence. */
+  private static boolean isTrustee(Plan plan, int node, Map<Integer, Standing> standings) {
+    Long life = plan.trustees().get(node);
+    Standing peer = standings.get(node);
+    return life != null && peer != null && isUnchanged(life, peer, plan);
+  }
+
+  private static boolean isUnchanged(long life, Standing peer, Plan plan) {
+    return peer.presence().life() == life && peer.whole() && peer.fence().rank() <= plan.rank();
+  }
+
+  private boolean isGood(Standing peer) {
+    return !peer.bad() && !missedPurge(peer);
+  }
+
+  private boolean missedPurge(Standing peer) {
+    return peer.eras().clean() < own.purged();
+  }
+
+  private static List<Integer> those(Map<Integer, Standing> peers, Predicate<Integer> test) {
+    return peers.keySet().stream().filter(test).toList();
+  }
+
+  private static List<Integer> showing(Map<Integer, Standing> peers, Predicate<Standing> test) {
+    return those(peers, node -> peers.get(node) instanceof Standing peer && test.test(peer));
+  }
+}
