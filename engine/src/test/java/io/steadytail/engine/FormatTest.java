@@ -41,7 +41,7 @@ class FormatTest {
   private final StoreRig rig = new StoreRig(5);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void aCheckedInFolderOpensWithEverythingInItAndKeepsItInUse(int format) throws IOException {
     rig.disk.rollBack(new SimDisk.Snapshot(read(format)));
     rig.open();
@@ -106,22 +106,22 @@ class FormatTest {
     Map<String, byte[]> files = read(1);
     var label = ByteBuffer.wrap(files.get("manifest-a")).order(ByteOrder.LITTLE_ENDIAN);
     var crc = new CRC32C();
-    crc.update(label.putInt(0, 5).slice(0, 508));
+    crc.update(label.putInt(0, 6).slice(0, 508));
     label.putInt(508, (int) crc.getValue());
     rig.disk.rollBack(new SimDisk.Snapshot(files));
-    assertThatThrownBy(rig::open).hasMessageContaining("manifest-a has format version 5");
+    assertThatThrownBy(rig::open).hasMessageContaining("manifest-a has format version 6");
   }
 
   /** An older release goes by the labels, as the test above does, and would misread records. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void anOlderFolderIsRelabelledBeforeItTakesAChange(int format) throws IOException {
     rig.disk.rollBack(new SimDisk.Snapshot(read(format)));
     rig.open().kill();
     rig.disk.powerLoss();
     for (String name : List.of("manifest-a", "manifest-b")) {
       var label = ByteBuffer.wrap(rig.disk.snapshot().files().get(name));
-      assertThat(label.order(ByteOrder.LITTLE_ENDIAN).getInt()).isEqualTo(4);
+      assertThat(label.order(ByteOrder.LITTLE_ENDIAN).getInt()).isEqualTo(5);
     }
   }
 

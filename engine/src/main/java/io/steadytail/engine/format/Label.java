@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileId the number in the file's name, or 0 in a manifest
  */
 public record Label(int format, UUID clusterId, long storeId, int fileId) {
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   /** Each format since has only added to this one. */
   private static final int OLDEST_FORMAT = 1;

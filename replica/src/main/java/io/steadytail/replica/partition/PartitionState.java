@@ -1,8 +1,5 @@
 package io.steadytail.replica.partition;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
@@ -16,12 +13,13 @@ import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Incarnations;
-import io.steadytail.replica.peer.PeerFields;
+import io.steadytail.replica.peer.Protos;
 import io.steadytail.replica.peer.Stability;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Tenure;
 import io.steadytail.replica.peer.Watermarks;
+import io.steadytail.replica.proto.StateProto.SavedState;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * term is reserved, and that the disk is good.
  */
 public final class PartitionState {
-  private static final int FORMAT = 4;
-
   private Placement placement;
   private int since;
   private boolean pledged;
@@ -482,68 +478,79 @@ public final class PartitionState {
   }
 
   public byte[] encode() {
-    ByteBuf out = Unpooled.buffer().writeByte(FORMAT);
-    placement.write(out);
-    PeerFields.writeFence(out.writeBoolean(isBad()).writeBoolean(isSealed()), fence);
-    PeerFields.writeEras(out.writeInt(reserved), eras);
-    out.writeLong(caughtUpRank).writeByte(cursors.size());
-    cursors.forEach((peer, cursor) -> PeerFields.writeCursor(out.writeInt(peer), cursor));
-    PeerFields.writeEscrow(out.writeInt(since).writeBoolean(pledged), escrow());
-    PeerFields.writeWatermarks(out, watermarks);
-    PeerFields.writeStranded(out, stranded);
-    PeerFields.writeIncarnations(out, incarnations);
-    out.writeBoolean(isSetAside()).writeBoolean(isOnlyCopied());
-    out.writeLong(completeUpTo);
-    if (purgeMark != null) {
-      out.writeLong(purgeMark.sequence()).writeLong(purgeMark.floor()).writeInt(purgeMark.era());
+    SavedState.Builder out =
+        SavedState.newBuilder()
+            .setTenure(Protos.write(tenure()))
+            .setTrust(write(trust))
+            .setFence(Protos.write(fence))
+            .setReserved(reserved)
+            .setEras(Protos.write(eras))
+            .setWatermarks(Protos.write(watermarks))
+            .addAllIncarnations(Protos.write(incarnations))
+            .setCaughtUpRank(caughtUpRank)
+            .setStranded(Protos.write(stranded));
+    switch (mode) {
+      case Sealed _ -> out.setSealed(true);
+      case Escrowed(Escrow escrow) -> out.setEscrow(Protos.write(escrow));
+      case Three _, Excluding _ -> {}
     }
-    return ByteBufUtil.getBytes(out);
+    cursors.forEach(
+        (peer, cursor) ->
+            out.addCursors(
+                SavedState.PeerCursor.newBuilder().setPeer(peer).setCursor(Protos.write(cursor))));
+    if (completeUpTo != Stability.COMPLETE) {
+      out.setCompleteUpTo(completeUpTo);
+    }
+    if (purgeMark instanceof PurgeMark(long sequence, long floor, int era)) {
+      out.setPurgeMark(
+          SavedState.PurgeMark.newBuilder().setSequence(sequence).setFloor(floor).setEra(era));
+    }
+    return StateFormats.write(out.build());
   }
 
   public static PartitionState decode(byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
-    int format = in.readUnsignedByte();
-    if (format > FORMAT) {
-      throw new IllegalStateException(
-          "partition state format " + format + " is from a newer release");
-    }
-    PartitionState state = new PartitionState(Placement.read(in), in.readBoolean());
-    state.foundedUnder = null;
-    boolean sealed = in.readBoolean();
-    state.fence = PeerFields.readFence(in);
-    state.reserved = in.readInt();
-    state.eras = PeerFields.readEras(in, format > 2, format > 3);
-    state.caughtUpRank = in.readLong();
-    for (int left = in.readUnsignedByte(); left > 0; left--) {
-      state.cursors.put(in.readInt(), PeerFields.readCursor(in));
-    }
-    state.since = format == 1 ? 0 : in.readInt();
-    state.pledged = format > 1 && in.readBoolean();
-    state.changeEscrow(in.isReadable() ? PeerFields.readEscrow(in) : null);
-    if (sealed) {
+    SavedState in = StateFormats.read(bytes);
+    Tenure tenure = Protos.read(in.getTenure());
+    PartitionState state = new PartitionState(tenure.placement(), true);
+    state.ratify(tenure.since(), tenure.pledged());
+    state.trust = read(in.getTrust());
+    state.fence = Protos.read(in.getFence());
+    state.reserved = in.getReserved();
+    state.changeEscrow(in.hasEscrow() ? Protos.read(in.getEscrow()) : null);
+    if (in.getSealed()) {
       state.seal();
     }
-    state.watermarks = format > 3 ? PeerFields.readWatermarks(in) : Watermarks.ABOVE_TIMED_COUNTERS;
-    if (format > 3) {
-      state.stranded = PeerFields.readStranded(in);
-    } else if (state.fence.excludesSomeone()) {
-      // Nobody recorded which failed writes the member that is out may hold.
-      state.stranded = Stranded.upTo(state.watermarks.ceiling());
+    state.eras = Protos.read(in.getEras());
+    state.watermarks = Protos.read(in.getWatermarks());
+    state.incarnations = Protos.readIncarnations(in.getIncarnationsList());
+    state.caughtUpRank = in.getCaughtUpRank();
+    for (SavedState.PeerCursor each : in.getCursorsList()) {
+      state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));
     }
-    state.incarnations = format > 3 ? PeerFields.readIncarnations(in) : Incarnations.NONE;
-    boolean setAside = format > 3 && in.readBoolean();
-    if (format > 3 && in.readBoolean()) {
-      state.trust = DiskTrust.COPIED;
-    }
-    if (setAside) {
-      state.trust = DiskTrust.SET_ASIDE;
-    }
-    if (format > 3 && in.isReadable()) {
-      state.completeUpTo = in.readLong();
-      if (in.isReadable()) {
-        state.purgeMark = new PurgeMark(in.readLong(), in.readLong(), in.readInt());
-      }
+    state.stranded = Protos.read(in.getStranded());
+    state.completeUpTo = in.hasCompleteUpTo() ? in.getCompleteUpTo() : Stability.COMPLETE;
+    if (in.hasPurgeMark()) {
+      SavedState.PurgeMark mark = in.getPurgeMark();
+      state.purgeMark = new PurgeMark(mark.getSequence(), mark.getFloor(), mark.getEra());
     }
     return state;
+  }
+
+  private static SavedState.Trust write(DiskTrust trust) {
+    return switch (trust) {
+      case GOOD -> SavedState.Trust.GOOD;
+      case COPIED -> SavedState.Trust.COPIED;
+      case INCOMPLETE, STALE, ROLLED_BACK -> SavedState.Trust.INCOMPLETE;
+      case SET_ASIDE -> SavedState.Trust.SET_ASIDE;
+    };
+  }
+
+  private static DiskTrust read(SavedState.Trust trust) {
+    return switch (trust) {
+      case GOOD -> DiskTrust.GOOD;
+      case COPIED -> DiskTrust.COPIED;
+      case INCOMPLETE, UNRECOGNIZED -> DiskTrust.INCOMPLETE;
+      case SET_ASIDE -> DiskTrust.SET_ASIDE;
+    };
   }
 }

@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Eras;
-import io.steadytail.replica.peer.PeerFields;
+import io.steadytail.replica.peer.Fence;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
 import java.util.concurrent.atomic.AtomicReference;
@@ -59,24 +60,34 @@ final class SavedStates {
             });
   }
 
-  /** Each later format has one more number in its eras. Fields that follow them go unread. */
+  /** As a release of format 2 or 3 would have saved it, with no escrow. */
   static void putInFormat(Scene scene, SimNode node, int format) {
-    edit(
-        scene,
-        node,
-        saved -> {
-          PartitionState state = PartitionState.decode(saved);
-          ByteBuf eras = Unpooled.buffer();
-          PeerFields.writeEras(eras.writeInt(state.reserved()), state.eras());
-          String whole = eras.toString(ISO_8859_1);
-          int dropped = Long.BYTES * (saved[0] - format);
-          String text = new String(saved, ISO_8859_1);
-          int end = text.indexOf(whole) + whole.length();
-          assertThat(text).contains(whole);
-          byte[] old =
-              (text.substring(0, end - dropped) + text.substring(end)).getBytes(ISO_8859_1);
-          old[0] = (byte) format;
-          return old;
-        });
+    edit(scene, node, saved -> inFormat(format, PartitionState.decode(saved)));
+  }
+
+  private static byte[] inFormat(int format, PartitionState state) {
+    assertThat(state.escrow()).isNull();
+    ByteBuf out = Unpooled.buffer().writeByte(format);
+    state.placement().write(out);
+    out.writeBoolean(state.isBad()).writeBoolean(state.isSealed());
+    Fence fence = state.fence();
+    out.writeInt(fence.term()).writeInt(fence.restarts()).writeInt(fence.out());
+    Eras eras = state.eras();
+    out.writeInt(state.reserved()).writeInt(eras.admission()).writeInt(eras.clean());
+    out.writeInt(eras.purged()).writeLong(eras.floor());
+    if (format == 3) {
+      out.writeLong(eras.settled());
+    }
+    out.writeLong(state.caughtUpRank()).writeByte(state.cursors().size());
+    state
+        .cursors()
+        .forEach(
+            (peer, cursor) ->
+                out.writeInt(peer)
+                    .writeLong(cursor.position().opening())
+                    .writeLong(cursor.position().sequence())
+                    .writeLong(cursor.fenceRank()));
+    out.writeInt(state.since()).writeBoolean(state.isPledged()).writeBoolean(false);
+    return ByteBufUtil.getBytes(out);
   }
 }
