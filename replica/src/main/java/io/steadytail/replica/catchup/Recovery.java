@@ -292,6 +292,6 @@ record Recovery(Situation own) {
   }
 
   private static List<Integer> showing(Map<Integer, Standing> peers, Predicate<Standing> test) {
-    return those(peers, node -> peers.get(node) instanceof Standing peer && test.test(peer));
+    return those(peers, node -> test.test(peers.get(node)));
   }
 }
