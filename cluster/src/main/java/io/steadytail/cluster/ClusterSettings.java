@@ -1,25 +1,32 @@
 package io.steadytail.cluster;
 
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.protocol.map.ClusterMap;
 import java.time.Duration;
 
 /**
- * The pace of membership. Safety depends on none of these.
+ * Which cluster a node is in, and the pace of membership. Safety depends on none of that pace.
  *
  * @param partitions how many a cluster that this node founds gets; a power of two
  * @param replaceAfter how long a node is silent before others take over its partitions
  * @param movesPerNode how many partitions one node receives at a time
  */
-public record ClusterSettings(int partitions, Duration replaceAfter, int movesPerNode) {
+public record ClusterSettings(
+    ClusterName name, int partitions, Duration replaceAfter, int movesPerNode) {
   public static ClusterSettings defaults() {
-    return new ClusterSettings(ClusterMap.DEFAULT_PARTITIONS, Duration.ofMinutes(15), 64);
+    return new ClusterSettings(
+        ClusterName.NONE, ClusterMap.DEFAULT_PARTITIONS, Duration.ofMinutes(15), 64);
+  }
+
+  public ClusterSettings withName(ClusterName newName) {
+    return new ClusterSettings(newName, partitions, replaceAfter, movesPerNode);
   }
 
   public ClusterSettings withPartitions(int count) {
-    return new ClusterSettings(count, replaceAfter, movesPerNode);
+    return new ClusterSettings(name, count, replaceAfter, movesPerNode);
   }
 
   public ClusterSettings withReplaceAfter(Duration silence) {
-    return new ClusterSettings(partitions, silence, movesPerNode);
+    return new ClusterSettings(name, partitions, silence, movesPerNode);
   }
 }

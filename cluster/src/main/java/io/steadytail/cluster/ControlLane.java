@@ -1,6 +1,7 @@
 package io.steadytail.cluster;
 
 import io.steadytail.cluster.join.Admission;
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.join.Identity;
@@ -24,6 +25,7 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class ControlLane implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ControlLane.class);
   private static final Duration FOUNDING_PATIENCE = Duration.ofMinutes(10);
+  private static final Control.Refusal OUTSIDER =
+      new Control.Refusal("not in a cluster yet", Control.Refusal.Kind.PASSING);
 
   private final Site site;
   private final SeatHolder seats;
@@ -60,6 +64,7 @@ public final class ControlLane implements Receiver {
     List<Endpoint> others =
         seeds.stream().filter(seed -> !seed.address().equals(self.address())).toList();
     network.answerTo(self.name());
+    seats = new SeatHolder(loop, disk, new SeatHost());
     site =
         new Site(
             loop,
@@ -68,14 +73,25 @@ public final class ControlLane implements Receiver {
             new Links(loop, network, this),
             others,
             others.size() < seeds.size(),
+            seats.token(),
             settings,
             node);
-    seats = new SeatHolder(loop, disk, new SeatHost());
     identityFile = new SavedFile<>(loop, disk, "node", Identity.class);
     admission =
         new Admission(
-            loop, network, site.links(), identityFile, self, others, seats::token, new Verdict());
-    rebuilder = new Rebuilder(site, this::recollection);
+            loop,
+            network,
+            site.links(),
+            identityFile,
+            self,
+            others,
+            settings.name(),
+            site.life(),
+            seats::token,
+            new Verdict());
+    rebuilder =
+        new Rebuilder(
+            site, this::recollection, () -> participant != null && participant.needsLeader());
   }
 
   /** Starts. With founders, this start is also the step that creates the cluster on them. */
@@ -99,6 +115,13 @@ public final class ControlLane implements Receiver {
   public void onMoveDone(int partition, int epoch) {
     if (participant != null) {
       participant.condition().onMoveDone(partition, epoch);
+    }
+  }
+
+  /** Hears from a shard that a process on that disk has taken over the node's id. */
+  public void onSuperseded(long disk) {
+    if (participant != null) {
+      participant.disk().onOutranked(disk);
     }
   }
 
@@ -158,6 +181,9 @@ public final class ControlLane implements Receiver {
     }
     if (message instanceof Control.Describe) {
       describe(link);
+    } else if (message instanceof Control.AskLife) {
+      UUID cluster = admission.clusterId();
+      link.send(cluster == null ? OUTSIDER : new Control.Life(cluster, site.life()));
     } else if (message instanceof Control.Recall recall) {
       rebuilder.onRecall(link, recall);
     } else if (participant != null) {
@@ -175,8 +201,7 @@ public final class ControlLane implements Receiver {
           identityFile.whenSaved(() -> describe(link));
         }
         case Control.Refusal refusal -> admission.onRefusal(refusal);
-        case Control.AskReport _ ->
-            link.send(new Control.Refusal("not in a cluster yet", Control.Refusal.Kind.PASSING));
+        case Control.AskReport _ -> link.send(OUTSIDER);
         default -> {}
       }
     }
@@ -187,7 +212,7 @@ public final class ControlLane implements Receiver {
     return identity == null || identity.isRemoved()
         ? null
         : new Control.Recalled(
-            admission.self(),
+            admission.self().withDisk(identity.disk()),
             identity.map(),
             seats.token(),
             participant != null && participant.isLed());
@@ -199,6 +224,9 @@ public final class ControlLane implements Receiver {
         new Control.Description(
             admission.self(),
             admission.clusterId(),
+            participant == null
+                ? admission.clusterName()
+                : new ClusterName(participant.maps().current().name(), false),
             seats.token(),
             seats.seat(),
             participant != null,

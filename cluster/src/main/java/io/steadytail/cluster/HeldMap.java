@@ -16,6 +16,7 @@ import io.steadytail.protocol.net.Rights;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ final class HeldMap {
     boolean urgent =
         !map.members().equals(current().members())
             || Generation.of(map.version()) != Generation.of(current().version());
-    identity = new Identity(identity.id(), identity.name(), map);
+    identity = identity.withMap(map);
     rivals.clear();
     upToDate.clear();
     rivalled = false;
@@ -94,6 +95,13 @@ final class HeldMap {
     }
     feed.publish(map);
     onChange.accept(map);
+  }
+
+  /** Changes what the folder says of its disk, and starts to save that. */
+  void amend(UnaryOperator<Identity> change) {
+    identity = change.apply(identity);
+    unsaved = true;
+    save();
   }
 
   void save() {

@@ -16,6 +16,7 @@ public interface LocalNode {
   /**
    * Opens the stores and starts serving. It is called once.
    *
+   * @param self with the number of the disk that this process runs on
    * @param founding whether this process helps to create the cluster, so that empty disks are good
    */
   void open(ClusterMap map, Member self, boolean founding, Runnable opened);

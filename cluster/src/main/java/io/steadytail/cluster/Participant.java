@@ -2,6 +2,7 @@ package io.steadytail.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Identity;
@@ -36,11 +37,15 @@ final class Participant {
   private final Site site;
   private final SeatHolder seats;
   private final Member self;
+  private final SavedFile<Identity> file;
   private final HeldMap maps;
+  private final OwnDisk disk;
   private final Condition condition;
   private final RollCall rollCall;
   private final Doorman doorman = new Doorman();
   private @Nullable Leader leader;
+  private boolean founding;
+  private boolean opening;
   private boolean ended;
   private long ledUntilNanos;
   private long tickedNanos;
@@ -51,20 +56,23 @@ final class Participant {
   Participant(Site site, SavedFile<Identity> file, Identity identity, SeatHolder seats) {
     this.site = site;
     this.seats = seats;
+    this.file = file;
     self = identity.member();
     ledUntilNanos = site.loop().nowNanos();
     tickedNanos = ledUntilNanos;
     maps = new HeldMap(site.loop(), file, identity, this::onMap);
+    disk = new OwnDisk(site, maps, new DiskHost());
     condition = new Condition(site, maps, seats);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
   }
 
-  void start(@Nullable Charter charter, boolean founding) {
-    site.node().open(maps.current(), self, founding, condition::onStarted);
+  void start(@Nullable Charter charter, boolean isFounding) {
+    founding = isFounding;
     if (maps.identity().isRemoved()) {
       retire();
       return;
     }
+    disk.start();
     seats.onMap(self.id(), maps.current());
     if (charter != null) {
       onCharter(charter);
@@ -74,6 +82,10 @@ final class Participant {
 
   HeldMap maps() {
     return maps;
+  }
+
+  OwnDisk disk() {
+    return disk;
   }
 
   Condition condition() {
@@ -88,6 +100,11 @@ final class Participant {
     return ledUntilNanos - site.loop().nowNanos() > 0;
   }
 
+  /** Whether its stores stay shut for want of a leader. */
+  boolean needsLeader() {
+    return !opening && condition.outlook() == null;
+  }
+
   /** Whether it has left the cluster, and says only which copies it has. */
   boolean hasEnded() {
     return ended;
@@ -95,6 +112,7 @@ final class Participant {
 
   void stop() {
     ended = true;
+    disk.stop();
     maps.save();
   }
 
@@ -111,7 +129,14 @@ final class Participant {
     }
     leader =
         new Leader(
-            site.loop(), log, site.settings(), condition.silentMillis(), this::send, this::onRoll);
+            site.loop(),
+            site.network(),
+            site.life(),
+            log,
+            site.settings(),
+            condition.silentMillis(),
+            this::send,
+            this::onRoll);
   }
 
   void onControl(Link link, Control message) {
@@ -124,20 +149,23 @@ final class Participant {
       case Control.Envelope envelope -> seats.onEnvelope(envelope);
       case Control.Claim(Member node) when maps.isOutdated(link, node) -> {}
       case Control.Claim(Member node) when !isListed(node) ->
-          tellLeader(new Control.Hello(node, 0, true));
+          tellLeader(new Control.Hello(node, ClusterName.NONE, 0, true));
       case Control.Claim(Member node) -> maps.onClaim(link, node);
       case Control.Invite invite -> seats.onInvite(invite);
       case Control.Description description when leader != null -> leader.onRequest(description);
       case Control.Hello hello when !hello.relayed() -> {
         if (!doorman.answer(link, hello, maps.current(), condition.outlook() != null)) {
-          tellLeader(new Control.Hello(hello.self(), hello.token(), true));
+          tellLeader(new Control.Hello(hello.self(), hello.cluster(), hello.token(), true));
         }
       }
       case Control.Remove remove when !remove.relayed() -> {
         tellLeader(new Control.Remove(remove.nodes(), remove.giveUp(), true));
         condition.report(false, link::send);
       }
-      case Control.Hello _, Control.Remove _ when leader != null -> leader.onRequest(message);
+      case Control.AskNumber ask when !ask.relayed() -> tellLeader(ask.forLeader());
+      case Control.Hello _, Control.Remove _, Control.AskNumber _, Control.ProposeName _
+          when leader != null ->
+          leader.onRequest(message);
       case Charter charter -> onCharter(charter);
       case Control.AskReport ask -> condition.report(ask.withFigures(), link::send);
       case Control.Drain drain -> {
@@ -211,11 +239,23 @@ final class Participant {
     } else {
       seats.onMap(self.id(), map);
       site.node().onMap(map);
+      disk.onMap();
     }
   }
 
+  private void open() {
+    if (!opening) {
+      opening = true;
+      Member running = self.withDisk(maps.identity().disk());
+      site.node().open(maps.current(), running, founding, condition::onStarted);
+    }
+  }
+
+  /** Its copies may be needed, and it bids for nothing, so its disk needs no number. */
   private void retire() {
+    open();
     ended = true;
+    disk.stop();
     seats.stop();
     Runnable end = () -> site.end(Doorman.removedMessage(self.name()), Ending.REMOVED);
     new Retirement(site, maps.current(), condition::isStarted, end).check();
@@ -223,6 +263,7 @@ final class Participant {
 
   private void end(String reason, Ending ending) {
     ended = true;
+    disk.stop();
     seats.stop();
     site.end(reason, ending);
   }
@@ -233,18 +274,27 @@ final class Participant {
       return;
     }
     if (condition.outlook() == null) {
-      List<Endpoint> others = seedsAndOthers();
-      if (!others.isEmpty()) {
-        Endpoint asked = others.get(site.loop().random().nextInt(others.size()));
-        site.links().send(asked, maps.position());
-        site.links().send(asked, new Control.Claim(self));
-      }
+      askAround(new Control.Claim(self.withDisk(maps.identity().disk())));
+    }
+    disk.remindMap();
+    ClusterName name = site.settings().name();
+    if (name.isGiven() && maps.current().name().isEmpty()) {
+      tellLeader(new Control.ProposeName(self.id(), name.text()));
     }
     askWhetherRemoved();
     if (seats.seat() != null) {
       callRemovedNodes();
     }
     site.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private void askAround(Control request) {
+    List<Endpoint> others = seedsAndOthers();
+    if (!others.isEmpty()) {
+      Endpoint asked = others.get(site.loop().random().nextInt(others.size()));
+      site.links().send(asked, maps.position());
+      site.links().send(asked, request);
+    }
   }
 
   private List<Endpoint> seedsAndOthers() {
@@ -294,5 +344,31 @@ final class Participant {
       site.links().send(next, maps.position());
     }
     return calls;
+  }
+
+  private final class DiskHost implements OwnDisk.Host {
+    @Override
+    public void ask(Control.AskNumber request) {
+      if (condition.outlook() == null) {
+        askAround(request);
+      } else {
+        tellLeader(request.forLeader());
+      }
+    }
+
+    @Override
+    public void numbered() {
+      if (!ended) {
+        open();
+      }
+    }
+
+    @Override
+    public void end(String reason) {
+      if (!ended) {
+        ended = true;
+        site.afterSaving(file, () -> Participant.this.end(reason, Ending.REFUSED));
+      }
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,21 +31,28 @@ final class Rebuilder {
   /** Seats that have moved can't find each other, so this only gives the nodes time to call. */
   private static final int TICKS_OF_PATIENCE_AFTER_MOVES = 4;
 
+  /** Longer than an election takes. A new disk has no seat, so there may be none to wait for. */
+  private static final int TICKS_OF_PATIENCE_OF_A_NEW_DISK = 5;
+
   private final Site site;
   private final Supplier<@Nullable Recalled> self;
+  private final BooleanSupplier needsLeader;
 
   /** By name, the members that have called from other addresses than the map's. */
   private final Map<String, Member> moved = new TreeMap<>();
 
   private int ticksUnled;
+  private int ticksInNeed;
   private boolean stopped;
 
   /**
    * @param self what this node would add to a rebuilt map, or null if it is in no cluster
+   * @param needsLeader whether this node can't serve until there is one
    */
-  Rebuilder(Site site, Supplier<@Nullable Recalled> self) {
+  Rebuilder(Site site, Supplier<@Nullable Recalled> self, BooleanSupplier needsLeader) {
     this.site = site;
     this.self = self;
+    this.needsLeader = needsLeader;
   }
 
   void stop() {
@@ -72,9 +80,13 @@ final class Rebuilder {
       return;
     }
     Recalled own = self.get();
+    ticksInNeed = needsLeader.getAsBoolean() ? ticksInNeed + 1 : 0;
     if (own == null || own.led()) {
       ticksUnled = 0;
       moved.clear();
+    } else if (ticksInNeed > TICKS_OF_PATIENCE_OF_A_NEW_DISK) {
+      ticksInNeed = 0;
+      rebuild(own);
     } else if (++ticksUnled
         > (moved.isEmpty() ? TICKS_OF_PATIENCE : TICKS_OF_PATIENCE_AFTER_MOVES)) {
       ClusterMap map = requireNonNull(own.map());
@@ -83,13 +95,15 @@ final class Rebuilder {
           moved.isEmpty() || !site.isSeed() ? map.present().size() : site.seeds().size() + 1;
       if (site.loop().random().nextInt(3 * rivals) == 0) {
         ticksUnled -= TICKS_OF_PATIENCE_AFTER_MOVES;
-        rebuild(map, Stream.concat(moved.values().stream(), Stream.of(own.self())).toList());
+        rebuild(own);
       }
     }
     site.loop().schedule(SECONDS.toNanos(1), this::tick);
   }
 
-  private void rebuild(ClusterMap map, List<Member> elsewhere) {
+  private void rebuild(Recalled own) {
+    ClusterMap map = requireNonNull(own.map());
+    List<Member> elsewhere = Stream.concat(moved.values().stream(), Stream.of(own.self())).toList();
     var _ =
         MapRebuild.run(site.loop(), site.network(), map, elsewhere, Set.of())
             .whenComplete(

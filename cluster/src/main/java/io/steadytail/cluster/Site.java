@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * @param seeds without this node
  * @param isSeed whether its settings list this node among them
+ * @param life tells this process from every other
  */
 record Site(
     Loop loop,
@@ -25,6 +26,7 @@ record Site(
     Links links,
     List<Endpoint> seeds,
     boolean isSeed,
+    long life,
     ClusterSettings settings,
     LocalNode node) {
 

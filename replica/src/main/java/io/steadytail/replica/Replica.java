@@ -107,7 +107,7 @@ final class Replica {
     }
     if (partition.incarnation.isSupersededBy(peer)) {
       close();
-      partition.shard.moves().superseded();
+      partition.shard.moves().superseded(peer.incarnations().diskOf(partition.shard.self()));
       return;
     }
     checkForMissedLoss(peer.watermarks().loss());

@@ -61,6 +61,7 @@ public final class Shard implements ShardReplicas, Receiver {
 
   public Shard(
       int nodeId,
+      long disk,
       int shardIndex,
       Loop loop,
       Network network,
@@ -75,9 +76,9 @@ public final class Shard implements ShardReplicas, Receiver {
             network,
             settings.pingInterval().toNanos(),
             settings.sealAfter().toNanos(),
-            moves::superseded);
+            () -> moves.superseded(disk));
     this.shardIndex = shardIndex;
-    this.shard = ShardContext.of(nodeId, loop, store, pacer, settings, peers, moves);
+    this.shard = ShardContext.of(nodeId, disk, loop, store, pacer, settings, peers, moves);
     this.rounds = new Rounds(shard);
     this.desk = new Desk(shard, rounds);
     this.source = new Source(shard);

@@ -52,7 +52,7 @@ public interface ShardReplicas {
     /** It holds every value of this {@code SWAPPED} epoch, so the map may promote it. */
     void ready(int partition, int epoch);
 
-    /** A later process has taken over the node's id, so this one must end (R10). */
-    void superseded();
+    /** A process on that disk has taken over the node's id, so this one must end (R10). */
+    void superseded(long disk);
   }
 }

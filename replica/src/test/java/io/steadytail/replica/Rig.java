@@ -11,6 +11,7 @@ import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
@@ -259,7 +260,7 @@ final class Rig {
     }
 
     @Override
-    public void superseded() {
+    public void superseded(long disk) {
       throw new AssertionError(name + " has only one process");
     }
 
@@ -281,7 +282,16 @@ final class Rig {
       await(() -> store != null);
       Network attached = network.attach(loop, new Endpoint(name, 1, 0));
       shard =
-          new Shard(id, 0, parts.loop(loop), attached, parts.store(store), pacer, settings, this);
+          new Shard(
+              id,
+              DiskNumber.FIRST,
+              0,
+              parts.loop(loop),
+              attached,
+              parts.store(store),
+              pacer,
+              settings,
+              this);
       attached.listen((link, message) -> shard.onMessage(link, received.apply(message)));
       if (founding) {
         shard.found(map, () -> {});

@@ -3,6 +3,7 @@ package io.steadytail.cluster.admin;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.plan.Seating;
 import io.steadytail.cluster.wire.Control.Charter;
 import io.steadytail.cluster.wire.Control.Description;
@@ -107,7 +108,7 @@ public final class MapRebuild {
     return listed != null && listed.isPlacedLike(answer.self());
   }
 
-  /** A member's status only advances. */
+  /** A member's status and disk only advance. */
   private void learn(Member other) {
     Member known = members.get(other.id());
     if (known == null || known.isStandIn()) {
@@ -115,8 +116,10 @@ public final class MapRebuild {
           members.values().stream()
               .noneMatch(each -> each.id() != other.id() && each.name().equals(other.name()));
       members.put(other.id(), nameIsFree ? other : Member.standIn(other.id()));
-    } else if (known.name().equals(other.name()) && other.status().compareTo(known.status()) > 0) {
-      members.put(known.id(), known.withStatus(other.status()));
+    } else if (known.name().equals(other.name())) {
+      Member.Status status = Collections.max(List.of(known.status(), other.status()));
+      members.put(
+          known.id(), known.withStatus(status).withDisk(Math.max(known.disk(), other.disk())));
     }
   }
 
@@ -156,7 +159,10 @@ public final class MapRebuild {
 
   private boolean hasAnswered(Member member) {
     Recalled answer = answers.get(member.id());
-    return answer != null && answer.self().name().equals(member.name());
+    Member listed = Objects.requireNonNullElse(newest.named(member.name()), member);
+    return answer != null
+        && answer.self().name().equals(member.name())
+        && !Doorman.isReplaced(answer.self(), listed);
   }
 
   private List<Member> remaining() {

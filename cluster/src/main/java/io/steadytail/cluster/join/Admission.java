@@ -9,6 +9,8 @@ import io.steadytail.cluster.wire.Control.Refusal;
 import io.steadytail.cluster.wire.Links;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
@@ -55,10 +57,13 @@ public final class Admission {
   private final Links links;
   private final SavedFile<Identity> file;
   private final List<Endpoint> seeds;
+  private final ClusterName name;
+  private final long life;
   private final LongSupplier token;
   private final Verdict verdict;
   private Member self;
   private @Nullable UUID clusterId;
+  private @Nullable String savedName;
   private @Nullable Identity moved;
   private boolean asking;
   private boolean cancelled;
@@ -73,20 +78,23 @@ public final class Admission {
       SavedFile<Identity> file,
       Member self,
       List<Endpoint> seeds,
+      ClusterName name,
+      long life,
       LongSupplier token,
       Verdict verdict) {
     this.loop = loop;
-
     this.network = network;
     this.links = links;
     this.file = file;
     this.self = self;
     this.seeds = new ArrayList<>(seeds);
+    this.name = name;
+    this.life = life;
     this.token = token;
     this.verdict = verdict;
     Collections.shuffle(this.seeds, loop.random());
-    folderCheck = new FolderCheck(loop, network, self, this.seeds);
-    search = new ClusterSearch(loop, network, self, this.seeds, this::greet);
+    folderCheck = new FolderCheck(loop, network, self, this.seeds, name);
+    search = new ClusterSearch(loop, network, self, this.seeds, name, this::onFound);
   }
 
   /** Runs {@code loaded} once {@link #clusterId} can be trusted. */
@@ -94,12 +102,20 @@ public final class Admission {
     file.load(
         saved -> {
           clusterId = saved == null ? null : saved.map().clusterId();
+          savedName = saved == null ? null : saved.map().name();
           loaded.run();
           if (saved == null) {
             startAsking();
           } else if (!saved.name().equals(self.name())) {
             refuse(
                 "this folder belongs to " + saved.name() + ", not to " + self.name(),
+                Ending.REFUSED);
+          } else if (name.isGiven()
+              && !saved.map().name().isEmpty()
+              && !saved.map().name().equals(name.text())) {
+            refuse(
+                "this folder belongs to the cluster '%s', not to '%s'"
+                    .formatted(saved.map().name(), name.text()),
                 Ending.REFUSED);
           } else if (saved.isRemoved()
               && !(saved.isListed() && saved.member().isPlacedLike(self))) {
@@ -116,6 +132,11 @@ public final class Admission {
 
   public @Nullable UUID clusterId() {
     return clusterId;
+  }
+
+  /** That of the folder's cluster, or else that of the settings. */
+  public ClusterName clusterName() {
+    return savedName == null ? name : new ClusterName(savedName, false);
   }
 
   /** What its folder says, while it waits for the map to take its new address or zone. */
@@ -142,7 +163,9 @@ public final class Admission {
     stopAsking();
     boolean founding = clusterId == null && charter.founders().contains(token.getAsLong());
     clusterId = charter.map().clusterId();
-    Identity identity = new Identity(listed.id(), self.name(), charter.map());
+    long disk = moved != null ? moved.disk() : founding ? DiskNumber.FIRST : DiskNumber.NONE;
+    long knownDisk = moved != null ? moved.latestDisk() : disk;
+    Identity identity = new Identity(listed.id(), self.name(), charter.map(), disk, knownDisk);
     file.save(identity);
     file.whenSaved(() -> admit(identity, charter, founding));
   }
@@ -155,7 +178,11 @@ public final class Admission {
     if (asking && (refusal.kind() != Refusal.Kind.PASSING || ++refusals > REFUSALS_BORNE)) {
       refuse(
           refusal.reason(),
-          refusal.kind() == Refusal.Kind.REMOVED ? Ending.REMOVED : Ending.REFUSED);
+          switch (refusal.kind()) {
+            case REMOVED -> Ending.REMOVED;
+            case REPLACED -> Ending.REPLACED;
+            case PASSING, FORBIDDEN -> Ending.REFUSED;
+          });
     }
   }
 
@@ -163,7 +190,8 @@ public final class Admission {
   private boolean isOfOwnCluster(Charter charter) {
     UUID offered = charter.map().clusterId();
     return clusterId == null
-        ? search.hasFound(offered) || !charter.founders().isEmpty()
+        ? name.allows(charter.map(), self)
+            && (search.hasFound(offered) || !charter.founders().isEmpty())
         : clusterId.equals(offered);
   }
 
@@ -176,15 +204,16 @@ public final class Admission {
         saved,
         informant -> {
           if (saved.member().isPlacedLike(self)) {
-            new SuccessorCheck(loop, network, saved, token)
+            new SuccessorCheck(loop, network, life)
                 .start(
+                    saved,
                     informant,
-                    () -> admit(saved, null, false),
+                    identity -> admit(identity, null, false),
                     objection -> refuse(objection, Ending.REPLACED));
           } else {
             // It may be a copy of a running node's folder, so the leader has to agree first.
             moved = saved;
-            self = self.withId(saved.id());
+            self = self.withId(saved.id()).withDisk(saved.disk());
             startAsking();
           }
         },
@@ -221,8 +250,21 @@ public final class Admission {
     loop.schedule(RETRY_NANOS, this::sayHello);
   }
 
+  private void onFound(ClusterMap map) {
+    if (name.allows(map, self)) {
+      greet();
+    } else {
+      refuse(
+          ("the seeds are in the cluster '%s'. If this node belongs there, set 'cluster = %1$s':"
+                  + " an empty node that listens beyond loopback needs its cluster's name")
+              .formatted(map.name()),
+          Ending.REFUSED);
+    }
+  }
+
   private void greet() {
-    Hello hello = new Hello(self, token.getAsLong(), false);
+    ClusterName wanted = clusterId == null ? name : ClusterName.NONE;
+    Hello hello = new Hello(self, wanted, token.getAsLong(), false);
     List<Endpoint> asked = clusterId == null ? search.seedsToAsk() : seeds;
     if (!asked.isEmpty()) {
       Endpoint seed = asked.get(hellos % asked.size());

@@ -8,27 +8,37 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the cluster that a node with an empty folder should ask to join, by the rule that clients
- * use. Merely asking another would make the node a member there.
+ * use. Merely asking another would make the node a member there. A name rules out the clusters that
+ * lack it. The rule still chooses among those that have none, or that were given the same one.
  */
 final class ClusterSearch implements SeedPoll.Verdict {
   private final Loop loop;
   private final Network network;
   private final Member self;
   private final List<Endpoint> seeds;
-  private final Runnable whenFound;
+  private final ClusterName name;
+  private final Consumer<ClusterMap> whenFound;
   private @Nullable SeedPoll poll;
   private @Nullable UUID found;
   private @Nullable String doubt;
 
-  ClusterSearch(Loop loop, Network network, Member self, List<Endpoint> seeds, Runnable whenFound) {
+  ClusterSearch(
+      Loop loop,
+      Network network,
+      Member self,
+      List<Endpoint> seeds,
+      ClusterName name,
+      Consumer<ClusterMap> whenFound) {
     this.loop = loop;
     this.network = network;
     this.self = self;
     this.seeds = seeds;
+    this.name = name;
     this.whenFound = whenFound;
   }
 
@@ -59,6 +69,11 @@ final class ClusterSearch implements SeedPoll.Verdict {
     return doubt;
   }
 
+  @Override
+  public boolean rulesOut(ClusterMap map) {
+    return name.isGiven() && !name.allows(map, self);
+  }
+
   /** Clients can ask for more, but a node's other seeds may all be waiting to join, as it is. */
   @Override
   public boolean recognises(ClusterMap map) {
@@ -71,7 +86,7 @@ final class ClusterSearch implements SeedPoll.Verdict {
   public void settled(ClusterMap map) {
     found = map.clusterId();
     doubt = null;
-    whenFound.run();
+    whenFound.accept(map);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -31,21 +32,23 @@ final class FolderCheck {
   private final Loop loop;
   private final Network network;
   private final Member self;
+  private final ClusterName name;
   private final List<Endpoint> asked;
   private int roundsOutnumbered;
   private boolean ended;
 
-  FolderCheck(Loop loop, Network network, Member self, List<Endpoint> seeds) {
+  FolderCheck(Loop loop, Network network, Member self, List<Endpoint> seeds, ClusterName name) {
     this.loop = loop;
     this.network = network.anonymous();
     this.self = self;
+    this.name = name;
     asked = List.copyOf(seeds.subList(0, Math.min(seeds.size(), SEEDS_CHECKED)));
   }
 
   /**
-   * @param passed runs once a round finds nothing against the folder, and hears of a node that is
-   *     in its cluster and has a leader, if one answered. A folder from another address also needs
-   *     another node's word, since its own cluster would take it in wherever it is
+   * @param passed runs once a round finds nothing against the folder, and hears of a node that runs
+   *     in its cluster, if one answered. A folder from another address also needs another node's
+   *     word, since its own cluster would take it in wherever it is
    * @param refused hears why it can't belong here, which may be after that
    */
   void start(Identity saved, Consumer<@Nullable Member> passed, Consumer<String> refused) {
@@ -74,7 +77,8 @@ final class FolderCheck {
       Consumer<String> refused) {
     UUID own = saved.map().clusterId();
     List<Description> ours = inCluster(own, witnesses);
-    List<Description> strangers = witnesses.stream().filter(node -> !ours.contains(node)).toList();
+    List<Description> strangers =
+        witnesses.stream().filter(node -> !ours.contains(node) && !isStale(node, saved)).toList();
     boolean inPlace = saved.member().isPlacedLike(self);
     // The seeds may be stale. Two misplaced folders that are both starting prove nothing of that.
     boolean vouchedFor = inPlace && ours.stream().anyMatch(Description::admitted);
@@ -89,11 +93,22 @@ final class FolderCheck {
     boolean passes = confirms(ours) || inPlace || ours.size() > strangers.size();
     if (passes) {
       passed.accept(
-          ours.stream().filter(Description::led).map(Description::self).findFirst().orElse(null));
+          ours.stream()
+              .filter(Description::admitted)
+              .max(Comparator.comparing(Description::led))
+              .map(Description::self)
+              .orElse(null));
     }
     if (!confirms(ours)) {
       loop.schedule(RETRY.toNanos(), () -> start(saved, passes ? _ -> {} : passed, refused));
     }
+  }
+
+  /** If the settings and the folder agree on a name, it is a seed without it that is wrong. */
+  private boolean isStale(Description seed, Identity saved) {
+    return name.isGiven()
+        && name.text().equals(saved.map().name())
+        && !name.text().equals(seed.cluster().text());
   }
 
   /** A lone stranger without a leader may be the misplaced one, so it is not enough. */

@@ -94,6 +94,11 @@ public final class Founder {
               + ": correct them, or give --partitions");
       return;
     }
+    String objection = objectionToNames(nodes);
+    if (objection != null) {
+      fail(objection);
+      return;
+    }
     int partitions = wanted == null ? set.getFirst() : wanted;
     List<Member> members = new ArrayList<>();
     nodes.forEach(node -> members.add(node.self().withId(members.size() + 1)));
@@ -106,13 +111,34 @@ public final class Founder {
     // The tokens are random, and two equal attempts at once create one cluster instead of two.
     List<Long> tokens = nodes.stream().map(Description::token).toList();
     UUID clusterId = UUID.nameUUIDFromBytes((tokens + "/" + partitions).getBytes(UTF_8));
-    ClusterMap map = FirstMap.of(clusterId, members, partitions);
+    ClusterMap unnamed = FirstMap.of(clusterId, members, partitions);
+    ClusterMap map =
+        unnamed.withHeader(unnamed.header().withName(nodes.getFirst().cluster().text()));
     List<Seat> seats =
         Seating.first(members).stream().map(m -> new Seat(m.id(), tokens.get(m.id() - 1))).toList();
     Charter charter = new Charter(map, new TreeSet<>(tokens), seats);
     // A node takes one charter only. So of attempts that differ, only one gets past the first node.
     Member first = Collections.min(members, Comparator.comparing(Member::name));
     hand(charter, List.of(first), () -> hand(charter, members, () -> result.complete(map)));
+  }
+
+  private static @Nullable String objectionToNames(List<Description> nodes) {
+    for (Description node : nodes) {
+      Description first = nodes.getFirst();
+      if (node.cluster().isMissing()) {
+        return node.self().name()
+            + " listens beyond loopback, so the cluster needs a name: set 'cluster = NAME' in"
+            + " every node's config, and restart them";
+      } else if (!node.cluster().text().equals(first.cluster().text())) {
+        return "the nodes' settings differ on 'cluster': %s has '%s', and %s has '%s'"
+            .formatted(
+                first.self().name(),
+                first.cluster().text(),
+                node.self().name(),
+                node.cluster().text());
+      }
+    }
+    return null;
   }
 
   private void hand(Charter charter, List<Member> nodes, Runnable confirmed) {

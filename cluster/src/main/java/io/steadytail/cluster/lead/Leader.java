@@ -14,6 +14,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.Dispute;
 import java.time.Duration;
 import java.util.Comparator;
@@ -48,6 +49,8 @@ public final class Leader {
   private final BiConsumer<Roll, Consumer<Present>> rollCall;
   private final Attendance attendance;
   private final Roster roster;
+  private final DiskRegistry disks;
+  private final Naming naming = new Naming();
   private final Plans plans;
   private final Mover mover;
   private final SeatKeeper seats;
@@ -63,6 +66,8 @@ public final class Leader {
   /** Starts leading, with the silences that the last leader told of. */
   public Leader(
       Loop loop,
+      Network network,
+      long life,
       MapLog log,
       ClusterSettings settings,
       Map<Integer, Long> silentMillis,
@@ -74,6 +79,7 @@ public final class Leader {
     this.rollCall = rollCall;
     attendance = new Attendance(loop, silentMillis);
     roster = new Roster(attendance);
+    disks = new DiskRegistry(loop, network, life);
     plans = new Plans(loop);
     mover = new Mover(loop, attendance, settings.movesPerNode());
     seats = new SeatKeeper(log, attendance, send);
@@ -91,6 +97,8 @@ public final class Leader {
   public void onRequest(Control request) {
     switch (request) {
       case Control.Hello hello -> roster.onHello(hello.self());
+      case Control.AskNumber ask -> disks.onRequest(ask, log.map());
+      case Control.ProposeName proposal -> naming.onProposal(proposal, log.map());
       case Control.Remove remove -> roster.onRemove(remove);
       case Control.Description description -> seats.onDescription(description);
       default -> {}
@@ -177,7 +185,17 @@ public final class Leader {
   }
 
   private void change(ClusterMap map) {
-    List<Member> members = ticks < 2 ? List.of() : roster.decide(map, log.seats());
+    String name = naming.decide(map);
+    if (name != null) {
+      LOG.info("The cluster is now named {}", name);
+      log.propose(
+          MapDelta.next(map, List.of(), new TreeMap<>()).withHeader(map.header().withName(name)));
+      return;
+    }
+    List<Member> members = disks.decide(map);
+    if (members.isEmpty() && ticks >= 2) {
+      members = roster.decide(map, log.seats());
+    }
     Member silent = replacement.node();
     if (members.isEmpty() && silent != null) {
       LOG.warn("Replacing {}, silent for {}", silent.name(), attendance.silence(silent.id()));
@@ -194,7 +212,10 @@ public final class Leader {
       members = Roster.standIns(map, settlements.values());
     }
     if (!members.isEmpty() || !placements.isEmpty()) {
-      members.forEach(m -> LOG.info("{} at {} becomes {}", m.name(), m.address(), m.status()));
+      members.forEach(
+          m ->
+              LOG.info(
+                  "{} at {} becomes {}, on disk {}", m.name(), m.address(), m.status(), m.disk()));
       MapDelta delta = MapDelta.next(map, members, placements);
       Steps.check(map, delta, settlements.keySet());
       log.propose(delta);

@@ -2,9 +2,11 @@ package io.steadytail.cluster.lead;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.wire.Control.Remove;
 import io.steadytail.cluster.wire.Seat;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Member.Status;
 import io.steadytail.protocol.map.Placement;
@@ -97,10 +99,12 @@ final class Roster {
         int id = idFor(map, node, changes);
         // A node that was forgotten has its address already. For a new one a clash is a mistake.
         if (node.id() == id || (node.id() == Member.NONE && !isListedAt(map, node, changes))) {
-          changes.add(node.withId(id).withStatus(Status.ACTIVE));
+          long disk = Math.max(node.disk(), DiskNumber.FIRST);
+          changes.add(node.withId(id).withDisk(disk).withStatus(Status.ACTIVE));
         }
       } else if (known.status() != Status.REMOVED
           && !known.isPlacedLike(node)
+          && !Doorman.isReplaced(node, known)
           && (known.address().equals(node.address()) || mayMove(map, known, node))) {
         changes.add(known.placedLike(node));
       }

@@ -24,9 +24,10 @@ final class Steps {
               || before.isStandIn()
               || (before.name().equals(member.name())
                   && before.shards() == member.shards()
+                  && before.disk() <= member.disk()
                   && before.status() != Member.Status.REMOVED
                   && before.status().compareTo(member.status()) <= 0),
-          "a member keeps its name and shards, and only moves toward removal");
+          "a member keeps its name and shards, and only moves to later disks and toward removal");
     }
     delta
         .placements()

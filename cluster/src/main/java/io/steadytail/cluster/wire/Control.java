@@ -3,6 +3,7 @@ package io.steadytail.cluster.wire;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.microraft.model.message.RaftMessage;
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -43,6 +44,7 @@ public sealed interface Control extends Message {
   /**
    * Who a node is.
    *
+   * @param cluster its folder's name for it, or else that of its settings
    * @param token random, new at each start, and spent when the node takes a seat
    * @param seat the one that it holds now
    * @param admitted whether it has passed its own checks, and runs as a member
@@ -52,6 +54,7 @@ public sealed interface Control extends Message {
   record Description(
       Member self,
       @JsonSetter(nulls = Nulls.SET) @Nullable UUID clusterId,
+      ClusterName cluster,
       long token,
       @JsonSetter(nulls = Nulls.SET) @Nullable Seat seat,
       boolean admitted,
@@ -59,8 +62,32 @@ public sealed interface Control extends Message {
       int partitions)
       implements Control {}
 
+  /** Answered by {@link Life}, if the folder is in a cluster. */
+  record AskLife() implements Control {}
+
+  /**
+   * Which process this is.
+   *
+   * @param life random, and the same for as long as it runs
+   */
+  record Life(UUID clusterId, long life) implements Control {}
+
   /** Asks to be let in, or to change address. Answered by {@link Charter} or {@link Refusal}. */
-  record Hello(Member self, long token, boolean relayed) implements Control {}
+  record Hello(Member self, ClusterName cluster, long token, boolean relayed) implements Control {}
+
+  /**
+   * Asks the leader to list a node with a higher disk number. The map shows whether it did.
+   *
+   * @param life as in the asker's {@link Life}
+   */
+  record AskNumber(int node, long disk, long life, boolean relayed) implements Control {
+    public AskNumber forLeader() {
+      return new AskNumber(node, disk, life, true);
+    }
+  }
+
+  /** Tells the leader of a cluster without a name what a node's settings call it. */
+  record ProposeName(int node, String name) implements Control {}
 
   /**
    * A map for a node to start from. Answered by {@link Description}.
@@ -80,7 +107,8 @@ public sealed interface Control extends Message {
     public enum Kind {
       PASSING,
       FORBIDDEN,
-      REMOVED
+      REMOVED,
+      REPLACED
     }
   }
 

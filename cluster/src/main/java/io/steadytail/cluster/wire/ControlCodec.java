@@ -34,7 +34,11 @@ public final class ControlCodec implements Codec {
           entry(96, Control.Claim.class),
           entry(97, Control.AskCopies.class),
           entry(98, Control.Copies.class),
-          entry(99, Control.Discard.class));
+          entry(99, Control.Discard.class),
+          entry(104, Control.AskNumber.class),
+          entry(105, Control.ProposeName.class),
+          entry(106, Control.AskLife.class),
+          entry(107, Control.Life.class));
 
   private static final Map<Class<?>, Integer> NUMBERS =
       TYPES.keySet().stream().collect(toMap(TYPES::get, number -> number));

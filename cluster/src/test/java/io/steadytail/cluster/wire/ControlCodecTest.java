@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.plan.FirstMap;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapDelta;
@@ -43,7 +44,7 @@ class ControlCodecTest {
 
   @Test
   void fieldsOfALaterReleaseArePassedOver() {
-    Control hello = new Control.Hello(members.getFirst(), 1, false);
+    Control hello = new Control.Hello(members.getFirst(), ClusterName.NONE, 1, false);
     ByteBuf bytes = encoded(hello);
     int type = bytes.readUnsignedByte();
     String later = bytes.toString(UTF_8).replace("{", "{\"later\":[1,{}],");
@@ -84,7 +85,9 @@ class ControlCodecTest {
             + "\"host\":\"h\",\"port\":70000,\"shards\":1,\"status\":\"ACTIVE\",\"traits\":\"\"}}"
       })
   void aMalformedHelloIsRefused(String json) {
-    int type = encoded(new Control.Hello(members.getFirst(), 1, false)).readUnsignedByte();
+    int type =
+        encoded(new Control.Hello(members.getFirst(), ClusterName.NONE, 1, false))
+            .readUnsignedByte();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> codec.decode(type, Unpooled.copiedBuffer(json, UTF_8)));
   }

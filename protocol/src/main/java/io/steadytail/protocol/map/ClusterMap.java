@@ -44,6 +44,11 @@ public record ClusterMap(
     return new ClusterMap(clusterId, version, members, placements, newHeader);
   }
 
+  /** Empty if the cluster has none. */
+  public String name() {
+    return header.name();
+  }
+
   public int clusterVersion() {
     return header.clusterVersion();
   }

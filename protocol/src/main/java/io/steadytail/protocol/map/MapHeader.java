@@ -14,6 +14,15 @@ public record MapHeader(MapProto.MapHeader fields) {
     return Math.max(1, fields.getClusterVersion());
   }
 
+  /** Empty if the cluster has none. Once set, it never changes. */
+  public String name() {
+    return fields.getName();
+  }
+
+  public MapHeader withName(String name) {
+    return new MapHeader(fields.toBuilder().setName(name).build());
+  }
+
   public MapHeader withClusterVersion(int version) {
     return new MapHeader(fields.toBuilder().setClusterVersion(version).build());
   }

@@ -91,6 +91,15 @@ public record Member(
     return new Member(id, name, zone, host, port, shards, newStatus, traits);
   }
 
+  /** The {@link DiskNumber} of its latest disk. */
+  public long disk() {
+    return traits.fields().getDisk();
+  }
+
+  public Member withDisk(long number) {
+    return withTraits(new MemberTraits(traits.fields().toBuilder().setDisk(number).build()));
+  }
+
   public Member withTraits(MemberTraits newTraits) {
     return new Member(id, name, zone, host, port, shards, status, newTraits);
   }

@@ -47,6 +47,11 @@ public final class SeedPoll {
      */
     void unsettled(@Nullable String doubt);
 
+    /** Whether a map shows by itself that it is not the asker's. */
+    default boolean rulesOut(ClusterMap map) {
+      return false;
+    }
+
     /** Whether a map shows by itself that it is the asker's, so long as no other is on offer. */
     default boolean recognises(ClusterMap map) {
       return false;
@@ -112,7 +117,10 @@ public final class SeedPoll {
 
   private void decide(boolean allHeard) {
     List<ClusterMap> ranked =
-        clusters().stream().sorted(Comparator.comparingLong(map -> -support(map))).toList();
+        clusters().stream()
+            .filter(map -> !verdict.rulesOut(map))
+            .sorted(Comparator.comparingLong(map -> -support(map)))
+            .toList();
     long best = ranked.isEmpty() ? 0 : support(ranked.getFirst());
     long second = ranked.size() < 2 ? 0 : support(ranked.get(1));
     boolean leads =
@@ -123,7 +131,7 @@ public final class SeedPoll {
       network.settleOn(ranked.getFirst().clusterId());
       verdict.settled(ranked.getFirst());
     } else if (allHeard) {
-      verdict.unsettled(ranked.isEmpty() ? null : doubt(ranked.size()));
+      verdict.unsettled(answered ? doubt(ranked.size()) : null);
     }
   }
 
@@ -155,6 +163,9 @@ public final class SeedPoll {
   }
 
   private String doubt(int clusters) {
+    if (clusters == 0) {
+      return "no seed is in a cluster of the name that the settings give: " + answers();
+    }
     return (clusters > 1
             ? "the seeds belong to different clusters: "
             : "too few seeds answer to tell that theirs is the right cluster, since it doesn't"
@@ -164,8 +175,12 @@ public final class SeedPoll {
 
   private String answers() {
     return seeds.stream()
-        .map(s -> s.at.address() + (s.map == null ? " is silent" : " is in " + s.map.clusterId()))
+        .map(s -> s.at.address() + (s.map == null ? " is silent" : " is in " + title(s.map)))
         .collect(joining(", "));
+  }
+
+  private static String title(ClusterMap map) {
+    return map.clusterId() + (map.name().isEmpty() ? "" : " ('" + map.name() + "')");
   }
 
   private final class Seed implements Receiver {

@@ -17,17 +17,18 @@ import io.steadytail.replica.peer.Standing;
  * and chooses its fence from answers that name it. Whoever shows that fence, or a later one, then
  * shows the bid too, and the earlier process ends before it can follow.
  *
- * <p>A founder has no predecessor, and bids less than any other process can. So every successor
- * outbids it, even one that has never heard of it.
+ * <p>No process outbids one on a later disk. Of those on one disk, or on copies of it, the last to
+ * start wins. A founder has no predecessor, and bids less than any other process can. So every
+ * successor outbids it, even one that has never heard of it.
  */
 public final class OwnIncarnation {
   private static final int NEVER = -1;
-  private static final long FOUNDERS_BID = Long.MIN_VALUE;
+  private static final long FOUNDERS_BID = 0;
 
   private final Partition partition;
   private int fencedAttempt = NEVER;
 
-  /** From its first fence on, a higher bid is a successor's, whatever the clocks say. */
+  /** From its first fence on, a higher bid from its own disk is a successor's too. */
   private boolean established;
 
   private boolean stalled;
@@ -36,9 +37,9 @@ public final class OwnIncarnation {
     this.partition = partition;
   }
 
-  /** Outbids every process that this replica knows to have had its id. */
+  /** Outbids every process that this replica knows to have had its id, but on no later disk. */
   public void bid() {
-    if (leads()) {
+    if (leads() && partition.state.incarnations().diskOf(self()) == birth().disk()) {
       return;
     }
     PartitionState state = partition.state;
@@ -49,10 +50,10 @@ public final class OwnIncarnation {
       established = true;
     } else {
       state.endFounding();
-      // The time helps an empty disk to outbid predecessors of which it has not heard.
-      number = Math.max(partition.shard.birth().number(), last == null ? 0 : last.number() + 1);
+      birth().rememberBid(last);
+      number = birth().number();
     }
-    state.record(self(), new Incarnation(number, life()));
+    state.record(self(), new Incarnation(birth().disk(), number, life(), FenceCount.NONE));
     partition.save();
   }
 
@@ -107,20 +108,10 @@ public final class OwnIncarnation {
   public boolean isSupersededBy(Standing peer) {
     Incarnation own = partition.state.incarnations().of(self());
     Incarnation shown = peer.incarnations().of(self());
-    if (shown == null || (own != null && !shown.outranks(own))) {
+    if (shown == null || shown.life() == life()) {
       return false;
     }
-    return (established && own != null) || startedLater(shown);
-  }
-
-  /**
-   * Whether, by the clocks, another process made that bid on starting while this one ran. If wrong
-   * clocks make a predecessor seem so, that costs one restart: the next process is born after it.
-   */
-  private boolean startedLater(Incarnation bid) {
-    return bid.life() != life()
-        && bid.number() > partition.shard.birth().number()
-        && bid.number() <= partition.shard.loop().wallMillis();
+    return shown.disk() > birth().disk() || (established && own != null && shown.outranks(own));
   }
 
   Presence presenceFor(int receiver) {
@@ -144,6 +135,10 @@ public final class OwnIncarnation {
   }
 
   private long life() {
-    return partition.shard.birth().life();
+    return birth().life();
+  }
+
+  private Birth birth() {
+    return partition.shard.birth();
   }
 }

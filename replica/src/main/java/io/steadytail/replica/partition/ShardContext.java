@@ -6,17 +6,12 @@ import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
-import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Peers;
 
-/**
- * What all the partitions of one shard share.
- *
- * @param birth the least that this process bids for its id
- */
+/** What all the partitions of one shard share. */
 public record ShardContext(
     int self,
-    Incarnation birth,
+    Birth birth,
     Loop loop,
     Store store,
     Pacer pacer,
@@ -37,6 +32,7 @@ public record ShardContext(
   /** Each kind has its own turns, so that long copies delay neither votes, seals nor handovers. */
   public static ShardContext of(
       int self,
+      long disk,
       Loop loop,
       Store store,
       Pacer pacer,
@@ -45,7 +41,7 @@ public record ShardContext(
       ShardReplicas.MoveListener moves) {
     return new ShardContext(
         self,
-        new Incarnation(loop.wallMillis(), peers.life()),
+        new Birth(disk, peers.life()),
         loop,
         store,
         pacer,

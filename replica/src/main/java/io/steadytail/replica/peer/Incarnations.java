@@ -1,5 +1,6 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.protocol.map.DiskNumber;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,11 @@ public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
     return bid != null && bid.life() == shown.presence().life() && outrank(sender, bid);
   }
 
+  public long diskOf(int node) {
+    Incarnation known = of(node);
+    return known == null ? DiskNumber.NONE : known.disk();
+  }
+
   public FenceCount fencesOf(int node) {
     Incarnation known = of(node);
     return known == null ? FenceCount.NONE : known.fences();
@@ -36,7 +42,8 @@ public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
 
   /** Ends the node's other processes, and makes each of its other disks an old copy. */
   public Incarnations leavingOnly(int node, long life) {
-    return with(node, byNode.getOrDefault(node, new Incarnation(0, life)).succeededBy(life));
+    Incarnation least = new Incarnation(DiskNumber.FIRST, 0, life, FenceCount.NONE);
+    return with(node, byNode.getOrDefault(node, least).succeededBy(life));
   }
 
   /** Returns these very ones if the bid adds nothing. */
@@ -63,7 +70,7 @@ public record Incarnations(SortedMap<Integer, Incarnation> byNode) {
 
   public Incarnations withoutFences() {
     SortedMap<Integer, Incarnation> bids = new TreeMap<>(byNode);
-    bids.replaceAll((_, bid) -> new Incarnation(bid.number(), bid.life()));
+    bids.replaceAll((_, bid) -> bid.withFences(FenceCount.NONE));
     return new Incarnations(bids);
   }
 

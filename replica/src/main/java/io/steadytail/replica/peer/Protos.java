@@ -133,6 +133,7 @@ public final class Protos {
                 bids.add(
                     FieldsProto.Incarnation.newBuilder()
                         .setNode(node)
+                        .setDisk(bid.disk())
                         .setNumber(bid.number())
                         .setLife(bid.life())
                         .setFenceCount(bid.fences().count())
@@ -145,7 +146,8 @@ public final class Protos {
     SortedMap<Integer, Incarnation> byNode = new TreeMap<>();
     for (FieldsProto.Incarnation bid : bids) {
       FenceCount fences = new FenceCount(bid.getFenceCount(), bid.getLastFenceBy());
-      byNode.put(bid.getNode(), new Incarnation(bid.getNumber(), bid.getLife(), fences));
+      byNode.put(
+          bid.getNode(), new Incarnation(bid.getDisk(), bid.getNumber(), bid.getLife(), fences));
     }
     return new Incarnations(byNode);
   }

@@ -1,12 +1,14 @@
 package io.steadytail.server.config;
 
 import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.scheduler.SchedulerSettings;
 import io.steadytail.server.config.NodeConfig.Addresses;
 import io.steadytail.server.config.NodeConfig.Insecure;
 import io.steadytail.server.config.NodeConfig.Io;
 import io.steadytail.server.config.NodeConfig.SecurityFiles;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,9 +23,9 @@ final class ConfigReader {
   private static final List<String> KEYS =
       List.of(
           """
-          name zone data seeds listen advertise port shard-port-step http-listen http-port tls-ca
-          tls-certificate tls-key users allow-insecure shards cache index io background partitions
-          replace-after experiments\
+          cluster name zone data seeds listen advertise port shard-port-step http-listen http-port
+          tls-ca tls-certificate tls-key users allow-insecure shards cache index io background
+          partitions replace-after experiments\
           """
               .split("\\s+"));
   private static final String LOOPBACK = "127.0.0.1";
@@ -102,11 +104,23 @@ final class ConfigReader {
 
   private ClusterSettings cluster() {
     var defaults = ClusterSettings.defaults();
+    String listen = file.get("listen", Values::host).orElse(LOOPBACK);
     return defaults
+        .withName(
+            new ClusterName(file.get("cluster", Values::name).orElse(""), !isLoopback(listen)))
         .withPartitions(
             file.get("partitions", ConfigReader::partitions).orElse(defaults.partitions()))
         .withReplaceAfter(
             file.get("replace-after", ConfigReader::silence).orElse(defaults.replaceAfter()));
+  }
+
+  /** No name is looked up: what one stands for differs between machines, and over time. */
+  private static boolean isLoopback(String host) {
+    try {
+      return InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException _) {
+      return host.equalsIgnoreCase("localhost");
+    }
   }
 
   private Path path(String text) {

@@ -19,6 +19,9 @@ public final class ConfigWriter {
 
   public static String text(NodeConfig config) {
     Map<String, Object> keys = new LinkedHashMap<>();
+    if (config.cluster().name().isGiven()) {
+      keys.put("cluster", config.cluster().name().text());
+    }
     keys.put("name", config.name());
     keys.put("zone", config.zone());
     keys.put("data", path(config.data()));

@@ -246,7 +246,7 @@ public final class Node {
                 () ->
                     shard.open(
                         first,
-                        id,
+                        member,
                         engine,
                         founding,
                         this,
@@ -335,9 +335,8 @@ public final class Node {
     }
 
     @Override
-    public void superseded() {
-      // No dismissal: it may be the rightful one that lost, which its next start finds out.
-      loop.execute(() -> fail(settings.name() + " has since been started as another process"));
+    public void superseded(long disk) {
+      loop.execute(() -> requireNonNull(controlLane).onSuperseded(disk));
     }
   }
 }

@@ -8,6 +8,7 @@ import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Endpoint;
@@ -88,19 +89,29 @@ final class ShardLane {
 
   void open(
       ClusterMap map,
-      int nodeId,
+      Member self,
       EngineSettings engine,
       boolean founding,
       MoveListener moves,
       Runnable opened,
       Consumer<String> onFailure) {
+    int nodeId = self.id();
     Pacer pacer = scheduler.pacer(loop());
     Completion<LsmStore> serve =
         new Completion<>() {
           @Override
           public void succeeded(LsmStore store) {
             Shard replicas =
-                new Shard(nodeId, index, loop(), network, store, pacer, settings.replica(), moves);
+                new Shard(
+                    nodeId,
+                    self.disk(),
+                    index,
+                    loop(),
+                    network,
+                    store,
+                    pacer,
+                    settings.replica(),
+                    moves);
             warmUp(store, nodeId);
             Runnable follow = () -> follow(new Open(store, replicas), opened);
             if (founding) {

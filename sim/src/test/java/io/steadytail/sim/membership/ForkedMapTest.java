@@ -242,7 +242,7 @@ class ForkedMapTest {
           ClusterMap map = own.map();
           ClusterMap fork =
               new ClusterMap(map.clusterId(), version, map.members(), map.placements());
-          file.save(new Identity(own.id(), own.name(), fork));
+          file.save(own.withMap(fork));
         });
     centre.runFor(1);
     loop.kill();

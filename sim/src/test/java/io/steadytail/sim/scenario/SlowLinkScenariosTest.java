@@ -22,7 +22,9 @@ class SlowLinkScenariosTest extends Scene {
   private void assertRebuildsWith(Duration perKibibyte) {
     putMany("large", VALUES, 2048);
     cluster.network().slowDownLargeMessages(c.name(), perKibibyte.toNanos());
-    wipe(c);
+    c.crash();
+    dataOf(c).wipe();
+    c.start();
     awaitWhole(c);
 
     assertThat(c.count(Event.REPAIR_KEYS_FETCHED)).isEqualTo(VALUES);

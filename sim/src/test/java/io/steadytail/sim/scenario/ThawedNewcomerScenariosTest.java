@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
  * N froze before it held a partition, and its successor has taken C's place. Then the first process
- * thaws. Peers turn it away only while they hear the second at N's address (R10).
+ * thaws. Its disk has the lower number, so it ends whether or not the second is heard (R10).
  */
 class ThawedNewcomerScenariosTest extends Scene {
   private SimNode n;
@@ -78,9 +77,8 @@ class ThawedNewcomerScenariosTest extends Scene {
     assertThat(read(a, n, KEY)).as("the acknowledged write").isEqualTo(value);
   }
 
-  /** An open bug: to that clock the successor looks like a predecessor whose clock was ahead. */
   @Scenario
-  void aWriteSurvivesThoughTheThawedClockIsBehind() throws Exception {
+  void aWriteSurvivesThoughTheThawedClockIsBehind() {
     String value = leaveAWriteOnlyOnTheCrashedSuccessor();
 
     n.setClockErrorMillis(-60_000);
@@ -89,16 +87,12 @@ class ThawedNewcomerScenariosTest extends Scene {
     n.start();
     awaitWhole(a, b, n);
 
-    KnownBug.expectFailure(
-        "the acknowledged write",
-        () -> assertThat(read(a, n, KEY)).as("the acknowledged write").isEqualTo(value));
-    cluster.history().excuseLoss(KEY);
-    put(KEY);
+    assertThat(read(a, n, KEY)).as("the acknowledged write").isEqualTo(value);
   }
 
   @Scenario
-  void anEmptyDiskThatMistakesItsPredecessorForASuccessorStartsOnceMore() {
-    assertThat(startsAfterABidFromAhead(1000, () -> wipe(n))).isEqualTo(2);
+  void anEmptyDiskDoesNotMistakeItsPredecessorForASuccessor() {
+    assertThat(startsAfterABidFromAhead(1000, () -> wipe(n))).isEqualTo(1);
   }
 
   @Scenario

@@ -110,7 +110,9 @@ class TrusteeScenariosTest extends Scene {
 
     Gate listings = startCUpToItsListing();
     b.crash();
-    wipe(a);
+    a.crash();
+    dataOf(a).wipe();
+    a.start();
     listings.lift();
 
     assertCWaitsForB();

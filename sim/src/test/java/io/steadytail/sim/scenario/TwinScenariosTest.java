@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimClient;
@@ -87,6 +88,7 @@ class TwinScenariosTest extends Scene {
     SimClient oldFriend = connectedClient();
     replaceFrozenC();
     stop(Gate.body(Body.class)).to(c);
+    stop(MapDelta.class).to(c);
     thaw();
 
     stop(Request.class).to(b);

@@ -1,0 +1,22 @@
+package io.steadytail.protocol.map;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Orders the disks that a node has had (R10). The high half counts them. The low half is random, so
+ * that not even a map which has forgotten a number gives it out again.
+ */
+public final class DiskNumber {
+  /** That of a folder which has yet to get one. */
+  public static final long NONE = -1;
+
+  /** That of a founder's disk, and of any from before there were numbers. */
+  public static final long FIRST = 0;
+
+  private DiskNumber() {}
+
+  public static long after(long latest, RandomGenerator random) {
+    long count = (Math.max(latest, FIRST) >> Integer.SIZE) + 1;
+    return count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
+  }
+}
