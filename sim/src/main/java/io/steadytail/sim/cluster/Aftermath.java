@@ -154,7 +154,8 @@ final class Aftermath {
                       p, _ -> new Remains(cluster, p, wiretap.lastStandings(p))));
       if (mayLoseWrites) {
         history.keys().stream().filter(this::mayBeLost).toList().forEach(history::excuseLoss);
-        stopAKeeper(lost);
+        world.await(() -> remains.values().stream().allMatch(Remains::hasReadTheRecords));
+ stopAKeeper(lost);
       }
       cluster
           .coverage()

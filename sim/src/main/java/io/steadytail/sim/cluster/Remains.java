@@ -32,6 +32,7 @@ final class Remains {
   private final int partition;
   private final List<Entry> kept = new ArrayList<>();
   private final List<Entry> dropped = new ArrayList<>();
+ private int recordsToRead;
 
   /**
    * @param standings what each member last said of itself
@@ -79,7 +80,10 @@ final class Remains {
     cluster.coverage().count("accept-loss: deleted keys that must not return", dropped.size());
   }
 
-  /** The operator gives up what this node has kept until now. */
+  /** Until then, no node may be stopped. */
+ boolean hasReadTheRecords() { return recordsToRead == 0; }
+
+ /** The operator gives up what this node has kept until now. */
   void discardCopyOf(SimNode node) {
     kept.removeIf(
         entry ->
@@ -111,13 +115,13 @@ final class Remains {
   private void spareIfProposedToEnd(SimNode node, Entry entry) {
     Store store = node.storeOf(partition);
     if (HeldRecords.isOpen(store.get(Records.of(partition), entry.key()))) {
-      store.readValue(
+      recordsToRead++;
+ store.readValue(
           Records.of(partition),
           entry.key(),
           Work.SCRUB,
           cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
-          record -> {
-            if (record != null && mayEnd(proposedBy(entry.key(), record), entry)) {
+          record -> { recordsToRead--; if (record != null && mayEnd(proposedBy(entry.key(), record), entry)) {
               kept.remove(entry);
             }
           });
