@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param missingKeysBudget how many lacking keys a shard tracks so as to vote before it is whole
  * @param pairPurgesAt the share of the index from which a sealed pair purges without the third
  * @param receipts how many coordinators' last conditional writes a key remembers; at most 1,024
+ * @param reservationBytes the heap for a shard's open reservations, and again for stranded ones
  */
 public record ReplicaSettings(
     Duration pingInterval,
@@ -26,7 +27,50 @@ public record ReplicaSettings(
     int pageEntries,
     int missingKeysBudget,
     double pairPurgesAt,
-    int receipts) {
+    int receipts,
+    int reservationBytes) {
+
+  /** With room for some 80,000 reservations of each kind. */
+  public ReplicaSettings(
+      Duration pingInterval,
+      Duration retryInterval,
+      Duration repairInterval,
+      Duration sealAfter,
+      Duration eraInterval,
+      Duration rescanInterval,
+      int pageEntries,
+      int missingKeysBudget,
+      double pairPurgesAt,
+      int receipts) {
+    this(
+        pingInterval,
+        retryInterval,
+        repairInterval,
+        sealAfter,
+        eraInterval,
+        rescanInterval,
+        pageEntries,
+        missingKeysBudget,
+        pairPurgesAt,
+        receipts,
+        16 << 20);
+  }
+
+  public ReplicaSettings withReservationBytes(int bytes) {
+    return new ReplicaSettings(
+        pingInterval,
+        retryInterval,
+        repairInterval,
+        sealAfter,
+        eraInterval,
+        rescanInterval,
+        pageEntries,
+        missingKeysBudget,
+        pairPurgesAt,
+        receipts,
+        bytes);
+  }
+
   public static ReplicaSettings defaults() {
     return new ReplicaSettings(
         Duration.ofMillis(200),

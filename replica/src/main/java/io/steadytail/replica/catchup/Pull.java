@@ -182,7 +182,7 @@ final class Pull {
     } else {
       shard.counters().add(Event.REPAIR_KEYS_LISTED, listing.entries().size());
       if (listing.last() && !onlyDeletes) {
-        partition.reservations.inherit(listing.stranded(), answer.standing());
+        partition.reservations.inherit(listing.stranded());
       }
       Page page = new Page(answer.standing(), listing, new ArrayDeque<>(listing.entries()));
       if (onlyDeletes) {
@@ -481,6 +481,9 @@ final class Pull {
           Position next = page.listing().next();
           if (listOnly == null && !rescanning && salvageable == null && !skipped) {
             partition.state.advanceCursor(source, next, page.standing());
+            if (page.listing().last()) {
+              partition.reservations.narrowTo(page.listing().stranded(), page.standing());
+            }
           }
           if (page.listing().last()) {
             if (listOnly == null) {

@@ -133,6 +133,7 @@ public final class Partition {
 
   public void abandonAttempt() {
     attempt++;
+    reservations.forgetOpen();
   }
 
   public Stamp stamp() {

@@ -26,7 +26,9 @@ public final class Reservations {
   private static final long COUNTERS_AHEAD = 1 << 20;
 
   private static final int MOST_SAVED_BYTES = KeyFilter.BYTES;
-  private static final int MOST_LISTED_BYTES = 256 << 10;
+
+  /** No more are open in one partition, so that a seal can copy them all by name. */
+  private static final int MOST_LISTED_BYTES = 1 << 20;
 
   private final Partition partition;
   private final ReservedVersions open;
@@ -38,13 +40,18 @@ public final class Reservations {
 
   /** Bounds the heap that one shard's partitions spend on this. */
   public static final class Budget {
-    long bytesLeft = 32 << 20;
+    private final ReservedVersions.Heap open = new ReservedVersions.Heap();
+
+    /** Apart, since these last until a member is back, and must not keep plain writes out. */
+    private final ReservedVersions.Heap stranded = new ReservedVersions.Heap();
   }
 
   Reservations(Partition partition) {
     this.partition = partition;
-    this.open = new ReservedVersions(partition.shard.reservationBudget());
-    this.stranded = new ReservedVersions(partition.shard.reservationBudget());
+    Budget budget = partition.shard.reservationBudget();
+    int mostBytes = partition.shard.settings().reservationBytes();
+    this.open = new ReservedVersions(budget.open, mostBytes);
+    this.stranded = new ReservedVersions(budget.stranded, mostBytes);
     stranded.addAll(partition.state.stranded(), partition.shard.now());
   }
 
@@ -57,15 +64,24 @@ public final class Reservations {
     return version.counter() <= partition.state.watermarks().lapsed();
   }
 
-  /** It counts once the partition's state is saved. */
-  public void reserve(byte[] key, Version version, long dueNanos) {
+  /**
+   * It counts once the partition's state is saved.
+   *
+   * @return false if there is no room. To merge it with others would hold up their keys too, for as
+   *     long as any of them can't lapse
+   */
+  public boolean reserve(byte[] key, Version version, long dueNanos) {
+    if (!open.wouldFitIn(MOST_LISTED_BYTES, key)
+        || !open.tryAdd(key, new Reserved(version, dueNanos))) {
+      return false;
+    }
     long counter = version.counter();
     highest = Math.max(highest, counter);
-    open.add(key, new Reserved(version, dueNanos));
     if (counter > partition.state.watermarks().ceiling()) {
       long ceiling = counter + Math.min(COUNTERS_AHEAD, Long.MAX_VALUE - counter);
       partition.inherit(new Watermarks(ceiling, 0));
     }
+    return true;
   }
 
   /** A reserved version that the key's durable entry has not reached, or else ABSENT. */
@@ -144,19 +160,37 @@ public final class Reservations {
    * Takes those of a peer's last page. They are saved with the step of catch-up or of the seal that
    * the listing is for.
    */
-  public void inherit(Stranded ofPeer, Standing peer) {
-    Fence own = partition.state.fence();
-    if (partition.holdsEveryWrite()) {
-      // It knows them all, and a partner that has just started may overstate them.
-      return;
+  public void inherit(Stranded ofPeer) {
+    // One that holds every write knows them all, and a partner may overstate them.
+    if (!partition.holdsEveryWrite()) {
+      stranded.addAll(ofPeer, partition.shard.now());
     }
+  }
+
+  /**
+   * A sealed partner knows them all too, and may name those that did not fit in a saved state or a
+   * listing. It leaves out those that it holds, so its log must have been pulled up to this page.
+   */
+  public void narrowTo(Stranded ofPeer, Standing peer) {
+    Fence own = partition.state.fence();
     if (peer.holdsEveryWrite()
         && peer.fence().term() == own.term()
-        && peer.fence().out() == own.out()) {
-      // A sealed partner can name those that did not fit in the saved state.
+        && peer.fence().out() == own.out()
+        && stranded.isVaguerThan(ofPeer)) {
       stranded.forgetRest();
+      stranded.addAll(ofPeer, partition.shard.now());
+      partition.saveCursors();
     }
-    stranded.addAll(ofPeer, partition.shard.now());
+  }
+
+  /**
+   * Catch-up starts over, which is as good as a start. A node that was cut off would otherwise keep
+   * one for each write that it missed. A founder alone may go on without a new fence.
+   */
+  void forgetOpen() {
+    if (!partition.incarnation.isFounder()) {
+      open.clear();
+    }
   }
 
   /** A replica begins to vote. It may have reserved anything up to the ceiling in a past life. */

@@ -1,7 +1,6 @@
 package io.steadytail.replica.partition;
 
 import io.steadytail.core.Version;
-import io.steadytail.replica.partition.Reservations.Budget;
 import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.replica.peer.Stranded;
 import java.nio.ByteBuffer;
@@ -14,15 +13,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The highest reserved version of each of some keys. Those that find no room are merged into one
- * that applies to more keys than theirs, so it can only overstate.
+ * The highest reserved version of each of some keys. Those of a list that find no room are merged
+ * into one that applies to more keys than theirs, so it can only overstate.
  */
 final class ReservedVersions {
   private static final int HEAP_BYTES_PER_KEY = 200;
   private static final int ENCODED_BYTES_PER_KEY = 32;
 
-  private final Budget budget;
+  private final Heap heap;
+  private final int mostBytes;
   private final Map<ByteBuffer, Reserved> byKey = new LinkedHashMap<>();
+  private long encodedBytes;
   private @Nullable Reserved rest;
   private KeyFilter restKeys = KeyFilter.NONE;
 
@@ -37,26 +38,54 @@ final class ReservedVersions {
     }
   }
 
-  ReservedVersions(Budget budget) {
-    this.budget = budget;
+  /** What several of these take together. */
+  static final class Heap {
+    private long bytes;
   }
 
-  void add(byte[] key, Reserved reserved) {
+  ReservedVersions(Heap heap, int mostBytes) {
+    this.heap = heap;
+    this.mostBytes = mostBytes;
+  }
+
+  /** Returns false, and changes nothing, if the key is new and there is no room. */
+  boolean tryAdd(byte[] key, Reserved reserved) {
     ByteBuffer name = ByteBuffer.wrap(key);
     Reserved before = byKey.get(name);
-    if (before == null && budget.bytesLeft < bytesOf(name)) {
-      addToRest(reserved, KeyFilter.ALL);
-    } else {
-      budget.bytesLeft -= before == null ? bytesOf(name) : 0;
-      byKey.put(name, reserved.with(before));
+    if (before == null && heap.bytes + bytesOf(name) > mostBytes) {
+      return false;
     }
+    count(name, before == null ? 1 : 0);
+    byKey.put(name, reserved.with(before));
+    return true;
+  }
+
+  /** Whether a list of that size could name them all, with one more key. */
+  boolean wouldFitIn(int listBytes, byte[] key) {
+    return encodedBytes + ENCODED_BYTES_PER_KEY + key.length <= listBytes;
   }
 
   void addAll(Stranded stranded, long dueNanos) {
-    stranded.writes().forEach(write -> add(write.key(), new Reserved(write.version(), dueNanos)));
+    List<byte[]> unnamed = new ArrayList<>();
+    Version others = Version.ABSENT;
+    for (Stranded.Write write : stranded.writes()) {
+      if (!tryAdd(write.key(), new Reserved(write.version(), dueNanos))) {
+        unnamed.add(write.key());
+        others = others.orNewer(write.version());
+      }
+    }
+    if (!unnamed.isEmpty()) {
+      addToRest(new Reserved(others, dueNanos), KeyFilter.of(unnamed));
+    }
     if (!stranded.rest().equals(Version.ABSENT)) {
       addToRest(new Reserved(stranded.rest(), dueNanos), stranded.restKeys());
     }
+  }
+
+  /** Whether it applies to more keys that it can't name than the list does. */
+  boolean isVaguerThan(Stranded list) {
+    return rest != null
+        && (list.rest().equals(Version.ABSENT) || restKeys.bitsSet() > list.restKeys().bitsSet());
   }
 
   Version of(byte[] key) {
@@ -78,7 +107,7 @@ final class ReservedVersions {
     Reserved reserved = byKey.get(name);
     if (reserved != null && version.isAtLeast(reserved.version)) {
       byKey.remove(name);
-      budget.bytesLeft += bytesOf(name);
+      count(name, -1);
     }
   }
 
@@ -91,7 +120,7 @@ final class ReservedVersions {
     for (var each = byKey.entrySet().iterator(); each.hasNext(); ) {
       var entry = each.next();
       if (test.test(keyOf(entry.getKey()), entry.getValue().version)) {
-        budget.bytesLeft += bytesOf(entry.getKey());
+        count(entry.getKey(), -1);
         each.remove();
       }
     }
@@ -110,8 +139,8 @@ final class ReservedVersions {
     List<Stranded.Write> writes = new ArrayList<>();
     Version others = rest == null ? Version.ABSENT : rest.version;
     List<byte[]> unnamed = new ArrayList<>();
-    long allBytes = byKey.keySet().stream().mapToLong(ReservedVersions::encodedBytesOf).sum();
-    long bytes = rest == null && allBytes <= mostBytes ? 0 : KeyFilter.BYTES;
+
+    long bytes = rest == null && encodedBytes <= mostBytes ? 0 : KeyFilter.BYTES;
     for (var entry : byKey.entrySet()) {
       bytes += encodedBytesOf(entry.getKey());
       if (bytes <= mostBytes) {
@@ -122,6 +151,11 @@ final class ReservedVersions {
       }
     }
     return new Stranded(writes, others, withRestKeys(KeyFilter.of(unnamed)));
+  }
+
+  private void count(ByteBuffer name, int keys) {
+    heap.bytes += (long) keys * bytesOf(name);
+    encodedBytes += (long) keys * encodedBytesOf(name);
   }
 
   private void addToRest(Reserved reserved, KeyFilter keys) {

@@ -38,6 +38,11 @@ public record KeyFilter(@Nullable BitSet bits) {
     return bits == null || probes(key).allMatch(bits::get);
   }
 
+  /** The more there are, the more keys it takes for its own. */
+  public int bitsSet() {
+    return bits == null ? BITS : bits.cardinality();
+  }
+
   public KeyFilter union(KeyFilter other) {
     if (bits == null || other.bits == null) {
       return ALL;

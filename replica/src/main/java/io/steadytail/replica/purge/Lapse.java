@@ -36,8 +36,9 @@ public final class Lapse {
   /** Returns whether a pull from the peers would now end a reservation, here or at a peer. */
   public boolean tick() {
     boolean waits = reservations.prune();
-    // A newcomer may have copied what its source has since lost, and nobody pulls from it.
-    if (state.placement().phase() != Placement.Phase.STABLE) {
+    // A newcomer may have copied what its source has since lost, and nobody pulls from it. While it
+    // is only copying, that source's start makes it an old copy, which is sifted.
+    if (state.placement().phase() == Placement.Phase.SWAPPED) {
       return false;
     }
     long overdue = waits ? reservations.overdueUpTo(partition.shard.now()) : 0;

@@ -6,6 +6,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 
@@ -48,7 +49,11 @@ final class Reserving {
       return;
     }
     long patienceNanos = Math.min(reserve.budgetMicros() * 1000L, MOST_PATIENCE_NANOS);
-    partition.reservations.reserve(key, version, shard.now() + patienceNanos);
+    if (!partition.reservations.reserve(key, version, shard.now() + patienceNanos)) {
+      shard.counters().add(Event.WRITES_REFUSED, 1);
+      Holdups.decline(link, reserve.id(), Reason.BUSY);
+      return;
+    }
     // The vote is cast now. The disk only delays it, as the network might.
     Reply vote = new Reply.Reserved(reserve.id(), partition.stamp());
     if (partition.isSaving()) {

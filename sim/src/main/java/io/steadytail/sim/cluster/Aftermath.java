@@ -155,7 +155,7 @@ final class Aftermath {
       if (mayLoseWrites) {
         history.keys().stream().filter(this::mayBeLost).toList().forEach(history::excuseLoss);
         world.await(() -> remains.values().stream().allMatch(Remains::hasReadTheRecords));
- stopAKeeper(lost);
+        stopAKeeper(lost);
       }
       cluster
           .coverage()

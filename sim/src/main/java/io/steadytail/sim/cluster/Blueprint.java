@@ -62,7 +62,9 @@ public record Blueprint(
             oneOf(random, 2, 1000, 1000),
             // Seeds have too few keys to fill an index.
             oneOf(random, 0, 1, 1, 1),
-            oneOf(random, 0, 1, 64, 64));
+            oneOf(random, 0, 1, 64, 64),
+            // Room for three, or for all.
+            oneOf(random, 700, 1 << 20, 1 << 20, 1 << 20));
     return new Blueprint(
         nodes,
         oneOf(random, 1, 1, 1, 2),
@@ -94,6 +96,11 @@ public record Blueprint(
             0,
             replica.receipts());
     return new Blueprint(nodes, maxShards, throughCodecs, cluster, eager, engine, scheduler);
+  }
+
+  public Blueprint withReservationBytes(int bytes) {
+    ReplicaSettings bounded = replica.withReservationBytes(bytes);
+    return new Blueprint(nodes, maxShards, throughCodecs, cluster, bounded, engine, scheduler);
   }
 
   public Blueprint withCluster(ClusterSettings settings) {

@@ -32,7 +32,7 @@ final class Remains {
   private final int partition;
   private final List<Entry> kept = new ArrayList<>();
   private final List<Entry> dropped = new ArrayList<>();
- private int recordsToRead;
+  private int recordsToRead;
 
   /**
    * @param standings what each member last said of itself
@@ -81,9 +81,11 @@ final class Remains {
   }
 
   /** Until then, no node may be stopped. */
- boolean hasReadTheRecords() { return recordsToRead == 0; }
+  boolean hasReadTheRecords() {
+    return recordsToRead == 0;
+  }
 
- /** The operator gives up what this node has kept until now. */
+  /** The operator gives up what this node has kept until now. */
   void discardCopyOf(SimNode node) {
     kept.removeIf(
         entry ->
@@ -116,12 +118,14 @@ final class Remains {
     Store store = node.storeOf(partition);
     if (HeldRecords.isOpen(store.get(Records.of(partition), entry.key()))) {
       recordsToRead++;
- store.readValue(
+      store.readValue(
           Records.of(partition),
           entry.key(),
           Work.SCRUB,
           cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
-          record -> { recordsToRead--; if (record != null && mayEnd(proposedBy(entry.key(), record), entry)) {
+          record -> {
+            recordsToRead--;
+            if (record != null && mayEnd(proposedBy(entry.key(), record), entry)) {
               kept.remove(entry);
             }
           });

@@ -271,6 +271,21 @@ class FailedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void norDoMoreMissedWritesThanAListingCanName() {
+    String prefix = "k".repeat(1000);
+    Gate stores = stop(Request.Write.class).to(c);
+    Gate values = stop(Gate.body(Body.Items.class)).to(c);
+    putMany(prefix, 1030, 20);
+    b.crash();
+    await(a::isSealed);
+
+    List.of(stores, values).forEach(Gate::lift);
+    awaitSeal(a, c);
+
+    saved(client.change(prefix + 1020, TAKE, SECOND, NOTHING));
+  }
+
+  @Scenario
   void norThroughARestartOfBothAtOnce() {
     strandManyKeys();
     restart(b);

@@ -310,6 +310,27 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void norOneThatHasLapsedWhileItCopied() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    SimNode n = addSpare();
+    Gate lastSource = stop(Gate.body(Body.Listing.class)).from(c).to(n);
+    cluster.operator().remove(c);
+    await(() -> valueOn(n, KEY) != null);
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+    repair.lift();
+    String later = appendToNothing();
+    assertThat(placement().phase()).isEqualTo(Phase.COPYING);
+
+    lastSource.lift();
+    await(() -> placement().members().contains(n.id()));
+
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
   void oneThatHasCaughtUpIsWaitedFor() {
     SimNode n = addSpare();
     List<Gate> held = leaveTheValueOnlyOnAWholeNewcomer(n);
