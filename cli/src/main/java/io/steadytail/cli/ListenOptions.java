@@ -2,10 +2,10 @@ package io.steadytail.cli;
 
 import io.steadytail.server.security.Security;
 import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Hosts;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,7 +64,7 @@ public final class ListenOptions {
   public Optional<InetSocketAddress> httpAddress() throws IOException {
     return httpPort == null
         ? Optional.empty()
-        : Optional.of(new InetSocketAddress(InetAddress.getAllByName(httpHost)[0], httpPort));
+        : Optional.of(new InetSocketAddress(Hosts.toListenOn(httpHost), httpPort));
   }
 
   public String host() {

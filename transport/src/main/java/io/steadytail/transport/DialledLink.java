@@ -12,15 +12,21 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A link that this loop opened. It dials again until it is closed, and gives up on a socket whose
- * peer has gone silent.
+ * peer has gone silent. If the host has several addresses, it tries one more each tick, and keeps
+ * the first socket that is welcomed.
  *
  * <p>Silence is counted in ticks of this loop rather than in time, so that a pause of this process
  * is not blamed on its peers.
@@ -51,7 +57,12 @@ final class DialledLink implements Link {
   private final Endpoint to;
   private final Receiver receiver;
 
+  private final List<Attempt> candidates = new ArrayList<>();
+  private final Queue<Runnable> untried = new ArrayDeque<>();
+
+  /** The socket that was welcomed. */
   private @Nullable Attempt attempt;
+
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private boolean ended;
 
@@ -65,7 +76,7 @@ final class DialledLink implements Link {
   @Override
   public boolean send(Message message) {
     Attempt current = attempt;
-    if (current == null || !current.welcomed) {
+    if (current == null) {
       return false;
     }
     current.unanswered = true;
@@ -75,7 +86,7 @@ final class DialledLink implements Link {
 
   @Override
   public boolean isUp() {
-    return attempt != null && attempt.welcomed && attempt.isOpen();
+    return attempt != null && attempt.isOpen();
   }
 
   @Override
@@ -98,6 +109,7 @@ final class DialledLink implements Link {
   public void close() {
     ended = true;
     network.forget(this);
+    dropCandidates();
     if (attempt != null) {
       attempt.flush();
       attempt.close();
@@ -107,6 +119,9 @@ final class DialledLink implements Link {
   void tick() {
     if (attempt != null) {
       attempt.tick();
+    } else if (!candidates.isEmpty()) {
+      List.copyOf(candidates).forEach(Attempt::tick);
+      tryNextAddress();
     }
   }
 
@@ -135,18 +150,34 @@ final class DialledLink implements Link {
 
   /** Looking up a name, a password or an authority can block, so it happens away from the loop. */
   void dial() {
-    SideThreads.DIALLING.execute(() -> loop.execute(prepare()));
+    boolean knowsCluster = network.cluster().get() != null;
+    SideThreads.DIALLING.execute(
+        () ->
+            network
+                .hosts()
+                .find(to.host(), knowsCluster)
+                .whenCompleteAsync(
+                    (addresses, failure) ->
+                        loop.execute(failure == null ? prepare(addresses) : () -> onUnknownName()),
+                    SideThreads.DIALLING));
   }
 
-  private Runnable prepare() {
+  private void onUnknownName() {
+    network.refused(to, "its name can't be looked up");
+    lost();
+  }
+
+  private Runnable prepare(List<InetAddress> addresses) {
     try {
       Tls tls = network.access().tls();
       if (tls != null) {
         tls.beforeDialling();
       }
       Credentials credentials = network.access().credentials();
-      var address = new InetSocketAddress(to.host(), to.port());
-      return () -> connect(address, credentials);
+      return () -> {
+        addresses.forEach(address -> untried.add(() -> connect(address, credentials)));
+        tryNextAddress();
+      };
     } catch (RuntimeException failure) {
       return () -> {
         network.refused(to, "it can't be dialled: " + failure);
@@ -155,7 +186,30 @@ final class DialledLink implements Link {
     }
   }
 
-  private void connect(InetSocketAddress address, @Nullable Credentials credentials) {
+  private void tryNextAddress() {
+    if (!untried.isEmpty()) {
+      untried.remove().run();
+    } else if (candidates.isEmpty()) {
+      lost();
+    }
+  }
+
+  private void dropCandidates() {
+    untried.clear();
+    List<Attempt> losers = List.copyOf(candidates);
+    candidates.clear();
+    losers.forEach(Attempt::close);
+  }
+
+  private void onSocketClosed(Attempt closed) {
+    if (closed.welcomed) {
+      lost();
+    } else if (candidates.remove(closed)) {
+      tryNextAddress();
+    }
+  }
+
+  private void connect(InetAddress address, @Nullable Credentials credentials) {
     if (ended || loop.eventLoop().isShuttingDown()) {
       return;
     }
@@ -164,7 +218,7 @@ final class DialledLink implements Link {
       channel = Sockets.newClient();
     } catch (ChannelException shortage) {
       network.refused(to, "no socket can be opened: " + shortage.getMessage());
-      lost();
+      tryNextAddress();
       return;
     }
     Sockets.tune(channel);
@@ -172,12 +226,13 @@ final class DialledLink implements Link {
     if (tls != null) {
       channel.pipeline().addLast(tls.dial(channel.alloc(), to.host(), to.port()));
     }
-    attempt = new Attempt(channel, credentials);
-    channel.pipeline().addLast(attempt);
-    channel.closeFuture().addListener(ignored -> loop.execute(this::lost));
+    var candidate = new Attempt(channel, credentials);
+    candidates.add(candidate);
+    channel.pipeline().addLast(candidate);
+    channel.closeFuture().addListener(ignored -> loop.execute(() -> onSocketClosed(candidate)));
     loop.eventLoop().register(channel);
     channel
-        .connect(address)
+        .connect(new InetSocketAddress(address, to.port()))
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
@@ -334,10 +389,14 @@ final class DialledLink implements Link {
     private void onWelcome(Welcome welcome) {
       if (!welcome.versions().equals(network.versions().sharedWith(welcome.versions()))) {
         object("it chose " + welcome.versions().describe() + ", against the offer");
-      } else if (!welcomed && acceptCluster(welcome.cluster())) {
+      } else if (candidates.contains(this) && acceptCluster(welcome.cluster())) {
         agreeOn(welcome.versions());
         network.welcomed(to, welcome.granted());
         welcomed = true;
+        attempt = this;
+        candidates.remove(this);
+        dropCandidates();
+        network.hosts().worked(to.host(), peer().getAddress());
         backoffNanos = MIN_BACKOFF_NANOS;
         loop.guarded(() -> receiver.onUp(DialledLink.this));
       }

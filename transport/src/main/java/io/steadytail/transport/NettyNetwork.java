@@ -52,6 +52,7 @@ public final class NettyNetwork implements Network {
   private volatile String name = Endpoint.ANYBODY;
   private volatile boolean staff;
   private volatile VersionRange versions = VersionRange.OF_THIS_RELEASE;
+  private volatile Hosts hosts = Hosts.SYSTEM;
   private boolean ticking;
   private volatile @Nullable Gathering gathering;
   private long ticks;
@@ -186,6 +187,15 @@ public final class NettyNetwork implements Network {
 
   ClusterId cluster() {
     return cluster;
+  }
+
+  Hosts hosts() {
+    return hosts;
+  }
+
+  NettyNetwork lookingUpIn(Hosts others) {
+    hosts = others;
+    return this;
   }
 
   Access access() {

@@ -11,7 +11,7 @@ import java.util.Map;
 
 /** Ends the processes of a local cluster. */
 final class Stopping {
-  /** An orderly stop gives up after 35 s. */
+  /** An orderly stop gives up after 25 s. */
   private static final Duration GRACE = Duration.ofSeconds(40);
 
   private Stopping() {}

@@ -3,6 +3,7 @@ package io.steadytail.server.security;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Hosts;
 import io.steadytail.transport.Reloaded;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
@@ -103,7 +104,7 @@ public final class Security {
    */
   public InetSocketAddress address(String host, int port, boolean allowInsecure, String remedy)
       throws IOException {
-    InetAddress address = InetAddress.getAllByName(host)[0];
+    InetAddress address = Hosts.toListenOn(host);
     if (tls == null && !allowInsecure && !address.isLoopbackAddress()) {
       throw new IOException(
           "refusing to listen on " + host + " without TLS and credentials: " + remedy);
