@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.client.latency.Kind;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
@@ -32,7 +33,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         Sizes.checkKey(key),
         1,
         0,
-        false,
+        Kind.READ,
         deadlineNanos,
         outcome,
         (on, heard) -> on.read(key, withValue, deadlineNanos, heard));
@@ -44,7 +45,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         null,
         checked.size(),
         0,
-        false,
+        Kind.READ_MANY,
         deadlineNanos,
         outcome,
         (on, heard) -> new MultiRead(on, checked, deadlineNanos, heard).start());
@@ -59,7 +60,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         ownKey,
         1,
         value.length,
-        true,
+        Kind.WRITE,
         deadlineNanos,
         outcome,
         (on, heard) -> on.put(ownKey, ownValue, expiry, deadlineNanos, heard));
@@ -71,7 +72,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         Sizes.checkKey(key),
         1,
         0,
-        true,
+        Kind.WRITE,
         deadlineNanos,
         outcome,
         (on, heard) -> on.delete(key, deadlineNanos, heard));
@@ -85,7 +86,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         Sizes.checkKey(key),
         1,
         (int) Commands.bytes(own),
-        true,
+        Kind.CONDITIONAL,
         deadlineNanos,
         outcome,
         (on, heard) -> on.change(key, own, deadlineNanos, heard));
@@ -97,7 +98,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         null,
         1,
         0,
-        false,
+        Kind.BULK,
         deadlineNanos,
         outcome,
         (on, heard) -> on.scan(cursor, count, deadlineNanos, heard));
@@ -108,7 +109,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
       byte @Nullable [] key,
       int operations,
       int valueBytes,
-      boolean writes,
+      Kind kind,
       long deadlineNanos,
       Outcome<T> outcome,
       BiConsumer<Coordinator, Outcome<T>> start) {
@@ -117,7 +118,10 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
     Lane lane = key == null ? lanes.next(deadlineNanos) : lanes.of(key);
     // A blocking call's outcome only wakes its thread, so it can be heard at any point.
     Executor teller = blocks ? Runnable::run : telling -> tellLater(lane.loop(), telling);
+    boolean writes = kind == Kind.WRITE || kind == Kind.CONDITIONAL;
     OpenCall<T> call = keeper.newCall(lanes, writes, blocks, deadlineNanos, teller, outcome);
+    long madeNanos = System.nanoTime();
+    call.timeIn(lane.latencies(), background ? Kind.BULK : kind, madeNanos);
     call.submit(
         lane.intake(),
         new Intake.Call(
@@ -125,7 +129,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
             operations,
             valueBytes,
             blocks,
-            System.nanoTime(),
+            madeNanos,
             deadlineNanos,
             call,
             () -> start.accept(lane.coordinator(background), call)));

@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.client.latency.LatencyRecorder;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.transport.Gathering;
@@ -19,6 +20,7 @@ public final class Lane {
   private final Coordinator direct;
   private final LaneCalls directCalls;
   private final Intake intake;
+  private final LatencyRecorder latencies = LatencyRecorder.forAnyThread();
 
   Lane(NettyNetwork network, int loops, MapSource maps, CoordinatorSettings settings) {
     this.loop = network.loop();
@@ -52,6 +54,10 @@ public final class Lane {
   /** For calls whose large arrays were copied already, on the caller's thread. */
   Coordinator coordinator(boolean inBackground) {
     return inBackground ? background : coordinator;
+  }
+
+  LatencyRecorder latencies() {
+    return latencies;
   }
 
   Intake intake() {

@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.client.latency.Latencies;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.MapCodec;
@@ -42,6 +43,7 @@ final class Lanes {
   private volatile @Nullable Thread keeper;
   private volatile @Nullable ClusterMap map;
   private volatile CoordinatorStats uncounted = CoordinatorStats.ZERO;
+  private volatile Latencies untimed = Latencies.NONE;
   private volatile KeyLanes deal = new KeyLanes(1, 1, 1);
 
   private Lanes(ClientSettings settings, ClusterId cluster, @Nullable ClusterMap known) {
@@ -93,6 +95,7 @@ final class Lanes {
     CoordinatorStats inherited = CoordinatorStats.ZERO.minus(stats());
     Lanes next = new Lanes(settings, cluster, map());
     next.uncounted = inherited;
+    next.untimed = Latencies.NONE.minus(latencies());
     return next;
   }
 
@@ -177,7 +180,15 @@ final class Lanes {
         .minus(uncounted);
   }
 
+  Latencies latencies() {
+    return lanes.stream()
+        .map(lane -> lane.latencies().snapshot())
+        .reduce(Latencies.NONE, Latencies::plus)
+        .minus(untimed);
+  }
+
   void countFromNow() {
+    untimed = untimed.plus(latencies());
     uncounted = uncounted.plus(stats());
   }
 

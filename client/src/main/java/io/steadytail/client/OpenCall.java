@@ -2,6 +2,8 @@ package io.steadytail.client;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.latency.Kind;
+import io.steadytail.client.latency.LatencyRecorder;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +39,9 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
   private final Outcome<T> caller;
   private final AtomicBoolean claimed = new AtomicBoolean();
   private volatile boolean ended;
+  private @Nullable LatencyRecorder latencies;
+  private Kind kind = Kind.BULK;
+  private long madeNanos;
 
   /** Tells the outcome that its lanes gave. That may wait long behind other callbacks. */
   private volatile @Nullable Runnable decided;
@@ -56,6 +61,13 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
     this.deadlineNanos = deadlineNanos;
     this.teller = teller;
     this.caller = caller;
+  }
+
+  /** Call it before {@link #submit}. */
+  void timeIn(LatencyRecorder recorder, Kind of, long fromNanos) {
+    latencies = recorder;
+    kind = of;
+    madeNanos = fromNanos;
   }
 
   /** Passes the call to a lane. If that throws, the caller hears nothing else. */
@@ -80,12 +92,12 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
 
   @Override
   public void succeeded(T result) {
-    decide(() -> caller.succeeded(result));
+    decide(false, () -> caller.succeeded(result));
   }
 
   @Override
   public void failed(Failure failure, String reason) {
-    decide(() -> caller.failed(failure, reason));
+    decide(true, () -> caller.failed(failure, reason));
   }
 
   @Override
@@ -116,15 +128,25 @@ final class OpenCall<T extends @Nullable Object> implements Outcome<T> {
     }
   }
 
-  private void decide(Runnable telling) {
+  private void decide(boolean failed, Runnable telling) {
     if (!lanes.isAbandoned()) {
+      time(failed);
       decided = telling;
       teller.execute(() -> tell(telling));
     }
   }
 
+  private void time(boolean failed) {
+    if (latencies != null) {
+      latencies.record(kind, System.nanoTime() - madeNanos, failed);
+    }
+  }
+
   private void abandon(Failure failure) {
     String reason = lanes.whyAbandoned();
+    if (!isTold()) {
+      time(true);
+    }
     tell(() -> caller.failed(failure, reason));
   }
 

@@ -4,6 +4,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.latency.Latencies;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
@@ -302,6 +303,14 @@ public final class SteadytailClient implements AutoCloseable {
 
   public CoordinatorStats stats() {
     return operations.lanes().stats();
+  }
+
+  /**
+   * How long the calls of this client and its views have taken, from the call until its outcome was
+   * known. Calls that are made directly on a {@link Lane} are not counted.
+   */
+  public Latencies latencies() {
+    return operations.lanes().latencies();
   }
 
   /**

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.client.latency.Histogram;
+import io.steadytail.client.latency.Kind;
+import io.steadytail.client.latency.Latencies;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.map.MapCodec;
@@ -126,6 +129,25 @@ class SteadytailClientTest {
     assertThatThrownBy(() -> client.lookUp(KEY)).isInstanceOf(RefusedException.class);
     assertThatThrownBy(() -> client.put(KEY, bytes("13"), minute)).hasMessageContaining("clocks");
     assertThat(client.get(KEY)).isEqualTo(bytes("12.50"));
+  }
+
+  @Test
+  void itTimesEachCallUnderItsKind() {
+    client.put(KEY, bytes("12.50"));
+    client.get(KEY);
+    client.withTimeout(PATIENCE).get(KEY);
+    client.getAll(List.of(KEY, KEY));
+    client.background().get(KEY);
+    replicas.forEach(replica -> replica.clocksAgree = false);
+    assertThatThrownBy(() -> client.put(KEY, KEY, Expiry.after(PATIENCE)))
+        .isInstanceOf(RefusedException.class);
+
+    Latencies latencies = client.latencies();
+    assertThat(latencies.asMap().values())
+        .extracting(Histogram::count)
+        .containsExactly(2L, 1L, 2L, 0L, 0L, 1L);
+    assertThat(latencies.get(Kind.WRITE).failures()).isEqualTo(1);
+    assertThat(latencies.get(Kind.READ).sumNanos()).isPositive();
   }
 
   @Test
