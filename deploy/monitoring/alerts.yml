@@ -32,6 +32,28 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Clients wait over 5 ms at the tail for {{ $labels.instance }}"}
+      # These three cover nodes, gateways and Java clients, by scrape job.
+      - alert: SteadytailReadsOver5ms
+        expr: >-
+          sum by (job) (rate(steadytail_command_seconds_bucket{kind="read",le="0.005"}[1m]))
+          < 0.99 * (sum by (job) (rate(steadytail_command_seconds_count{kind="read"}[1m])) > 10)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the reads of {{ $labels.job }} take more than 5 ms"}
+      - alert: SteadytailReadsOver20ms
+        expr: >-
+          sum by (job) (rate(steadytail_command_seconds_bucket{kind="read",le="0.02"}[1m]))
+          < 0.999 * (sum by (job) (rate(steadytail_command_seconds_count{kind="read"}[1m])) > 10)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 0.1% of the reads of {{ $labels.job }} take more than 20 ms"}
+      - alert: SteadytailCommandsFailing
+        expr: >-
+          sum by (job, kind) (rate(steadytail_command_failures_total[1m]))
+          > 0.001 * sum by (job, kind) (rate(steadytail_command_seconds_count[1m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Over 0.1% of the {{ $labels.kind }} commands of {{ $labels.job }} fail"}
       - alert: SteadytailRefusingRequests
         expr: sum by (instance) (rate(steadytail_replica_events_total{event=~"reads_refused|writes_refused"}[1m])) > 1
         for: 2m

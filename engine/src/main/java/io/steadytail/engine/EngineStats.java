@@ -18,6 +18,7 @@ package io.steadytail.engine;
  */
 public record EngineStats(
     long values,
+    long expiringValues,
     long tombstones,
     long liveBytes,
     long diskBytes,

@@ -212,7 +212,7 @@ public final class LsmStore implements WritableStore, AutoCloseable {
     return integrity;
   }
 
-  /** Call it on the loop. */
+  @Override
   public EngineStats stats() {
     return parts.stats();
   }

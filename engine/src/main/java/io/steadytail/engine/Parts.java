@@ -85,6 +85,7 @@ final class Parts {
     var counters = device.counters;
     return new EngineStats(
         index.tally.values() - index.hidden.values(),
+        index.tally.expiringValues() - index.hidden.expiringValues(),
         index.tally.tombstones() - index.hidden.tombstones(),
         index.tally.liveBytes() - index.hidden.liveBytes(),
         segments.sizeBytes() + space.blankBytes() + runs.sizeBytes() + catalog.files.sizeBytes(),

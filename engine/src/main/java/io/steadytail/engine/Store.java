@@ -59,6 +59,8 @@ public interface Store {
   /** Whether to admit a client's write. It says {@link Put#BUSY} well before a put does. */
   Put room(boolean newKey, boolean tombstone);
 
+  EngineStats stats();
+
   /** How much of its budget the index uses. From 1, new keys are refused. */
   double indexShare();
 

@@ -120,6 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
             session::speaksResp3,
             guard,
             this::wake,
+            session.traffic(),
             slow -> session.logSlow(slow, client));
     this.walks = new WalkWatch(loop, pipeline, this::wake);
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));

@@ -106,7 +106,7 @@ final class Intake {
       if (call != null) {
         // A reply can be far larger than its command, and takes time even if it is dropped.
         until += call.isAnswered() && call.heldBytes() > SHORT_ANSWER_BYTES ? call.heldBytes() : 0;
-        enter(call.isAnswered() && needsNoRoom(call) ? call : Call.answered(call.worded(refusal)));
+        enter(call.isAnswered() && needsNoRoom(call) ? call : call.refusedWith(refusal));
       } else {
         skipIfLong(error);
       }

@@ -6,10 +6,10 @@ import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.Pulse;
-import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.topology.Deal;
 import io.steadytail.redis.topology.DealByNode;
@@ -40,7 +40,6 @@ public final class RedisFront {
   private final Pulse pulse;
   private final Function<Deal, Host> hosts;
   private final Host nodePort;
-  private long lastId;
   private boolean leaving;
 
   /**
@@ -48,7 +47,6 @@ public final class RedisFront {
    *
    * @param ownRights those of this process in the cluster, which no client exceeds
    * @param selfId this node's id, or {@code Member.NONE} in a gateway
-   * @param slowLog shared by all fronts of the process
    */
   public RedisFront(
       NettyLoop loop,
@@ -57,8 +55,8 @@ public final class RedisFront {
       Authenticator authenticator,
       Supplier<Rights> ownRights,
       IntSupplier selfId,
-      SlowLog slowLog) {
-    this(loop, operations, maps, authenticator, ownRights, selfId, slowLog, loop::nowNanos);
+      Instance.Part part) {
+    this(loop, operations, maps, authenticator, ownRights, selfId, part, loop::nowNanos);
   }
 
   /** Standstills are measured on {@code clock}. */
@@ -69,7 +67,7 @@ public final class RedisFront {
       Authenticator authenticator,
       Supplier<Rights> ownRights,
       IntSupplier selfId,
-      SlowLog slowLog,
+      Instance.Part part,
       LongSupplier clock) {
     this.loop = loop;
     this.operations = operations;
@@ -89,8 +87,7 @@ public final class RedisFront {
                 health,
                 maps,
                 walks,
-                slowLog,
-                connections::size);
+                part);
     nodePort = hosts.apply(new DealByNode());
     loop.execute(this::keepBeating);
   }
@@ -122,7 +119,10 @@ public final class RedisFront {
     }
     var session =
         new Session(
-            host, ++lastId, (InetSocketAddress) channel.localAddress(), Visitor.of(channel));
+            host,
+            host.part().newClientId(),
+            (InetSocketAddress) channel.localAddress(),
+            Visitor.of(channel));
     var connection =
         new Connection(channel, loop, operations, host.maps(), session, admission, pulse);
     long stillNanos = pulse.metByNewcomerNanos(new ClientSocket(channel).ageNanos());
@@ -130,6 +130,7 @@ public final class RedisFront {
       connection.onArrivedAfterStandstill(stillNanos);
     }
     connections.add(connection);
+    host.part().add(session, channel);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     channel.pipeline().addLast(connection);
   }

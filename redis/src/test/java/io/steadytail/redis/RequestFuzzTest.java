@@ -10,8 +10,8 @@ import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
 import io.steadytail.redis.command.Host;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.command.Session;
-import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
@@ -124,7 +124,6 @@ class RequestFuzzTest {
         health,
         new LocalMap(),
         new WalkPace(loop),
-        new SlowLog(),
-        () -> 1);
+        new Instance().join(loop, () -> null));
   }
 }

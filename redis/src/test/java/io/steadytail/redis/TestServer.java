@@ -12,7 +12,7 @@ import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Rights;
-import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.ClientSocket;
 import io.steadytail.transport.Listener;
@@ -50,6 +50,7 @@ final class TestServer implements AutoCloseable {
   /** Only {@link #standStill} and {@link #runFor} move it, so a busy machine is no standstill. */
   private final AtomicLong clockNanos = new AtomicLong();
 
+  final Instance instance = new Instance();
   final RedisFront front;
   private final Listener listener;
   private final List<Channel> channels = new CopyOnWriteArrayList<>();
@@ -65,7 +66,7 @@ final class TestServer implements AutoCloseable {
             authenticator,
             () -> Rights.NODE,
             () -> 1,
-            new SlowLog(),
+            instance.join(loop, () -> null),
             clockNanos::get);
     listener =
         Listener.open(

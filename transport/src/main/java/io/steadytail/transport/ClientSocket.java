@@ -45,6 +45,12 @@ public final class ClientSocket {
     return System.nanoTime() - channel.attr(OPENED_NANOS).get();
   }
 
+  /** Since the client last sent anything, or zero where the system doesn't say. */
+  public long silentNanos() {
+    EpollTcpInfo info = info();
+    return info == null ? 0 : MILLISECONDS.toNanos(info.lastDataRecv());
+  }
+
   /** Whether the client has closed, ended its output or reset the connection. */
   public boolean hasClosed() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);

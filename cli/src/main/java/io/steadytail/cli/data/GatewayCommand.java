@@ -8,7 +8,7 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.client.Lane;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
-import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.server.cores.Cores;
 import io.steadytail.server.observe.GatewayObserver;
@@ -51,7 +51,7 @@ public final class GatewayCommand implements Subcommand {
       // Its connections live on the lanes, so it can't outlast them.
       client.onRestart(Steadytail::halt);
       List<RedisFront> fronts = new ArrayList<>();
-      var slowLog = new SlowLog();
+      var redis = new Instance();
       List<Listener.Front> doors = new ArrayList<>();
       List<KeyRouter.Lane> lanes =
           client.lanes().stream()
@@ -68,7 +68,7 @@ public final class GatewayCommand implements Subcommand {
                 authenticator,
                 client.lanes().getFirst()::rights,
                 () -> Member.NONE,
-                slowLog);
+                redis.join(lane.loop(), () -> null));
         fronts.add(front);
         doors.add(new Listener.Front(lane.loop(), front::install));
       }
@@ -76,8 +76,7 @@ public final class GatewayCommand implements Subcommand {
       Daemon.onExit(() -> stop(listener, fronts));
       if (httpAddress.isPresent()) {
         var observer =
-            new GatewayObserver(
-                httpAddress.get(), client, listener, slowLog, security, access.tls());
+            new GatewayObserver(httpAddress.get(), client, listener, redis, security, access.tls());
         System.out.println("Serving metrics and health on HTTP port " + observer.port());
       }
       System.out.println("Serving the Redis protocol on " + listen.host() + ":" + listener.port());

@@ -330,10 +330,11 @@ public final class Index {
   private void count(int sign, PartitionIndex in, int ref) {
     int keyBytes = entries.keyBytes(ref);
     int valueBytes = entries.valueBytes(ref);
-    in.tally.count(sign, keyBytes, valueBytes);
-    tally.count(sign, keyBytes, valueBytes);
+    boolean expires = entries.dueMillis(ref) != Long.MAX_VALUE;
+    in.tally.count(sign, keyBytes, valueBytes, expires);
+    tally.count(sign, keyBytes, valueBytes, expires);
     if (Records.isRecords(in.partition)) {
-      hidden.count(sign, keyBytes, valueBytes);
+      hidden.count(sign, keyBytes, valueBytes, expires);
     }
     in.damagedValues += entries.isDamaged(ref) ? sign : 0;
     countUsage(sign, ref);

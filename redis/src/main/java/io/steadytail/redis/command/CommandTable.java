@@ -36,6 +36,7 @@ public final class CommandTable {
     read("pttl", 2, Keys.FIRST, words -> ReadCommands.timeLeft(words, 1));
     read("expiretime", 2, Keys.FIRST, words -> ReadCommands.expiryTime(words, 1000));
     read("pexpiretime", 2, Keys.FIRST, words -> ReadCommands.expiryTime(words, 1));
+    read("memory", -2, Keys.SECOND, ReadCommands::memory);
     read("scan", -2, Keys.NONE, ReadCommands::scan);
     add(new Command("keys", 2, Keys.NONE, READ, KeyspaceCommands::keys));
     add(new Command("dbsize", 1, Keys.NONE, READ, (session, _) -> KeyspaceCommands.count(session)));
@@ -74,14 +75,14 @@ public final class CommandTable {
     local("ping", -1, (_, words) -> ConnectionCommands.ping(words));
     local("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
     local("select", 2, (_, words) -> ConnectionCommands.select(words));
-    local("client", -2, ConnectionCommands::client);
+    add(new Command("client", -2, Keys.NONE, READ, ClientCommands::plan));
     local("multi", 1, (session, _) -> session.beginTransaction());
     add(new Command("exec", 1, Keys.NONE, READ, (session, _) -> session.exec()));
     local("discard", 1, (session, _) -> session.discard());
     for (String name : List.of("readonly", "readwrite", "asking")) {
       local(name, 1, (_, _) -> Resp.OK);
     }
-    local("info", -1, ServerCommands::info);
+    add(new Command("info", -1, Keys.NONE, READ, Info::plan));
     local("time", 1, (session, _) -> ServerCommands.time(session));
     local("slowlog", -2, ServerCommands::slowLog);
     local("config", -2, (_, words) -> ServerCommands.config(words));

@@ -3,19 +3,13 @@ package io.steadytail.redis.command;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Rights;
-import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/**
- * What the sessions of one port share on one loop.
- *
- * @param connections how many this loop serves
- */
+/** What the sessions of one port share on one loop. */
 public record Host(
     Loop loop,
     CommandTable commands,
@@ -25,5 +19,4 @@ public record Host(
     Health health,
     MapSource maps,
     WalkPace walks,
-    SlowLog slowLog,
-    IntSupplier connections) {}
+    Instance.Part part) {}

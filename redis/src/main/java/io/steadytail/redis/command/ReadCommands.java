@@ -1,6 +1,7 @@
 package io.steadytail.redis.command;
 
 import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.redis.pipeline.Call;
@@ -65,6 +66,29 @@ final class ReadCommands {
 
   static Call strlen(Arguments words) {
     return describe(words, Resp.of(0), found -> Resp.of(found.valueBytes()));
+  }
+
+  /**
+   * What one copy takes with its value cached: about 48 bytes of the index, and 8 for an expiry.
+   */
+  static Call memory(Arguments words) {
+    if (!words.keyword(1).equals("usage")) {
+      throw words.unknownSubcommand();
+    }
+    words.expectCount(3, 5);
+    if (words.count() > 3
+        && (words.count() == 4 || !words.keyword(3).equals("samples") || words.integer(4) < 0)) {
+      throw Rejected.syntax();
+    }
+    byte[] key = words.key(2);
+    return new ReadCall(
+        new byte[][] {key},
+        false,
+        found -> found[0] == null ? Resp.NIL : Resp.of(bytesOf(key, found[0])));
+  }
+
+  private static long bytesOf(byte[] key, Found found) {
+    return 48L + key.length + found.valueBytes() + (found.expiresAtMillis() == Item.NEVER ? 0 : 8);
   }
 
   static Call type(Arguments words) {

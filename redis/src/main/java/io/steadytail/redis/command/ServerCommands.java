@@ -11,10 +11,8 @@ import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What clients and tools ask about the server. */
@@ -38,32 +36,7 @@ final class ServerCommands {
           Map.entry("slowlog-max-len", Integer.toString(SlowLog.LENGTH)),
           Map.entry("timeout", "0"));
 
-  private static final List<String> EVERY_SECTION = List.of("all", "default", "everything");
-
   private ServerCommands() {}
-
-  static Resp info(Session session, Arguments words) {
-    List<List<String>> sections =
-        List.of(
-            List.of(
-                "Server",
-                "redis_version:" + REDIS_VERSION,
-                "server_name:steadytail",
-                "redis_mode:cluster",
-                "process_id:" + ProcessHandle.current().pid(),
-                "tcp_port:" + session.local.getPort()),
-            List.of("Clients", "connected_clients:" + session.host.connections().getAsInt()),
-            List.of("Persistence", "loading:0"),
-            List.of("Replication", "role:master", "connected_slaves:0"),
-            List.of("Cluster", "cluster_enabled:1"));
-    List<String> asked = IntStream.range(1, words.count()).mapToObj(words::keyword).toList();
-    boolean all = asked.isEmpty() || asked.stream().anyMatch(EVERY_SECTION::contains);
-    return new Resp.Verbatim(
-        sections.stream()
-            .filter(lines -> all || asked.contains(lines.getFirst().toLowerCase(Locale.ROOT)))
-            .map(lines -> "# " + String.join("\r\n", lines) + "\r\n")
-            .collect(Collectors.joining("\r\n")));
-  }
 
   static Resp time(Session session) {
     long millis = session.host.loop().wallMillis();
@@ -72,7 +45,7 @@ final class ServerCommands {
   }
 
   static Resp slowLog(Session session, Arguments words) {
-    SlowLog log = session.host.slowLog();
+    SlowLog log = session.host.part().whole().slowLog();
     return switch (words.keyword(1)) {
       case "get" -> {
         words.expectCount(2, 3);

@@ -4,6 +4,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.pipeline.Traffic;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Topology;
 import io.steadytail.transport.Credentials;
@@ -25,9 +26,12 @@ public final class Session {
 
   private static final Resp BUSY = Resp.error(Failures.refused("too many logins are waiting"));
 
+  private static final String ANYBODY = "default";
+
   final Host host;
   final long id;
   final InetSocketAddress local;
+  String user = ANYBODY;
   boolean resp3;
   byte @Nullable [] name;
 
@@ -76,7 +80,11 @@ public final class Session {
   }
 
   public void logSlow(SlowLog.Command command, InetSocketAddress client) {
-    host.slowLog().add(command, host.loop().wallMillis(), client, name);
+    host.part().whole().slowLog().add(command, host.loop().wallMillis(), client, name);
+  }
+
+  public Traffic traffic() {
+    return host.part().traffic();
   }
 
   public boolean speaksResp3() {
@@ -166,11 +174,13 @@ public final class Session {
       return Resp.error("WRONGPASS invalid username-password pair or user is disabled.");
     }
     rights = granted.get();
+    user = credentials.user();
     standing = host.authenticator().standing(credentials, rights);
     return welcome.get();
   }
 
   private void signOut() {
+    user = ANYBODY;
     rights = host.authenticator().anonymous();
     standing = () -> true;
   }

@@ -1,6 +1,7 @@
 package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.latency.Kind;
 import io.steadytail.redis.resp.Resp;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,9 @@ public abstract sealed class Call
   /** A command that it waited for was refused, or is uncertain. */
   boolean followsFailure;
 
+  /** It was refused, or is uncertain. */
+  boolean failed;
+
   private boolean failsAsOutage;
 
   /** The command's name, and the moments of its life, for the {@link SlowLog}. */
@@ -87,7 +91,12 @@ public abstract sealed class Call
 
   /** A command that waits for something other than its keys, and may change its connection. */
   public static Call deferred(Consumer<Consumer<Resp>> task) {
-    return new Deferred(task);
+    return new Deferred(task, true);
+  }
+
+  /** The same for one on whose answer the meaning of later commands does not depend. */
+  public static Call inquiry(Consumer<Consumer<Resp>> task) {
+    return new Deferred(task, false);
   }
 
   public final Call named(String command) {
@@ -104,6 +113,25 @@ public abstract sealed class Call
   /** What its client is sent for a reply. */
   public final Resp worded(Resp answer) {
     return failsAsOutage ? Failures.forDjango(answer) : answer;
+  }
+
+  /** What takes its place if it is refused before it has entered a pipeline. */
+  public final Call refusedWith(Resp refusal) {
+    var answered = new Answered(worded(refusal));
+    answered.refusedKind = kind();
+    return answered;
+  }
+
+  /** Null for a command that asks nothing of the replicas. */
+  final @Nullable Kind kind() {
+    if (keys.length == 0) {
+      return needsReplicas() ? Kind.BULK : null;
+    } else if (!writes) {
+      return keys.length == 1 ? Kind.READ : Kind.READ_MANY;
+    } else if (this instanceof ChangeCall) {
+      return Kind.CONDITIONAL;
+    }
+    return keys.length == 1 ? Kind.WRITE : Kind.WRITE_MANY;
   }
 
   public final byte @Nullable [] firstKey() {
@@ -179,11 +207,13 @@ public abstract sealed class Call
   }
 
   static final class Deferred extends Call {
+    final boolean changesSession;
     private final Consumer<Consumer<Resp>> task;
 
-    Deferred(Consumer<Consumer<Resp>> task) {
+    Deferred(Consumer<Consumer<Resp>> task, boolean changesSession) {
       super(NO_KEYS, false);
       this.task = task;
+      this.changesSession = changesSession;
       alone = true;
     }
 
@@ -195,6 +225,7 @@ public abstract sealed class Call
 
   static final class Answered extends Call {
     Resp answer;
+    @Nullable Kind refusedKind;
 
     Answered(Resp answer) {
       super(NO_KEYS, false);

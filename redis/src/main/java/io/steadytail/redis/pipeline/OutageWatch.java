@@ -59,10 +59,10 @@ public final class OutageWatch {
   /** A call that has just been planned, or else its refusal. */
   public Call screen(Call call) {
     if (scanFailed && call instanceof ScanCall) {
-      return Call.answered(BEHIND_SCAN);
+      return call.refusedWith(BEHIND_SCAN);
     }
     return anyFailed && Arrays.stream(call.keys).anyMatch(this::lacksQuorum)
-        ? Call.answered(call.worded(NO_QUORUM))
+        ? call.refusedWith(NO_QUORUM)
         : call;
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.steadytail.client.Operations;
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.latency.Kind;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayDeque;
@@ -55,6 +56,7 @@ public final class Pipeline {
   private final WriteGuard guard;
   private final BooleanSupplier mayWrite;
   private final Runnable onProgress;
+  private final Traffic traffic;
   private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
@@ -86,7 +88,9 @@ public final class Pipeline {
       BooleanSupplier resp3,
       WriteGuard guard,
       Runnable onProgress,
+      Traffic traffic,
       Consumer<SlowLog.Command> onSlow) {
+    this.traffic = traffic;
     this.onSlow = onSlow;
     mixedUntilNanos = loop.nowNanos();
     this.room = room;
@@ -112,7 +116,9 @@ public final class Pipeline {
 
   /** Whether the meaning of the next command depends on an answer that has yet to come. */
   public boolean awaitsSession() {
-    return window.peekLast() instanceof Call.Deferred last && last.reply == null;
+    return window.peekLast() instanceof Call.Deferred last
+        && last.changesSession
+        && last.reply == null;
   }
 
   /** Whether answers that need no room, as during a refusal, have piled up. */
@@ -139,6 +145,10 @@ public final class Pipeline {
 
   public void add(Call call) {
     call.resp3 = resp3.getAsBoolean();
+    traffic.count(Traffic.Event.COMMANDS);
+    if (call instanceof Call.Answered refusal && refusal.refusedKind != null) {
+      traffic.time(refusal.refusedKind, loop.nowNanos() - inputNanos, true);
+    }
     if (call instanceof Call.Answered next
         && window.peekLast() instanceof Call.Answered last
         && pack(last, next)) {
@@ -266,6 +276,9 @@ public final class Pipeline {
       call.startedNanos = loop.nowNanos();
       call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
       if (call.foregone != null) {
+        if (call instanceof ReadCall && !(call.foregone instanceof Resp.Problem)) {
+          traffic.count(Traffic.Event.HITS); // It read what a SET before it wrote.
+        }
         finish(call, call.foregone);
       } else if (unheard && call.needsReplicas() && !call.changesKeys()) {
         finish(call, Resp.OK);
@@ -356,8 +369,12 @@ public final class Pipeline {
     heldBytes -= call.heldBytes;
     answeredBytes -= isShortAnswer(call) ? call.heldBytes : 0;
     long now = loop.nowNanos();
-    if (now - call.arrivedNanos >= SlowLog.SLOW_NANOS && call.needsReplicas()) {
-      onSlow.accept(new SlowLog.Command(call, now));
+    Kind kind = call.kind();
+    if (kind != null) {
+      traffic.time(kind, now - call.arrivedNanos, call.failed);
+      if (now - call.arrivedNanos >= SlowLog.SLOW_NANOS) {
+        onSlow.accept(new SlowLog.Command(call, now));
+      }
     }
     return call;
   }
@@ -424,6 +441,10 @@ public final class Pipeline {
     guard.onProgress();
   }
 
+  Traffic traffic() {
+    return traffic;
+  }
+
   Operations operations() {
     return operations;
   }
@@ -474,18 +495,19 @@ public final class Pipeline {
       onStep();
     }
     call.reply = call.worded(reply);
-    if (call.followers != null && Failures.isRefusedOrUncertain(reply)) {
+    call.failed = Failures.isRefusedOrUncertain(reply);
+    if (call.followers != null && call.failed) {
       call.followers.forEach(follower -> follower.followsFailure = true);
     }
     call.finishedNanos = loop.nowNanos();
     boolean wasFull = !writes.hasRoom();
     if (call.writes && call.foregone == null) {
       long tookNanos = call.finishedNanos - call.startedNanos;
-      writes.onEnded(call.weight(), !Failures.isRefusedOrUncertain(reply), tookNanos);
+      writes.onEnded(call.weight(), !call.failed, tookNanos);
     }
     endWork(call);
     if (call.asideBytes() > 0) {
-      room.endAside(call.asideBytes(), !Failures.isRefusedOrUncertain(reply));
+      room.endAside(call.asideBytes(), !call.failed);
     }
     if (call.writes) {
       recentValueBytes -= recentValueBytes / 8; // Or one large read would narrow it for ever.

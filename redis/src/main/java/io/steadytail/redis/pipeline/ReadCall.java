@@ -107,6 +107,9 @@ public final class ReadCall extends KeyByKey {
   @Override
   void conclude(Pipeline pipeline) {
     if (error == null && crowdedOutBytes == 0) {
+      for (Found each : found) {
+        pipeline.traffic().count(each == null ? Traffic.Event.MISSES : Traffic.Event.HITS);
+      }
       pipeline.finish(this, format.apply(found));
       return;
     }

@@ -77,7 +77,14 @@ class WritePaceTest {
     private final WriteGuard guard = new WriteGuard(new Pulse(() -> 0), () -> false);
     private final Pipeline pipeline =
         new Pipeline(
-            loop, nodes, this, () -> false, guard, () -> loop.execute(this::turn), _ -> {});
+            loop,
+            nodes,
+            this,
+            () -> false,
+            guard,
+            () -> loop.execute(this::turn),
+            new Traffic(),
+            _ -> {});
     private int unsent;
 
     Sender(int commands) {

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Objects;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One HTTP request, and its answer as a handler puts it together. */
 final class Exchange
@@ -59,6 +60,10 @@ final class Exchange
     this.status = status;
     body.reset();
     body.writeBytes(text.getBytes(UTF_8));
+  }
+
+  void sendJson(Object value) {
+    send(200, "application/json", JsonMapper.shared().writeValueAsString(value));
   }
 
   FullHttpResponse answer() {

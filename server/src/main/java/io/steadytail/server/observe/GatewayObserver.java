@@ -15,6 +15,7 @@ import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.server.security.Security;
 import io.steadytail.transport.Listener;
@@ -35,6 +36,7 @@ public final class GatewayObserver {
   private final SteadytailClient client;
   private final Listener listener;
   private final SlowLog slowLog;
+  private final Page page;
   private final HttpPort http;
 
   private record LaneView(long mapVersion, List<Integer> nodesDown) {}
@@ -44,15 +46,17 @@ public final class GatewayObserver {
       InetSocketAddress address,
       SteadytailClient client,
       Listener listener,
-      SlowLog slowLog,
+      Instance redis,
       Security security,
       @Nullable Tls dialling)
       throws IOException {
     this.client = client;
     this.listener = listener;
-    this.slowLog = slowLog;
+    slowLog = redis.slowLog();
     http = new HttpPort(address, this::route);
+    page = new Page(http, () -> new History.Reading(redis.latencies(), null));
     http.export(this::metrics);
+    http.export(() -> CommandMetrics.of(redis.latencies()));
     http.export(() -> SecurityMetrics.of(security, dialling).snapshots());
     http.serve();
   }
@@ -63,12 +67,25 @@ public final class GatewayObserver {
 
   private void route(Exchange exchange) throws IOException {
     switch (exchange.route()) {
+      case "GET /" -> Page.sendHtml(exchange);
+      case "GET /page.js" -> Page.sendScript(exchange);
+      case "GET /history" -> page.sendHistory(exchange);
+      case "GET /nodes" -> exchange.sendJson(List.of()); // The page then charts this process alone.
+      case "GET /verdict" -> exchange.sendJson(verdict());
       case "GET /metrics" -> http.sendMetrics(exchange);
       case "GET /health" ->
           exchange.send(200, TEXT, "the gateway's " + views().size() + " loops are running\n");
       case "GET /ready" -> HttpPort.sendReadiness(exchange, unready());
-      default -> exchange.send(404, TEXT, "try GET /metrics, /health or /ready\n");
+      default -> exchange.send(404, TEXT, "try GET /, /metrics, /health or /ready\n");
     }
+  }
+
+  private Verdicts.Verdict verdict() {
+    String problem = unready();
+    return new Verdicts.Verdict(
+        problem == null,
+        problem == null ? "This gateway is ready." : "This gateway is NOT READY: " + problem,
+        List.of());
   }
 
   /**

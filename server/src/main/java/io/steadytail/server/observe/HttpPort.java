@@ -20,6 +20,7 @@ import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,12 @@ final class HttpPort implements AutoCloseable {
 
   void export(MultiCollector metrics) {
     registry.register(metrics);
+  }
+
+  /** Repeats a short task until the port closes. */
+  void every(Duration period, Runnable task) {
+    var _ =
+        loop.scheduleAtFixedRate(task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   void serve() {

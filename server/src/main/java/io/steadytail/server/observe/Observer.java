@@ -2,8 +2,8 @@ package io.steadytail.server.observe;
 
 import static io.steadytail.server.observe.Exchange.TEXT;
 import static io.steadytail.server.observe.HttpPort.ANSWER_SECONDS;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.steadytail.client.latency.Latencies;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.protocol.map.ClusterMap;
@@ -12,18 +12,15 @@ import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeReport;
 import io.steadytail.server.security.Security;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Serves a node's HTTP port. It asks the node's loops for a report only when someone looks. */
 public final class Observer implements AutoCloseable {
@@ -33,6 +30,7 @@ public final class Observer implements AutoCloseable {
   private final Consumer<Consumer<NodeReport>> reports;
   private final @Nullable Consumer<Duration> holdCompaction;
   private final HttpPort http;
+  private final Page page;
   private final Verdicts verdicts;
   private CompletableFuture<NodeReport> latest = new CompletableFuture<>();
   private long askedAtNanos = System.nanoTime() - FRESH_NANOS;
@@ -41,11 +39,17 @@ public final class Observer implements AutoCloseable {
    * @param experiments whether anyone who can reach the port may hold compaction
    */
   public static Observer start(
-      InetSocketAddress address, Node node, Lane control, Security security, boolean experiments)
+      InetSocketAddress address,
+      Node node,
+      Lane control,
+      Supplier<Latencies> commands,
+      Security security,
+      boolean experiments)
       throws IOException {
     return new Observer(
         address,
         node::report,
+        () -> new History.Reading(commands.get(), node.scheduler().stats()),
         map -> new AdminClient(control.loop(), control.network(), map).status(),
         () -> SecurityMetrics.of(security, security.tls()),
         experiments ? node.scheduler()::holdCompaction : null);
@@ -54,6 +58,7 @@ public final class Observer implements AutoCloseable {
   Observer(
       InetSocketAddress address,
       Consumer<Consumer<NodeReport>> reports,
+      Supplier<History.Reading> readings,
       Function<ClusterMap, CompletableFuture<ClusterStatus>> census,
       Supplier<SecurityMetrics> security,
       @Nullable Consumer<Duration> holdCompaction)
@@ -62,7 +67,9 @@ public final class Observer implements AutoCloseable {
     verdicts = new Verdicts(census);
     this.holdCompaction = holdCompaction;
     http = new HttpPort(address, this::route);
+    page = new Page(http, readings);
     http.export(() -> NodeMetrics.of(report()));
+    http.export(() -> CommandMetrics.of(readings.get().commands()));
     http.export(() -> security.get().snapshots());
     http.serve();
   }
@@ -78,16 +85,20 @@ public final class Observer implements AutoCloseable {
 
   private void route(Exchange exchange) throws IOException {
     switch (exchange.route()) {
-      case "GET /" -> exchange.send(200, "text/html; charset=utf-8", resource("page.html"));
-      case "GET /page.js" -> exchange.send(200, "text/javascript", resource("page.js"));
+      case "GET /" -> Page.sendHtml(exchange);
+      case "GET /page.js" -> Page.sendScript(exchange);
       case "GET /metrics" -> http.sendMetrics(exchange);
       case "GET /health" -> exchange.send(200, TEXT, report().name() + " is running\n");
       case "GET /ready" -> HttpPort.sendReadiness(exchange, NodeView.of(report()).unready());
-      case "GET /verdict" -> sendJson(exchange, verdicts.of(report().map()).join());
-      case "GET /nodes" -> sendJson(exchange, Peer.all(report(), port()));
+      case "GET /verdict" -> exchange.sendJson(verdicts.of(report().map()).join());
+      case "GET /nodes" -> exchange.sendJson(Peer.all(report(), port()));
       case "GET /stats" -> {
         shareWithPeerPages(exchange);
-        sendJson(exchange, NodeView.of(report()));
+        exchange.sendJson(NodeView.of(report()));
+      }
+      case "GET /history" -> {
+        shareWithPeerPages(exchange);
+        page.sendHistory(exchange);
       }
       case "POST /hold-compaction" -> hold(exchange);
       default ->
@@ -128,15 +139,5 @@ public final class Observer implements AutoCloseable {
       reports.accept(latest::complete);
     }
     return latest;
-  }
-
-  private static String resource(String name) throws IOException {
-    try (InputStream in = Objects.requireNonNull(Observer.class.getResourceAsStream(name))) {
-      return new String(in.readAllBytes(), UTF_8);
-    }
-  }
-
-  private static void sendJson(Exchange exchange, Object value) {
-    exchange.send(200, "application/json", JsonMapper.shared().writeValueAsString(value));
   }
 }

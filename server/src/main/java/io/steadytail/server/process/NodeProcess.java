@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.EngineStats;
+import io.steadytail.engine.Store;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.RedisFront;
-import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.redis.topology.DealByShard;
 import io.steadytail.replica.Provenance;
@@ -39,6 +41,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,10 +99,11 @@ public final class NodeProcess {
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
-    var slowLog = new SlowLog();
+    var redis = new Instance();
     var entrances = new ArrayList<Listener.Front>();
     for (int shard = 0; shard < shards; shard++) {
       var loop = (NettyLoop) lanes.get(shard).loop();
+      int index = shard;
       var router = KeyRouter.ofShard(coordinators, shard, node.maps(shard));
       var front =
           new RedisFront(
@@ -109,7 +113,7 @@ public final class NodeProcess {
               security.authenticator(),
               () -> Rights.NODE,
               node::id,
-              slowLog);
+              redis.join(loop, () -> stored(index)));
       fronts.add(front);
       entrances.add(new Listener.Front(loop, front::install));
     }
@@ -117,7 +121,9 @@ public final class NodeProcess {
         Listener.open(
             address, security.tls(), security.authenticator(), networks, entrances, onFatal);
     openShardPorts(address, entrances);
-    observer = Observer.start(httpAddress, node, control, security, config.experiments());
+    observer =
+        Observer.start(
+            httpAddress, node, control, redis::latencies, security, config.experiments());
     folder.watch().start(reason -> failure.complete(new Failure(reason, false)));
     Provenance files = folder.provenance();
     if (files == Provenance.COPIED) {
@@ -160,6 +166,20 @@ public final class NodeProcess {
     node.stop(stopped::countDown);
     LOG.info(
         stopped.await(13, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
+  }
+
+  private Instance.@Nullable Stored stored(int shard) {
+    Store store = node.store(shard);
+    if (store == null) {
+      return null;
+    }
+    EngineStats stats = store.stats();
+    return new Instance.Stored(
+        stats.values(),
+        stats.expiringValues(),
+        stats.indexBytes(),
+        stats.cacheBytes(),
+        stats.diskBytes());
   }
 
   private void finishRedisCommands() {

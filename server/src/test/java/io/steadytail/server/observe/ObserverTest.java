@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.steadytail.client.latency.Kind;
+import io.steadytail.client.latency.LatencyRecorder;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.EngineStats;
@@ -66,6 +68,7 @@ class ObserverTest {
   private static final String NAME = "<i>node</i>";
 
   private final Scheduler scheduler = new Scheduler(SchedulerSettings.defaults());
+  private final LatencyRecorder commands = LatencyRecorder.forAnyThread();
   private final HttpClient http = HttpClient.newHttpClient();
   private volatile List<Behind> behind = List.of();
   private volatile boolean warming;
@@ -84,6 +87,7 @@ class ObserverTest {
         new Observer(
             address,
             done -> done.accept(report()),
+            () -> new History.Reading(commands.snapshot(), scheduler.stats()),
             _ -> completedFuture(STATUS),
             () ->
                 new SecurityMetrics(false, Optional.of(Instant.EPOCH), Optional.of(Instant.EPOCH)),
@@ -153,6 +157,23 @@ class ObserverTest {
     }
   }
 
+  /** The alerts name edges as text, and must fit a Java client's export too. */
+  @Test
+  void aNodeAndAJavaClientExportLatenciesAlike() throws Exception {
+    commands.record(Kind.READ, 5_000_000, false);
+    commands.record(Kind.READ, 6_000_000, true);
+
+    String line = "(?m)^steadytail_command_.*";
+    List<String> served = matches(line, send(to("/metrics")).body().replace(".0\n", "\n"));
+    assertThat(served)
+        .contains(
+            "steadytail_command_seconds_bucket{kind=\"read\",le=\"0.005\"} 1",
+            "steadytail_command_seconds_bucket{kind=\"read\",le=\"0.02\"} 2",
+            "steadytail_command_failures_total{kind=\"read\"} 1")
+        .containsExactlyInAnyOrderElementsOf(
+            matches(line, commands.snapshot().toPrometheus().replace(".0\n", "\n")));
+  }
+
   @Test
   void everyAlertHasAdvice() throws IOException {
     String alerts = Files.readString(Path.of("../deploy/monitoring/alerts.yml"));
@@ -183,6 +204,13 @@ class ObserverTest {
         Stream.of(System.getenv("PATH").split(":", -1))
             .anyMatch(folder -> Files.isExecutable(Path.of(folder, "chromium"))),
         "chromium is not installed");
+    for (int millis : new int[] {1, 1, 1, 20}) {
+      commands.record(Kind.READ, millis * 1_000_000L, millis > 1);
+    }
+    // The page leaves out the latest step, which other nodes may have yet to report.
+    while (!send(to("/history?from=2")).body().contains("seconds")) {
+      Thread.sleep(100);
+    }
     List<String> command = new ArrayList<>(List.of("chromium", "--user-data-dir=" + profile));
     command.addAll(
         List.of(
@@ -206,6 +234,9 @@ class ObserverTest {
 
     assertThat(page)
         .contains("&lt;i&gt;node&lt;/i&gt;", ">ready<", "nothing held back", "compaction 0.0")
+        .contains(
+            "At the ports of 1 of 1 nodes",
+            "<td>1</td><td>20</td><td>20</td><td>75%</td><td>100%</td><td>1</td>")
         .containsSubsequence(
             "NOT HEALTHY: 5 of 8",
             "&lt;b&gt;far&lt;/b&gt; doesn't answer: 3 partitions (start it)",

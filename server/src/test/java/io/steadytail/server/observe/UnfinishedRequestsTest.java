@@ -3,6 +3,7 @@ package io.steadytail.server.observe;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.latency.Latencies;
 import io.steadytail.scheduler.Scheduler;
 import io.steadytail.scheduler.SchedulerSettings;
 import io.steadytail.server.node.NodeReport;
@@ -27,7 +28,12 @@ class UnfinishedRequestsTest {
     var report = new NodeReport(1, "n0", null, stats, List.of(), false);
     try (var observer =
         new Observer(
-            new InetSocketAddress(HERE, 0), done -> done.accept(report), null, null, null)) {
+            new InetSocketAddress(HERE, 0),
+            done -> done.accept(report),
+            () -> new History.Reading(Latencies.NONE, null),
+            null,
+            null,
+            null)) {
       for (int i = 0; i < HttpConnections.MAX_OPEN; i++) {
         send(observer, "GET /health HTTP/1.1\r\nHost: n");
         send(observer, "POST /nothing HTTP/1.1\r\nContent-Length: 100\r\n\r\nhalf");

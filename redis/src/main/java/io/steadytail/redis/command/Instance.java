@@ -1,0 +1,115 @@
+package io.steadytail.redis.command;
+
+import io.netty.channel.Channel;
+import io.steadytail.client.latency.Latencies;
+import io.steadytail.core.Loop;
+import io.steadytail.redis.pipeline.Call;
+import io.steadytail.redis.pipeline.SlowLog;
+import io.steadytail.redis.pipeline.Traffic;
+import io.steadytail.redis.resp.Resp;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What Redis clients take for one server: all the loops of a node or a gateway. Thread-safe. */
+public final class Instance {
+  private static final long ANSWER_SECONDS = 2;
+
+  final long startedNanos = System.nanoTime();
+  private final SlowLog slowLog = new SlowLog();
+  private final List<Part> parts = new CopyOnWriteArrayList<>();
+  private final AtomicLong lastClientId = new AtomicLong();
+
+  /** The copies that one shard holds, and the memory that they take. */
+  public record Stored(
+      long keys, long expiringKeys, long indexBytes, long cacheBytes, long diskBytes) {}
+
+  /** A connection. */
+  record Client(Session session, Channel channel) {}
+
+  /** One loop's part of it, for that loop alone. */
+  public final class Part {
+    final Set<Client> clients = new LinkedHashSet<>();
+    final Supplier<@Nullable Stored> stored;
+    private final Loop loop;
+    private final Traffic traffic = new Traffic();
+
+    private Part(Loop loop, Supplier<@Nullable Stored> stored) {
+      this.loop = loop;
+      this.stored = stored;
+    }
+
+    public Traffic traffic() {
+      return traffic;
+    }
+
+    public long newClientId() {
+      return lastClientId.incrementAndGet();
+    }
+
+    /** Lists a connection until it closes. */
+    public void add(Session session, Channel channel) {
+      var client = new Client(session, channel);
+      traffic.count(Traffic.Event.CONNECTIONS);
+      clients.add(client);
+      channel.closeFuture().addListener(_ -> clients.remove(client));
+    }
+
+    Instance whole() {
+      return Instance.this;
+    }
+
+    /** A command that puts a question to each loop, and makes its reply of their answers. */
+    <T> Call askAll(Function<Part, T> question, Function<List<T>, Resp> format) {
+      return Call.inquiry(
+          reply -> {
+            List<CompletableFuture<T>> answers =
+                parts.stream()
+                    .map(
+                        part ->
+                            CompletableFuture.supplyAsync(
+                                () -> question.apply(part), part.loop::execute))
+                    .toList();
+            var _ =
+                CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                    .thenApplyAsync(
+                        _ -> format.apply(answers.stream().map(CompletableFuture::join).toList()),
+                        loop::execute)
+                    .orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS)
+                    .whenCompleteAsync(
+                        (answer, failure) ->
+                            reply.accept(
+                                failure == null
+                                    ? answer
+                                    : Resp.error(
+                                        "ERR one of this server's loops has not answered: "
+                                            + failure)),
+                        loop::execute);
+          });
+    }
+  }
+
+  /** {@code stored} is asked on that loop, and gives null if it holds no data. */
+  public Part join(Loop loop, Supplier<@Nullable Stored> stored) {
+    var part = new Part(loop, stored);
+    parts.add(part);
+    return part;
+  }
+
+  public SlowLog slowLog() {
+    return slowLog;
+  }
+
+  public Latencies latencies() {
+    return parts.stream()
+        .map(part -> part.traffic.latencies())
+        .reduce(Latencies.NONE, Latencies::plus);
+  }
+}
