@@ -137,7 +137,7 @@
       </dependency>
       <dependency>
         <groupId>com.google.protobuf</groupId>
-        <artifactId>protobuf-javalite</artifactId>
+        <artifactId>protobuf-java</artifactId>
         <version>${protobuf.version}</version>
       </dependency>
       <dependency>
@@ -202,7 +202,6 @@
           <version>3.10.3</version>
           <configuration>
             <protocVersion>${protobuf.version}</protocVersion>
-            <liteOnly>true</liteOnly>
             <fatalWarnings>true</fatalWarnings>
             <ignoreProjectDependencies>true</ignoreProjectDependencies>
             <embedSourcesInClassOutputs>false</embedSourcesInClassOutputs>

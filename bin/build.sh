@@ -28,8 +28,9 @@ build() {
   fi
   echo "steadytail: building $*" >&2
   # Maven would rewrite a jar in place, under the processes that are running from it.
+  # It would also leave the jar of a library that is no longer used.
   for module in "$@"; do
-    rm -f "$root/$module"/target/{,lib/}steadytail-*.jar
+    rm -f "$root/$module"/target/{steadytail-,lib/}*.jar
   done
   if ! log=$(cd "$root" && IFS=, && mvn -B -q -T1C -Dquick -DskipTests -pl "$*" -am package 2>&1 </dev/null); then
     echo "$log" >&2
