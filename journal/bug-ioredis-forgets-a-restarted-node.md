@@ -1,4 +1,6 @@
-# ioredis's cluster mode loses the order of commands after a node restarts (open)
+# ioredis's cluster mode loses the order of commands after a node restarts
+
+*Superseded: [ioredis is now told of one master](ioredis-topology.md).*
 
 **Found by** a developer (a model), when the new test of every client's pipelines failed for ioredis alone. Release 0.2.0 does the same.
 

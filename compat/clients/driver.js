@@ -1,7 +1,6 @@
 // Drives node-redis or ioredis for the shared checks: node driver.js LIBRARY MODE PORT [REFRESH_MS]
 // Each input line is a JSON list of a command and its arguments. Each output line is the answer.
 import { createInterface } from "node:readline";
-import { promisify } from "node:util";
 import Redis from "ioredis";
 
 const [library, mode, port, refreshMillis] = process.argv.slice(2);
@@ -35,10 +34,21 @@ function ioredis() {
   const options = refreshMillis ? { slotsRefreshInterval: Number(refreshMillis) } : {};
   const client = cluster ? new Redis.Cluster([{ host, port }], options) : new Redis({ host, port });
   client.on("error", ignore);
+  const counts = [];
+  let timer;
   return {
     call: (name, args) => client[name](...args),
-    nodes: () => client.nodes("master").length,
-    reload: () => promisify(client.refreshSlotsCache).call(client),
+    nodes: () => client.nodes("all").length,
+    portOfSlot: (slot) => Number(client.slots[slot][0].split(":")[1]),
+    // Starts to increment a key each millisecond, and awaits none of them.
+    count(key) {
+      timer = setInterval(() => counts.push(client.incr(key).catch(() => 0)), 1);
+      return "OK";
+    },
+    counted() {
+      clearInterval(timer);
+      return Promise.all(counts.splice(0));
+    },
     async scan(match) {
       const node = cluster ? client.nodes("master")[0] : client;
       return (await collect(node.scanStream({ match, count: 100 }))).flat();

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -164,29 +163,19 @@ class StockClientsTest {
         });
   }
 
-  /** It has dropped the restarted node, and sends each command for its slots to a random one. */
   @Order(4)
   @Test
   void ioredisKeepsTheOrderOfAKeysCommandsAfterARestart() throws Exception {
     // A key's two commands race only if they are close together, and either may win.
-    KnownBug.expectFailure(
-        "deleted keys that exist",
-        () -> {
-          for (int round = 0; round < 100; round++) {
-            assertAreGone(churn(idle, 15), idle);
-          }
-        });
+    for (int round = 0; round < 100; round++) {
+      assertAreGone(churn(idle, 15), idle);
+    }
   }
 
   /** Its pipelines also pass the limit of a loop's work, so some commands meet an overload. */
   @Order(5)
   @TestFactory
   Stream<DynamicTest> noClientUndoesADeleteBySendingARefusedWriteAgain() throws Exception {
-    for (Client client : clients) {
-      if (client.cluster && client.name.startsWith("ioredis")) {
-        client.driver.call("reload"); // Or it would show the open bug above.
-      }
-    }
     Map<Client, Future<List<String>>> deleted = new LinkedHashMap<>();
     try (var threads = Executors.newCachedThreadPool();
         var _ = Outage.begin(cluster)) {

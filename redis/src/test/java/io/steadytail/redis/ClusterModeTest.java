@@ -2,6 +2,8 @@ package io.steadytail.redis;
 
 import static io.steadytail.testkit.process.Shell.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
@@ -9,12 +11,15 @@ import io.steadytail.protocol.map.Slots;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterModeTest {
   @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN).withNodes(3);
@@ -54,6 +59,46 @@ class ClusterModeTest {
     server.store.silentNodes.add(4);
     server.withNodes(5);
     awaitSlots("0, :6552, [host2", "6553, :9829, [host3", "9830, :16383, [host4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6.1.0,5", "6.10.2,5", "7.0.0-beta.1,5", "6.0.0,2", "5.11.1,2", "unknown,2"})
+  void ioredisGetsOneMasterAndAsManyReplicasAsKeepItsOrder(String version, int servers)
+      throws Exception {
+    server.withNodes(5);
+    client.call("CLIENT", "SETINFO", "LIB-VER", version);
+
+    assertThat(hostsToldToIoredis("")).hasSize(servers).doesNotHaveDuplicates();
+    assertThat(ranges()).singleElement().asString().startsWith("0, :16383");
+  }
+
+  @Test
+  void ioredisClientsSpreadAndOnlyThoseOfADeadNodeMove() throws Exception {
+    List<List<String>> before = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      before.add(hostsToldToIoredis(":app" + i));
+    }
+    assertThat(before.stream().collect(groupingBy(List::getFirst, counting())).values())
+        .hasSize(3)
+        .allSatisfy(clients -> assertThat(clients).isBetween(75L, 125L));
+
+    server.store.silentNodes.add(2);
+    eventually(() -> assertThat(client.call("CLUSTER", "NODES")).doesNotContain("host2"));
+    for (int i = 0; i < 300; i++) {
+      List<String> hosts = before.get(i);
+      assertThat(hostsToldToIoredis(":app" + i).getFirst())
+          .isEqualTo(hosts.get(hosts.getFirst().equals("host2") ? 1 : 0));
+    }
+  }
+
+  /** The master comes first. */
+  private List<String> hostsToldToIoredis(String suffix) throws IOException {
+    client.call("CLIENT", "SETNAME", "ioredis-cluster(refresher)" + suffix);
+    return Pattern.compile("host\\d")
+        .matcher(client.call("CLUSTER", "SLOTS"))
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   /** Stock clients reload the topology only after a redirect, {@code CLUSTERDOWN} or a close. */

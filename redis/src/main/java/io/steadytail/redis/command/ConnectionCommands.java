@@ -87,6 +87,10 @@ final class ConnectionCommands {
       }
       case "setinfo" -> {
         words.expectCount(4, 4);
+        if (words.keyword(2).equals("lib-ver")) {
+          byte[] version = words.bytes(3);
+          session.libraryVersion = version.length <= MAX_NAME_BYTES ? version : null;
+        }
         yield Resp.OK;
       }
       default -> throw words.unknownSubcommand();

@@ -100,7 +100,7 @@ final class ServerCommands {
 
   private static Resp describeCluster(Session session, Arguments words) {
     return switch (words.keyword(1)) {
-      case "slots" -> session.topology().slots();
+      case "slots" -> session.slots();
       case "nodes" -> session.topology().nodes();
       case "shards" -> session.topology().shards();
       case "myid" -> session.topology().myId();

@@ -6,6 +6,7 @@ import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.Traffic;
 import io.steadytail.redis.resp.Resp;
+import io.steadytail.redis.topology.IoredisSlots;
 import io.steadytail.redis.topology.Topology;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
@@ -34,6 +35,7 @@ public final class Session {
   String user = ANYBODY;
   boolean resp3;
   byte @Nullable [] name;
+  byte @Nullable [] libraryVersion;
 
   private final Visitor visitor;
   private @Nullable Rights rights;
@@ -145,6 +147,12 @@ public final class Session {
       throw new Rejected(
           "NOPERM this gateway's user has no permissions to run the '" + command + "' command");
     }
+  }
+
+  Resp slots() {
+    return IoredisSlots.isAskedBy(name)
+        ? IoredisSlots.of(topology(), visitor.address(), name, libraryVersion)
+        : topology().slots();
   }
 
   Topology topology() {

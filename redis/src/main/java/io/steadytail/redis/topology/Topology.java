@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ public final class Topology {
     return ranges;
   }
 
+  /** Those that have slots. */
+  Set<Server> servers() {
+    return byServer.keySet();
+  }
+
   public Resp myId() {
     return Resp.of(idOf(self));
   }
@@ -56,6 +62,13 @@ public final class Topology {
       slots = Resp.encoded(new Resp.Array(ranges.stream().map(this::slotsEntry).toList()));
     }
     return slots;
+  }
+
+  Resp slotsAllOn(Server master, List<Server> replicas) {
+    List<Resp> entry = new ArrayList<>(List.of(Resp.of(0), Resp.of(Slots.COUNT - 1)));
+    entry.add(addressOf(master));
+    replicas.forEach(replica -> entry.add(addressOf(replica)));
+    return Resp.array(new Resp.Array(entry));
   }
 
   public Resp shards() {
@@ -96,11 +109,11 @@ public final class Topology {
   }
 
   private Resp slotsEntry(Range range) {
-    Server server = range.server();
-    return Resp.array(
-        Resp.of(range.from()),
-        Resp.of(range.to() - 1),
-        Resp.array(Resp.of(server.host()), Resp.of(server.port()), Resp.of(idOf(server))));
+    return Resp.array(Resp.of(range.from()), Resp.of(range.to() - 1), addressOf(range.server()));
+  }
+
+  private Resp addressOf(Server server) {
+    return Resp.array(Resp.of(server.host()), Resp.of(server.port()), Resp.of(idOf(server)));
   }
 
   private Resp shardsEntry(Server server, List<Range> its) {
