@@ -1,5 +1,7 @@
 # A write from a closed connection undid a later one
 
+*Superseded for Redis connections by [one rule](closed-connections.md).*
+
 **Found by** an independent tester (a model) of the core, in random fault runs.
 
 **How it showed.** A gateway was paused. A client sent `SET k`, timed out and closed. `DEL k` through a node was acknowledged. The gateway resumed, and the key came back.

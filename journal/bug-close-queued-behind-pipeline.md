@@ -1,5 +1,7 @@
 # A close that was queued behind a long pipeline came too late (partly open)
 
+*Superseded for Redis connections by [one rule](closed-connections.md).*
+
 **Found by** an independent tester (a model) of the clients.
 
 **How it showed.** redis-py sent 500 `SET`s of 1 KB to a paused node, timed out and closed. The keys were deleted through another node. When the first resumed, 15 or 16 came back, in 4 rounds of 4.

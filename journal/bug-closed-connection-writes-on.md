@@ -1,5 +1,7 @@
 # A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)
 
+*Superseded for Redis connections by [one rule](closed-connections.md).*
+
 **Found by** independent testers (models) of the core and of the Redis clients, in [an earlier fix](bug-abandoned-write.md). The last row was found by a developer (a model).
 
 | How it showed | Cause |

@@ -1,5 +1,7 @@
 # A client that only ended its output had its writes refused (open for `SET NX` and the like)
 
+*Superseded for Redis connections by [one rule](closed-connections.md).*
+
 **Found by** independent testers (models) of the Redis clients. Release 0.2.0 served these clients, so [an earlier fix](bug-abandoned-write.md) caused it.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A reply that could not be sent passed for one that the client took
 
+*Superseded for Redis connections by [one rule](closed-connections.md).*
+
 **Found by** an independent tester (a model) of the clients.
 
 **How it showed.** redis-py pipelined `GET k` and `SET k` to a paused node, timed out and closed. The key was deleted through another node. The paused node's host then lost its route to the client,
