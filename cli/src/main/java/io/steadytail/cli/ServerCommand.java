@@ -2,6 +2,7 @@ package io.steadytail.cli;
 
 import io.steadytail.server.config.ConfigWriter;
 import io.steadytail.server.config.NodeConfig;
+import io.steadytail.server.process.FolderMove;
 import io.steadytail.server.process.MemoryPlan;
 import io.steadytail.server.process.NodeProcess;
 import io.steadytail.transport.Sockets;
@@ -37,10 +38,18 @@ public final class ServerCommand implements Subcommand {
     Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
-    var process = new NodeProcess(config, found, Steadytail::halt);
+    var process = start(config);
     Daemon.onExit(() -> stop(process));
     NodeProcess.Failure failure = process.awaitFailure();
     throw new CommandFailure(failure.reason(), failure.dismissed() ? DISMISSED : 1);
+  }
+
+  private NodeProcess start(NodeConfig config) throws IOException {
+    try {
+      return new NodeProcess(config, found, Steadytail::halt);
+    } catch (FolderMove.HandedOver refusal) {
+      throw new CommandFailure(String.valueOf(refusal.getMessage()), DISMISSED);
+    }
   }
 
   private static void stop(NodeProcess process) {

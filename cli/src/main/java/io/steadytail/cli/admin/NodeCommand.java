@@ -7,12 +7,14 @@ import picocli.CommandLine.Command;
 /** The commands about single nodes. */
 @Command(
     name = "node",
-    description = "Remove a node, prepare to stop one, or erase its unused copies.",
+    description = "Remove or move a node, prepare to stop one, or erase its unused copies.",
     subcommands = {
       RemoveCommand.class,
       DrainCommand.class,
       SafeToStopCommand.class,
-      DiscardCommand.class
+      DiscardCommand.class,
+      HandOverCommand.class,
+      AdoptCommand.class
     })
 public final class NodeCommand implements Subcommand {
   @Override

@@ -29,6 +29,9 @@ final class DataFolder implements AutoCloseable {
   private static final String LOCK = "lock";
   private static final long MARK_AGAIN_NANOS = 1_000_000_000;
 
+  /** A backup that is older than this many seconds shows, however it is put back. */
+  private static final int LEDGER_UPDATES_PER_MARK = 60;
+
   private final List<Path> subfolders = new ArrayList<>();
   private final Path path;
   private final FileChannel lock;
@@ -38,7 +41,20 @@ final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
+  /** For a node that is to run from it. */
   static DataFolder lock(Path path) throws IOException {
+    DataFolder folder = lockStopped(path);
+    try {
+      FolderMove.requireNotHandedOver(path);
+      return folder;
+    } catch (FolderMove.HandedOver refusal) {
+      folder.close();
+      throw refusal;
+    }
+  }
+
+  /** For a command that changes it while no node runs. */
+  static DataFolder lockStopped(Path path) throws IOException {
     var lock = FileChannel.open(createDurably(path).resolve(LOCK), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
@@ -76,13 +92,32 @@ final class DataFolder implements AutoCloseable {
     return subfolders.getLast();
   }
 
-  /** One shard's copied files make it a copy, and an operator vouches by deleting every mark. */
+  /**
+   * One shard's copied files make it a copy, and an operator vouches by deleting every mark. Call
+   * it once, before the stores open.
+   */
   Provenance provenance() throws IOException {
+    Provenance found = examine();
+    for (Path shard : shardFolders()) {
+      if (found == Provenance.OWN) {
+        // This takes the ledger's place until there is a new one.
+        tryToMark(shard, false);
+      }
+      try {
+        FileLedger.discard(shard);
+      } catch (IOException cause) {
+        LOG.warn("Can't delete the ledger of {}: {}", shard, cause.toString());
+      }
+    }
+    return found;
+  }
+
+  private Provenance examine() throws IOException {
     for (Path shard : shardFolders()) {
       if (Origin.isCopy(shard)) {
         return Provenance.COPIED;
       }
-      if (RestoredFiles.areIn(shard)) {
+      if (Origin.isRestored(shard)) {
         keepVerdict(shard);
         return Provenance.COPIED;
       }
@@ -93,18 +128,41 @@ final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * It blocks until it succeeds, which on a full disk may take long. Call it only once the replicas
-   * have saved what {@link #provenance} said.
+   * Keeps the marks fresh, and so blocks for as long as the folder is locked. Call it only once the
+   * replicas have saved what {@link #provenance} said.
    */
   void markAsOriginal() {
-    for (Path shard : shardFolders()) {
-      for (int tries = 0; lock.isOpen() && !tryToMark(shard, tries == 0); tries++) {
+    for (boolean warns = true; lock.isOpen(); warns = false) {
+      List<FileLedger> ledgers = markAnew(warns);
+      for (int i = 0; i < LEDGER_UPDATES_PER_MARK && lock.isOpen(); i++) {
+        ledgers.forEach(DataFolder::tryToUpdate);
         LockSupport.parkNanos(MARK_AGAIN_NANOS);
       }
     }
   }
 
-  /** The store's first write hides the signs, and a crash may follow before replicas have saved. */
+  /** It blocks until it succeeds, which on a full disk may take long. The ledgers start empty. */
+  List<FileLedger> markAnew(boolean warns) {
+    List<FileLedger> ledgers = new ArrayList<>();
+    for (Path shard : shardFolders()) {
+      for (int tries = 0; lock.isOpen() && !tryToMark(shard, warns && tries == 0); tries++) {
+        LockSupport.parkNanos(MARK_AGAIN_NANOS);
+      }
+      ledgers.add(new FileLedger(shard));
+    }
+    return ledgers;
+  }
+
+  private static void tryToUpdate(FileLedger ledger) {
+    try {
+      ledger.update();
+    } catch (IOException cause) {
+      // The store reports a disk that is full or failing, and the next update tries again.
+      LOG.debug("Can't note a store's new files: {}", cause.toString());
+    }
+  }
+
+  /** The ledger is about to go, and a crash may follow before replicas have saved. */
   private static void keepVerdict(Path shard) {
     try {
       Origin.markAsCopy(shard);

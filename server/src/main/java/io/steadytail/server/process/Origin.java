@@ -35,6 +35,18 @@ final class Origin {
     return !new String(Files.readAllBytes(file), US_ASCII).equals(creationOf(file));
   }
 
+  /** Whether files were put back around it. An operator who vouches for them has deleted it. */
+  static boolean isRestored(Path folder) throws IOException {
+    return Files.exists(folder.resolve(FILE)) && FileLedger.showsRestore(folder);
+  }
+
+  /** The folder must be marked, which sets a time of change that differs from that of creation. */
+  static boolean hasTimeOfCreation(Path folder) throws IOException {
+    var times = Files.readAttributes(folder.resolve(FILE), BasicFileAttributes.class);
+    return !times.creationTime().equals(times.lastModifiedTime())
+        && times.creationTime().toMillis() != 0;
+  }
+
   /**
    * Makes the folder count as the original. The file is always a new one, so that a restore from
    * before now has to replace it. It blocks.
@@ -63,11 +75,17 @@ final class Origin {
     sync(folder);
   }
 
+  /** It blocks. */
+  static void vouchFor(Path folder) throws IOException {
+    Files.deleteIfExists(folder.resolve(FILE));
+    sync(folder);
+  }
+
   private static String creationOf(Path file) throws IOException {
     return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis() + "\n";
   }
 
-  private static void sync(Path path) throws IOException {
+  static void sync(Path path) throws IOException {
     try (var channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }

@@ -80,7 +80,7 @@ class OriginTest {
     try (DataFolder folder = DataFolder.lock(dir)) {
       Path shard = folder.subfolder("shard-0");
       Path obstacle = Files.createDirectories(shard.resolve(Origin.FILE + ".new/obstacle"));
-      Thread marker = Thread.ofPlatform().daemon().start(folder::markAsOriginal);
+      Thread marker = Thread.ofPlatform().daemon().start(() -> folder.markAnew(true));
       while (marker.isAlive() && marker.getState() != Thread.State.TIMED_WAITING) {
         Thread.sleep(1);
       }

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a starting node makes of a folder whose files were put back, with no sign in its origin. */
-class RestoredFilesTest {
+class FileLedgerTest {
   @TempDir private Path dir;
   private DataFolder folder;
   private Path shard;
@@ -39,11 +41,11 @@ class RestoredFilesTest {
 
   @Test
   void aBackupFromSinceTheLastStartIsACopyThoughOnlyTheLogIsPutBack() throws Exception {
-    runRelease(4);
-    folder.markAsOriginal();
+    run();
+    mark();
     Path backup = backUp("log-1");
     write("log-1");
-    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+    assertThat(Origin.isRestored(shard)).isFalse();
 
     putBack(backup);
 
@@ -52,48 +54,89 @@ class RestoredFilesTest {
 
   @Test
   void itStaysOneThroughACrashUntilItIsMarked() throws Exception {
-    runRelease(4);
-    folder.markAsOriginal();
+    run();
+    mark();
     putBack(backUp("log-1"));
     folder.provenance();
 
     write("log-1");
     assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
 
-    folder.markAsOriginal();
+    mark();
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
   }
 
   @Test
   void anOperatorCanVouchForIt() throws Exception {
-    runRelease(4);
-    folder.markAsOriginal();
+    run();
+    mark();
     putBack(backUp("log-1"));
 
     Files.delete(shard.resolve(Origin.FILE));
     assertThat(folder.provenance()).isEqualTo(Provenance.VOUCHED_FOR);
 
-    folder.markAsOriginal();
+    mark();
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
   }
 
   @Test
-  void aCopyFromAReleaseWithoutOriginsIsOneUnlessThatReleaseHasRunOnIt() throws Exception {
-    runRelease(3);
-    assertThat(folder.provenance()).isNotEqualTo(Provenance.COPIED);
-    putBack(backUp("log-1"));
-    write("log-1");
-    assertThat(folder.provenance()).isNotEqualTo(Provenance.COPIED);
+  void aFileThatIsMadeWhileTheNodeRunsIsCheckedToo() throws Exception {
+    run();
+    FileLedger ledger = mark();
+    write("log-2");
+    ledger.update();
 
-    putBack(backUp("log-1"));
+    putBack(backUp("log-2"));
 
     assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
   }
 
+  /** The last writes seem older than a file's creation, as if the file had been put back. */
+  @Test
+  void aClockThatWasSetBackMakesNoCopy() throws Exception {
+    run();
+    FileLedger ledger = mark();
+    write("log-2");
+    ledger.update();
+    write("run-3");
+    for (String name : List.of("manifest-a", "log-1", "log-2", "run-3")) {
+      Files.setLastModifiedTime(shard.resolve(name), FileTime.from(Instant.now().minusSeconds(60)));
+    }
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void filesThatTheStoreItselfMakesAnewMakeNoCopy() throws Exception {
+    run();
+    FileLedger ledger = mark();
+    Files.delete(shard.resolve("manifest-a"));
+    write("manifest-a");
+    ledger.update();
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+
+    // An opening deletes a file that the manifest doesn't list, and may use its name again.
+    Files.delete(shard.resolve("log-1"));
+    write("log-1");
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void aLedgerThatAPowerCutToreMakesNoCopy() throws Exception {
+    run();
+    mark();
+    byte[] whole = Files.readAllBytes(shard.resolve(FileLedger.FILE));
+    for (int kept = 0; kept < whole.length; kept++) {
+      Files.write(
+          shard.resolve(FileLedger.FILE), Arrays.copyOf(Arrays.copyOf(whole, kept), whole.length));
+      assertThat(Origin.isRestored(shard)).isFalse();
+    }
+  }
+
   @Test
   void aStrangersFileMakesNoCopy() throws Exception {
-    runRelease(4);
-    folder.markAsOriginal();
+    run();
+    mark();
     for (String name : List.of("notes", "manifest-a.bak", "log-12.gz")) {
       write(name);
       putBack(backUp(name));
@@ -102,25 +145,50 @@ class RestoredFilesTest {
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
   }
 
-  /** An open bug: no file is new, just as if the node had stopped at the time of the backup. */
   @Test
-  void aBackupFromSinceTheLastStartThatIsWrittenIntoTheExistingFiles() throws Exception {
-    runRelease(4);
-    folder.markAsOriginal();
+  void aBackupFromBeforeTheLastMarkIsACopyThoughItIsWrittenIntoTheExistingFiles() throws Exception {
+    run();
+    mark();
+    List<Path> backups = List.of(backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE));
+    write("log-1");
+    mark();
+
+    for (Path backup : backups) {
+      writeInPlace(backup);
+    }
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  /** A limit: no file is new, just as if the node had stopped at the time of the backup. */
+  @Test
+  void aBackupFromSinceTheLastMarkThatIsWrittenIntoTheExistingFiles() throws Exception {
+    run();
+    mark();
     Path backup = backUp("log-1");
     write("log-1");
 
-    Path log = Files.write(shard.resolve("log-1"), Files.readAllBytes(backup));
-    Files.setLastModifiedTime(log, Files.getLastModifiedTime(backup));
+    writeInPlace(backup);
 
     Provenance found = folder.provenance();
     KnownBug.expectFailure(
         "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
   }
 
-  private void runRelease(int format) throws Exception {
-    Files.write(shard.resolve("manifest-a"), new byte[] {(byte) format, 0, 0, 0});
+  private void run() throws Exception {
+    write("manifest-a");
     write("log-1");
+  }
+
+  private FileLedger mark() throws IOException {
+    FileLedger ledger = folder.markAnew(true).getFirst();
+    ledger.update();
+    return ledger;
+  }
+
+  private void writeInPlace(Path backup) throws IOException {
+    Path file = Files.write(shard.resolve(backup.getFileName()), Files.readAllBytes(backup));
+    Files.setLastModifiedTime(file, Files.getLastModifiedTime(backup));
   }
 
   private void write(String name) throws Exception {

@@ -1,0 +1,110 @@
+package io.steadytail.server.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Moves a stopped node by copying its folder, so that only one of the two can start again. The mark
+ * is made before the copy, so both have it, and the operator clears it on one.
+ */
+public final class FolderMove {
+  private static final String MARK = "handed-over";
+
+  private FolderMove() {}
+
+  /** A node may not start from this folder, and starting it again won't help. */
+  public static final class HandedOver extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private HandedOver(Path folder) {
+      super(
+          folder
+              + " was handed over, so no node starts from it. If it is the copy that takes over,"
+              + " run: steadytail node adopt "
+              + folder);
+    }
+  }
+
+  /** Call it with the folder locked. */
+  static void requireNotHandedOver(Path folder) throws HandedOver {
+    if (Files.exists(folder.resolve(MARK))) {
+      throw new HandedOver(folder);
+    }
+  }
+
+  /** Marks a folder, so that neither it nor any copy made from now on starts by itself. */
+  public static void handOver(Path folder) throws IOException {
+    try (var _ = lock(folder)) {
+      if (isCopy(folder)) {
+        throw new IOException(
+            folder + " is itself a copy, which may be old. Let its node catch up first");
+      }
+      for (Path shard : shardsOf(folder)) {
+        Origin.mark(shard);
+      }
+      Origin.sync(Files.write(folder.resolve(MARK), new byte[0]));
+      Origin.sync(folder);
+    }
+  }
+
+  /**
+   * Makes a copy of a folder that was handed over the node's own.
+   *
+   * @param force the operator's word that it lacks nothing and that no other will start, though it
+   *     was never handed over, or can't be told from the original
+   */
+  public static void adopt(Path folder, boolean force) throws IOException {
+    try (var _ = lock(folder)) {
+      boolean isMarked = Files.exists(folder.resolve(MARK));
+      if (!force && !isMarked) {
+        throw new IOException(
+            folder
+                + " was not handed over. If it was copied after its node had stopped, and the"
+                + " original will never start again, add --force");
+      }
+      if (!force && !isCopy(folder)) {
+        throw new IOException(
+            folder
+                + " is the original, or a snapshot of its volume. If no other copy of it has been"
+                + " adopted, or ever will be, add --force");
+      }
+      for (Path shard : shardsOf(folder)) {
+        FileLedger.discard(shard);
+        if (isMarked) {
+          Origin.mark(shard);
+        } else {
+          Origin.vouchFor(shard);
+        }
+      }
+      Files.deleteIfExists(folder.resolve(MARK));
+      Origin.sync(folder);
+    }
+  }
+
+  private static DataFolder lock(Path folder) throws IOException {
+    if (!Files.isRegularFile(folder.resolve(DataFolder.CONTROL).resolve("node"))) {
+      throw new IOException(folder + " is not the data folder of a node that has joined a cluster");
+    }
+    return DataFolder.lockStopped(folder);
+  }
+
+  private static boolean isCopy(Path folder) throws IOException {
+    for (Path shard : shardsOf(folder)) {
+      if (Origin.isCopy(shard) || Origin.isRestored(shard)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Path> shardsOf(Path folder) throws IOException {
+    try (var entries = Files.list(folder)) {
+      return entries
+          .filter(entry -> String.valueOf(entry.getFileName()).matches("shard-[0-9]+"))
+          .filter(Files::isDirectory)
+          .toList();
+    }
+  }
+}
