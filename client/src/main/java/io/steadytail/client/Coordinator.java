@@ -115,8 +115,9 @@ public final class Coordinator implements Operations {
   }
 
   @Override
-  public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
-    Scan.start(context, cursor, count, background, deadlineNanos, noted(outcome, false));
+  public void scan(
+      long cursor, int count, boolean toDelete, long deadlineNanos, Outcome<ScanPage> outcome) {
+    Scan.start(context, cursor, count, toDelete, background, deadlineNanos, noted(outcome, false));
   }
 
   @Override

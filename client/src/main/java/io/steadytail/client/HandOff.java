@@ -93,7 +93,8 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
   }
 
   @Override
-  public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
+  public void scan(
+      long cursor, int count, boolean toDelete, long deadlineNanos, Outcome<ScanPage> outcome) {
     submit(
         null,
         1,
@@ -101,7 +102,7 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         Kind.BULK,
         deadlineNanos,
         outcome,
-        (on, heard) -> on.scan(cursor, count, deadlineNanos, heard));
+        (on, heard) -> on.scan(cursor, count, toDelete, deadlineNanos, heard));
   }
 
   /** The key is null for a call on many. */

@@ -28,8 +28,13 @@ public interface Operations {
   void change(
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome);
 
-  /** Lists about {@code count} keys. A whole scan starts and ends at cursor zero. */
-  void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome);
+  /**
+   * Lists about {@code count} keys. A whole scan starts and ends at cursor zero.
+   *
+   * @param toDelete whether to list the keys that a failed write may yet create too
+   */
+  void scan(
+      long cursor, int count, boolean toDelete, long deadlineNanos, Outcome<ScanPage> outcome);
 
   /** Whether a node's links are known to be down or dead. False says nothing. */
   default boolean seemsDown(int nodeId) {

@@ -272,7 +272,7 @@ public final class SteadytailClient implements AutoCloseable {
 
   public CompletableFuture<ScanPage> scanAsync(long cursor, int count) {
     var promise = new Promise<ScanPage, ScanPage>(page -> page);
-    operations.scan(cursor, count, deadline(), promise);
+    operations.scan(cursor, count, false, deadline(), promise);
     return promise.future;
   }
 

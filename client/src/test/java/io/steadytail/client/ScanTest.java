@@ -72,6 +72,6 @@ class ScanTest {
   }
 
   private Rig.Heard<ScanPage> page(long cursor, int count) {
-    return rig.run(heard -> rig.coordinator.scan(cursor, count, rig.deadline(), heard));
+    return rig.run(heard -> rig.coordinator.scan(cursor, count, false, rig.deadline(), heard));
   }
 }

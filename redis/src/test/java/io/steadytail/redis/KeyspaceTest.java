@@ -38,6 +38,14 @@ class KeyspaceTest {
   }
 
   @Test
+  void onlyAFlushAsksForTheKeysThatFailedWritesMayCreate() throws IOException {
+    client.call("FLUSHDB");
+    assertThat(server.store.lastScanWasToDelete).isTrue();
+    client.call("DBSIZE");
+    assertThat(server.store.lastScanWasToDelete).isFalse();
+  }
+
+  @Test
   void aWalkEndsOnceItsClientHasClosed() throws Exception {
     fill(3000);
     holdScans();

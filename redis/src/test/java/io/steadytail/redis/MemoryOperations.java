@@ -28,6 +28,7 @@ final class MemoryOperations implements Operations {
   static final String SCANS = "(scans)";
 
   final Map<String, byte[]> values = new ConcurrentSkipListMap<>();
+  volatile boolean lastScanWasToDelete;
 
   /** Only tests set these. The store never knows the time, as if its clocks disagreed. */
   final Map<String, Long> expiries = new ConcurrentHashMap<>();
@@ -126,7 +127,9 @@ final class MemoryOperations implements Operations {
   }
 
   @Override
-  public void scan(long cursor, int count, long deadline, Outcome<ScanPage> outcome) {
+  public void scan(
+      long cursor, int count, boolean toDelete, long deadline, Outcome<ScanPage> outcome) {
+    lastScanWasToDelete = toDelete;
     later(SCANS, outcome, () -> outcome.succeeded(page(ScanCursor.partitionOf(cursor), count)));
   }
 

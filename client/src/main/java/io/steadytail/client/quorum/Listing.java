@@ -31,6 +31,7 @@ final class Listing extends Operation<Listing.Page> {
   private final int partition;
   private final ScanMark from;
   private final int limit;
+  private final boolean toDelete;
   private final Votes<Keys> pages = new Votes<>();
 
   Listing(
@@ -38,6 +39,7 @@ final class Listing extends Operation<Listing.Page> {
       int partition,
       ScanMark from,
       int limit,
+      boolean toDelete,
       boolean background,
       long deadlineNanos,
       Outcome<Page> outcome) {
@@ -50,6 +52,7 @@ final class Listing extends Operation<Listing.Page> {
     this.partition = partition;
     this.from = from;
     this.limit = limit;
+    this.toDelete = toDelete;
   }
 
   @Override
@@ -79,7 +82,7 @@ final class Listing extends Operation<Listing.Page> {
 
   @Override
   Request voteRequest(long id, boolean hedge, long now) {
-    return new Request.Scan(id, partition, from, limit);
+    return new Request.Scan(id, partition, from, limit, toDelete);
   }
 
   @Override

@@ -23,6 +23,7 @@ public final class Scan implements Outcome<Listing.Page> {
 
   private final Context context;
   private final int wanted;
+  private final boolean toDelete;
   private final boolean background;
   private final long deadlineNanos;
   private final Outcome<ScanPage> outcome;
@@ -40,12 +41,14 @@ public final class Scan implements Outcome<Listing.Page> {
       Context context,
       long cursor,
       int count,
+      boolean toDelete,
       boolean background,
       long deadlineNanos,
       Outcome<ScanPage> outcome) {
     this.context = context;
     this.position = ScanCursor.positionOf(cursor);
     this.wanted = Math.clamp(count, 1, MOST_KEYS);
+    this.toDelete = toDelete;
     this.background = background;
     this.deadlineNanos = deadlineNanos;
     this.outcome = outcome;
@@ -55,11 +58,12 @@ public final class Scan implements Outcome<Listing.Page> {
       Context context,
       long cursor,
       int count,
+      boolean toDelete,
       boolean background,
       long deadlineNanos,
       Outcome<ScanPage> outcome) {
     context.counters.add(Count.SCANS);
-    new Scan(context, cursor, count, background, deadlineNanos, outcome).next();
+    new Scan(context, cursor, count, toDelete, background, deadlineNanos, outcome).next();
   }
 
   private void next() {
@@ -78,7 +82,15 @@ public final class Scan implements Outcome<Listing.Page> {
 
   private void list(ScanMark from) {
     int partition = (int) Long.divideUnsigned(position, Keys.END);
-    new Listing(context, partition, from, wanted - keys.size(), background, deadlineNanos, this)
+    new Listing(
+            context,
+            partition,
+            from,
+            wanted - keys.size(),
+            toDelete,
+            background,
+            deadlineNanos,
+            this)
         .start(context.loop.nowNanos());
   }
 
@@ -97,7 +109,13 @@ public final class Scan implements Outcome<Listing.Page> {
 
   @Override
   public void succeeded(Listing.Page page) {
-    new Dispute(page).settle();
+    if (toDelete) {
+      // A read could find a key absent and leave a failed write to create it later.
+      page.live().addAll(page.disputed());
+      moveOn(page);
+    } else {
+      new Dispute(page).settle();
+    }
   }
 
   /** What earlier listings found is still a page. */

@@ -117,7 +117,7 @@ public final class QuorumCodec implements Codec {
       case Scan scan -> {
         out.writeByte(SCAN).writeLong(scan.id()).writeInt(scan.partition());
         writeMark(out, scan.from());
-        out.writeInt(scan.limit());
+        out.writeInt(scan.limit()).writeBoolean(scan.toDelete());
       }
       case Keys keys -> {
         writeStamp(out.writeByte(KEYS).writeLong(keys.id()), keys.stamp());
@@ -223,7 +223,8 @@ public final class QuorumCodec implements Codec {
         in.readLong(),
         notNegative(in.readInt(), "partition"),
         readMark(in),
-        notNegative(in.readInt(), "limit"));
+        notNegative(in.readInt(), "limit"),
+        in.readBoolean());
   }
 
   private static void writeHeld(ByteBuf out, Held held, @Nullable ByteBuffer lent) {

@@ -118,7 +118,7 @@ public sealed interface Reply extends Message {
     public enum State {
       GONE,
       LIVE,
-      /** It may have expired, or been renewed. */
+      /** It may have expired or been renewed, or an unfinished write may yet create it. */
       UNSURE
     }
   }

@@ -131,8 +131,13 @@ public sealed interface Request extends Message {
     public static final int WITHDRAWN = 0;
   }
 
-  /** Answered by {@link Reply.Keys}. */
-  record Scan(long id, int partition, ScanMark from, int limit) implements Request {}
+  /**
+   * Answered by {@link Reply.Keys}.
+   *
+   * @param toDelete whether to list the keys that an unfinished write may yet create too
+   */
+  record Scan(long id, int partition, ScanMark from, int limit, boolean toDelete)
+      implements Request {}
 
   /** A high percentile of what the coordinator lately waited for this shard. Not answered. */
   record Latency(int micros) implements Request {}

@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * @param place from 0 to {@link Reply.Keys#END}
  */
-public record ScanMark(long place, byte[] key) {
+public record ScanMark(long place, byte[] key) implements Comparable<ScanMark> {
   private static final byte[] LEAST_KEY = {};
 
   /** Before every key at a place. */
@@ -17,6 +17,13 @@ public record ScanMark(long place, byte[] key) {
   }
 
   public boolean isBefore(ScanMark other) {
-    return place == other.place ? Arrays.compareUnsigned(key, other.key) < 0 : place < other.place;
+    return compareTo(other) < 0;
+  }
+
+  @Override
+  public int compareTo(ScanMark other) {
+    return place == other.place
+        ? Arrays.compareUnsigned(key, other.key)
+        : Long.compare(place, other.place);
   }
 }

@@ -65,7 +65,7 @@ class QuorumCodecTest {
                 new Request.Write(4, Item.tombstone(KEY, VERSION), 3, 4, true),
                 new Request.Reserve(4, KEY, VERSION, 5),
                 new Reply.Reserved(4, STAMP),
-                new Request.Scan(5, 2047, new ScanMark(12, KEY), 100),
+                new Request.Scan(5, 2047, new ScanMark(12, KEY), 100, true),
                 new Request.Latency(1234),
                 new Request.Change(1, KEY, -2, 3, VERSION, 4, COMMANDS, 5),
                 new Reply.Changed(1, new Seen(Content.of(KEY, 2), 3, false, null)),

@@ -51,6 +51,6 @@ public final class ScanCall extends Call {
             pipeline.finish(ScanCall.this, Failures.of(failure, reason));
           }
         };
-    pipeline.operations().scan(cursor, count, pipeline.deadlineNanos(), outcome);
+    pipeline.operations().scan(cursor, count, false, pipeline.deadlineNanos(), outcome);
   }
 }

@@ -156,7 +156,9 @@ public final class WalkCall extends Call {
       if (error != null || pipeline.isAbandoned()) {
         endStep(true);
       } else {
-        pipeline.operations().scan(cursor, PAGE_KEYS, pipeline.deadlineNanos(), this);
+        pipeline
+            .operations()
+            .scan(cursor, PAGE_KEYS, purpose == Purpose.DELETE, pipeline.deadlineNanos(), this);
       }
     }
 

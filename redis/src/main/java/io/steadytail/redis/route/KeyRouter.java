@@ -125,8 +125,9 @@ public final class KeyRouter implements Operations {
   }
 
   @Override
-  public void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
-    home.coordinator.scan(cursor, count, deadlineNanos, outcome);
+  public void scan(
+      long cursor, int count, boolean toDelete, long deadlineNanos, Outcome<ScanPage> outcome) {
+    home.coordinator.scan(cursor, count, toDelete, deadlineNanos, outcome);
   }
 
   @Override

@@ -164,7 +164,8 @@ class WritePaceTest {
     }
 
     @Override
-    public void scan(long cursor, int count, long deadline, Outcome<ScanPage> outcome) {
+    public void scan(
+        long cursor, int count, boolean toDelete, long deadline, Outcome<ScanPage> outcome) {
       throw new UnsupportedOperationException();
     }
   }

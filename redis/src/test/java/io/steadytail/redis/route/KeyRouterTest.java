@@ -166,7 +166,8 @@ class KeyRouterTest {
     }
 
     @Override
-    public void scan(long cursor, int count, long deadline, Outcome<ScanPage> outcome) {
+    public void scan(
+        long cursor, int count, boolean toDelete, long deadline, Outcome<ScanPage> outcome) {
       throw new UnsupportedOperationException();
     }
   }

@@ -15,6 +15,7 @@ import io.steadytail.replica.peer.PeerMessage.Exchange;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,13 @@ public final class Rounds {
   /** Finishes whatever round has left a key's record open, for a read that waits. */
   public void close(Partition partition, byte[] key) {
     chamberOf(partition).proposerOf(key).close(true);
+  }
+
+  /** The keys whose rounds may not have ended: those lately promised, and those left open. */
+  public Stream<byte[]> unfinishedKeys(Partition partition) {
+    return Stream.concat(
+        chamberOf(partition).acceptor.promises.keys(),
+        partition.records.open(Integer.MAX_VALUE).stream().map(Entry::key));
   }
 
   /** Once in a retry interval, it evicts old promises and closes the records that stay open. */

@@ -10,6 +10,7 @@ import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Watermarks;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,17 @@ public final class Reservations {
   public Version above(byte[] key, @Nullable Entry held) {
     Version reserved = open.of(key).orNewer(stranded.of(key));
     return held != null && held.version().isAtLeast(reserved) ? Version.ABSENT : reserved;
+  }
+
+  /** Whether {@link #keys} leaves none out. */
+  public boolean namesAllKeys() {
+    return open.namesAll() && stranded.namesAll();
+  }
+
+  /** Those with a reserved version that their durable entry has not reached. */
+  public Stream<byte[]> keys() {
+    prune();
+    return Stream.concat(open.keys(), stranded.keys());
   }
 
   public void onDurable(byte[] key, Version version) {

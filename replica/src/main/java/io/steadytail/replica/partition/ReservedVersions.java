@@ -98,6 +98,14 @@ final class ReservedVersions {
     return byKey.isEmpty() && rest == null;
   }
 
+  boolean namesAll() {
+    return rest == null;
+  }
+
+  Stream<byte[]> keys() {
+    return byKey.keySet().stream().map(ReservedVersions::keyOf);
+  }
+
   Stream<Reserved> all() {
     return Stream.concat(byKey.values().stream(), Stream.ofNullable(rest));
   }

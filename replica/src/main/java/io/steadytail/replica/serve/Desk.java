@@ -44,7 +44,7 @@ public final class Desk implements Inbox.Server {
     writeBacks = new WriteBacks(shard, holdups, votes);
     reserving = new Reserving(shard, holdups);
     acknowledgements = new Acknowledgements(shard, holdups, voice, reserving);
-    scans = new Scans(shard.store(), holdups);
+    scans = new Scans(shard.store(), holdups, rounds);
     hotKeys = new HotKeys(shard.loop().random());
     inbox = new Inbox(shard.loop(), shard.store(), this);
   }

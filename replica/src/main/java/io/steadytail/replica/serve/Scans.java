@@ -1,5 +1,6 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Store;
@@ -9,9 +10,13 @@ import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.ScanMark;
+import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.Partition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Lists a whole replica's keys for a coordinator. */
 final class Scans {
@@ -22,10 +27,12 @@ final class Scans {
 
   private final Store store;
   private final Holdups holdups;
+  private final Rounds rounds;
 
-  Scans(Store store, Holdups holdups) {
+  Scans(Store store, Holdups holdups, Rounds rounds) {
     this.store = store;
     this.holdups = holdups;
+    this.rounds = rounds;
   }
 
   void scan(Link link, Partition partition, Request.Scan scan) {
@@ -34,6 +41,8 @@ final class Scans {
     }
     if (!partition.isWhole()) {
       Holdups.decline(link, scan.id(), Reason.CATCHING_UP);
+    } else if (scan.toDelete() && !partition.reservations.namesAllKeys()) {
+      Holdups.decline(link, scan.id(), Reason.ABSTAINS);
     } else if (partition.isSaving()) {
       holdups.await(link, scan.id(), partition::whenSaved, () -> scan(link, partition, scan));
     } else if (holdups.admitRead(link, scan.id(), false, false)) {
@@ -48,20 +57,30 @@ final class Scans {
             Math.min(scan.from().place(), KeyOrder.END - 1),
             Math.clamp(scan.limit(), 1, MAX_SCAN_KEYS));
     long nowMillis = partition.time.shown().millis();
-    ScanMark next = ScanMark.startOf(page.nextPlace());
-    List<Reply.Listed> keys = new ArrayList<>();
+    ScanMark end = ScanMark.startOf(page.nextPlace());
+    TreeMap<ScanMark, Reply.Listed> listed = new TreeMap<>();
     for (Entry entry : page.entries()) {
-      var mark = new ScanMark(KeyOrder.place(KeyOrder.hash(entry.key())), entry.key());
+      add(listed, entry.key(), entry.version(), stateOf(partition, entry, nowMillis));
+    }
+    if (scan.toDelete()) {
+      Stream.concat(partition.reservations.keys(), rounds.unfinishedKeys(partition))
+          .forEach(key -> add(listed, key, Version.ABSENT, State.UNSURE));
+    }
+    List<Reply.Listed> keys = new ArrayList<>();
+    for (Reply.Listed key : listed.headMap(end).values()) {
       if (keys.size() == MAX_REPLY_KEYS) {
-        next = mark;
-        break;
-      }
-      if (!mark.isBefore(scan.from())) {
-        State state = stateOf(partition, entry, nowMillis);
-        keys.add(new Reply.Listed(entry.key(), mark.place(), entry.version(), state));
+        return new Reply.Keys(scan.id(), partition.stamp(), keys, key.mark());
+      } else if (!key.mark().isBefore(scan.from())) {
+        keys.add(key);
       }
     }
-    return new Reply.Keys(scan.id(), partition.stamp(), keys, next);
+    return new Reply.Keys(scan.id(), partition.stamp(), keys, end);
+  }
+
+  private static void add(
+      Map<ScanMark, Reply.Listed> listed, byte[] key, Version version, State state) {
+    var entry = new Reply.Listed(key, KeyOrder.place(KeyOrder.hash(key)), version, state);
+    listed.put(entry.mark(), entry);
   }
 
   /** Only a read may say that a key has expired, since it first makes that final (R7, C8). */

@@ -169,11 +169,31 @@ public final class SimClient {
   /** Scans every key, and gives up at the first page that fails. Gives the keys, or null. */
   public void scan(int pageKeys, Duration timeout, Consumer<@Nullable Set<String>> then) {
     long startNanos = loop.nowNanos();
+    scan(
+        pageKeys,
+        false,
+        timeout,
+        keys -> {
+          if (keys != null) {
+            history.scanned(name, startNanos, keys);
+            cluster.coverage().count("client: whole scans");
+          }
+          then.accept(keys);
+        });
+  }
+
+  /** The same for the keys that {@code FLUSHDB} would delete, which need not exist. */
+  public void scanToDelete(int pageKeys, Duration timeout, Consumer<@Nullable Set<String>> then) {
+    scan(pageKeys, true, timeout, then);
+  }
+
+  private void scan(
+      int pageKeys, boolean toDelete, Duration timeout, Consumer<@Nullable Set<String>> then) {
     Set<String> keys = new TreeSet<>();
     unanswered++;
     class Pages implements Outcome<ScanPage> {
       void ask(long cursor) {
-        loop.execute(() -> coordinator.scan(cursor, pageKeys, deadline(timeout), this));
+        loop.execute(() -> coordinator.scan(cursor, pageKeys, toDelete, deadline(timeout), this));
       }
 
       @Override
@@ -183,8 +203,6 @@ public final class SimClient {
           ask(page.nextCursor());
           return;
         }
-        history.scanned(name, startNanos, keys);
-        cluster.coverage().count("client: whole scans");
         unanswered--;
         then.accept(keys);
       }
