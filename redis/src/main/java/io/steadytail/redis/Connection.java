@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
+import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.OutageWatch;
@@ -36,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * {@link WriteGuard} cancels them.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in onSent.
-final class Connection extends ChannelInboundHandlerAdapter implements Admission.Holder {
+final class Connection extends ChannelInboundHandlerAdapter
+    implements Admission.Holder, Instance.Buffers {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private static final int MAX_UNSENT_BYTES = 2 << 20;
@@ -188,6 +190,21 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         || (ticket.othersWaitForItsAside() && pipeline.hasPostponed())) {
       evict("it has stalled for 2 s, and others wait for its buffers");
     }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return intake.queuedBytes();
+  }
+
+  @Override
+  public long unsentBytes() {
+    return unsentBytes;
+  }
+
+  @Override
+  public long totalBytes() {
+    return intake.queuedBytes() + intake.grantedBytes() + pipeline.heldBytes() + unsentBytes;
   }
 
   @Override

@@ -130,7 +130,7 @@ public final class RedisFront {
       connection.onArrivedAfterStandstill(stillNanos);
     }
     connections.add(connection);
-    host.part().add(session, channel);
+    host.part().add(session, channel, connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     channel.pipeline().addLast(connection);
   }

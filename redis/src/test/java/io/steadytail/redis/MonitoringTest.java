@@ -85,6 +85,12 @@ class MonitoringTest {
   }
 
   @Test
+  void theListShowsWhoHoldsMemory() throws IOException {
+    server.connect().pipeline("MULTI", "SET a " + "x".repeat(5000), "INCR a");
+    assertThat(client.call("CLIENT", "LIST")).containsPattern("flags=x .* multi=2 qbuf=\\d{4} ");
+  }
+
+  @Test
   void aClientKillsItselfOnlyIfItSaysSoAndIsAnsweredFirst() throws IOException {
     assertThat(client.call("CLIENT", "KILL", "TYPE", "normal")).isEqualTo(":0");
     client.send("CLIENT KILL USER default SKIPME no\r\nPING\r\n");

@@ -64,28 +64,27 @@ final class ClientCommands {
             lines -> new Resp.Verbatim(String.join("", lines)));
   }
 
+  /** redis-py needs every one of Redis's numbers, also those for things that don't exist here. */
   private static String line(Client client) {
     Session session = client.session();
     var socket = new ClientSocket(client.channel());
-    return "id="
-        + session.id
-        + " addr="
-        + address(client)
-        + " laddr="
-        + NetUtil.toSocketAddressString(session.local)
-        + " name="
-        + (session.name == null ? "" : new String(session.name, US_ASCII))
-        + " age="
-        + TimeUnit.NANOSECONDS.toSeconds(socket.ageNanos())
-        + " idle="
-        + TimeUnit.NANOSECONDS.toSeconds(socket.silentNanos())
-        + " flags="
-        + (session.isInTransaction() ? "x" : "N")
-        + " db=0 sub=0 psub=0 user="
-        + session.user.replaceAll("[^!-~]", "?")
-        + " resp="
-        + (session.resp3 ? 3 : 2)
-        + "\n";
+    return String.join(
+        " ",
+        "id=" + session.id,
+        "addr=" + address(client),
+        "laddr=" + NetUtil.toSocketAddressString(session.local),
+        "name=" + (session.name == null ? "" : new String(session.name, US_ASCII)),
+        "age=" + TimeUnit.NANOSECONDS.toSeconds(socket.ageNanos()),
+        "idle=" + TimeUnit.NANOSECONDS.toSeconds(socket.silentNanos()),
+        "flags=" + (session.isInTransaction() ? "x" : "N"),
+        "db=0 sub=0 psub=0",
+        "multi=" + session.queuedCommands(),
+        "qbuf=" + client.buffers().queuedBytes(),
+        "qbuf-free=0 argv-mem=0 obl=0 oll=0",
+        "omem=" + client.buffers().unsentBytes(),
+        "tot-mem=" + client.buffers().totalBytes(),
+        "user=" + session.user.replaceAll("[^!-~]", "?"),
+        "resp=" + (session.resp3 ? 3 : 2) + "\n");
   }
 
   private static Call kill(Session session, Arguments words) {

@@ -31,8 +31,19 @@ public final class Instance {
   public record Stored(
       long keys, long expiringKeys, long indexBytes, long cacheBytes, long diskBytes) {}
 
+  /** The memory that a connection holds. */
+  public interface Buffers {
+    /** Input that has yet to run. */
+    long queuedBytes();
+
+    long unsentBytes();
+
+    /** Those two, and the commands under way. */
+    long totalBytes();
+  }
+
   /** A connection. */
-  record Client(Session session, Channel channel) {}
+  record Client(Session session, Channel channel, Buffers buffers) {}
 
   /** One loop's part of it, for that loop alone. */
   public final class Part {
@@ -55,8 +66,8 @@ public final class Instance {
     }
 
     /** Lists a connection until it closes. */
-    public void add(Session session, Channel channel) {
-      var client = new Client(session, channel);
+    public void add(Session session, Channel channel, Buffers buffers) {
+      var client = new Client(session, channel, buffers);
       traffic.count(Traffic.Event.CONNECTIONS);
       clients.add(client);
       channel.closeFuture().addListener(_ -> clients.remove(client));

@@ -76,6 +76,11 @@ public final class Session {
     return transaction != null;
   }
 
+  /** As in Redis, it is -1 outside a transaction. */
+  int queuedCommands() {
+    return transaction == null ? -1 : transaction.size();
+  }
+
   /** What an open transaction holds. */
   public int heldBytes() {
     return transaction == null ? 0 : transaction.heldBytes();

@@ -81,6 +81,10 @@ final class Transaction {
     return QUEUED;
   }
 
+  int size() {
+    return atoms.size();
+  }
+
   int heldBytes() {
     return heldBytes;
   }
