@@ -8,7 +8,7 @@ import java.time.Duration;
 /** What makes a node or a gateway end when it should, whatever has hung. */
 public final class Daemon {
   /** With the JVM's own exit, it is within the 30 s that Kubernetes allows by default. */
-  private static final Duration LONGEST_STOP = Duration.ofSeconds(25);
+  static final Duration LONGEST_STOP = Duration.ofSeconds(25);
 
   private Daemon() {}
 
@@ -20,12 +20,12 @@ public final class Daemon {
 
   /** Runs {@code stop} as the process ends, but not for ever. It may be cut short at any point. */
   public static void onExit(Runnable stop) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> runAtMost(stop), "exit"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> runAtMost(LONGEST_STOP, stop), "exit"));
   }
 
-  private static void runAtMost(Runnable stop) {
+  static void runAtMost(Duration limit, Runnable stop) {
     try {
-      if (!Thread.ofPlatform().name("stop").daemon().start(stop).join(LONGEST_STOP)) {
+      if (!Thread.ofPlatform().name("stop").daemon().start(stop).join(limit)) {
         System.err.println("steadytail: ending now, since the stop has taken too long");
       }
     } catch (InterruptedException _) {
