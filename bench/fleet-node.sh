@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs one node of a test fleet in the foreground, without TLS, so only for a private network.
+# CLUSTER names the cluster, which matters if two fleets share that network.
 set -euo pipefail
 
 if (($# < 6)); then
@@ -11,6 +12,6 @@ shift 6
 
 mkdir -p "$folder"
 printf '%s\n' "name=$name" "zone=$zone" "advertise=$host" "port=$port" "seeds=$seeds" "data=$name" \
-  listen=0.0.0.0 allow-insecure=yes "$@" >"$folder/$name.conf"
+  "cluster=${CLUSTER:-fleet}" listen=0.0.0.0 allow-insecure=yes "$@" >"$folder/$name.conf"
 echo $$ >"$folder/$name.pid"
 exec "$(dirname "$0")/../bin/steadytail" server --config "$folder/$name.conf"

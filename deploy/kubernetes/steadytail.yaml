@@ -82,6 +82,7 @@ spec:
               name=$HOSTNAME
               if [[ -e earlier-lives ]]; then name+=.$(wc -l <earlier-lives); fi
               cat >/tmp/steadytail.conf <<END
+              cluster = $NAMESPACE
               name = $name
               zone = ${ZONE:?the pod has no zone label: see docs/deployment.md}
               data = /var/lib/steadytail/data

@@ -112,6 +112,7 @@ public final class SteadytailNodes {
 
   public void start(int node) throws IOException, InterruptedException {
     Map<String, String> lines = new LinkedHashMap<>();
+    lines.put("cluster", "bench");
     lines.put("name", name(node));
     // A zone each, so that six nodes share a failure's work as evenly as sixty in three zones do.
     lines.put("zone", "zone-" + node);

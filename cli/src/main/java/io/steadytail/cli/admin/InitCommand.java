@@ -39,7 +39,8 @@ public final class InitCommand implements Subcommand {
             _ -> founder.found(cluster.seeds(), partitions, Duration.ofSeconds(waitSeconds)));
     admin.call(_ -> new FirstCatchUp(admin.network().loop(), admin.network()).await(map));
     System.out.printf(
-        "Created the cluster %s on %d nodes.%n", map.clusterId(), map.members().size());
+        "Created the cluster %s on %d nodes.%n",
+        map.name().isEmpty() ? map.clusterId() : map.name(), map.members().size());
     return 0;
   }
 }

@@ -104,10 +104,28 @@ class NodeConfigTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1,false",
+    "127.3.0.1,false",
+    "::1,false",
+    "localhost,false",
+    "0.0.0.0,true",
+    "10.0.0.1,true",
+    "a.example.com,true"
+  })
+  void onlyANodeBeyondLoopbackLacksItsClustersName(String listen, boolean missing) {
+    String text = LEAST + "advertise = a\nlisten = " + listen + "\n";
+
+    assertThat(parse(text).cluster().name().isMissing()).isEqualTo(missing);
+    assertThat(parse(text + "cluster = rides").cluster().name().isMissing()).isFalse();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "",
 """
+cluster = rides
 zone = z
 listen = ::
 advertise = a.example.com

@@ -162,7 +162,12 @@ final class DiskFaults {
       }
     }
     node.start();
-    Duration frozen = dice.millis(5, 1000);
+    // The longer ones outlast the wait for the successor's disk number.
+    Duration frozen = dice.millis(5, dice.oneIn(2) ? 1000 : 3000);
+    if (dice.oneIn(3)) {
+      chaos.after(frozen, node::pause);
+      chaos.undoAfter(frozen.plus(dice.millis(50, 1000)), node::resume);
+    }
     chaos.after(frozen, node::thawTwin);
     chaos.undoAfter(frozen.plus(dice.millis(200, 2000)), node::killTwin);
   }

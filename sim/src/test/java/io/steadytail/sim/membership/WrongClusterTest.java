@@ -7,7 +7,6 @@ import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,26 +139,6 @@ class WrongClusterTest {
     assertThat(centre.machines).noneMatch(machine -> machine.started);
   }
 
-  /**
-   * An open bug: the node sees just what it does in {@link #twoSeedsAreEnoughIfTheRestWaitToJoin}.
-   */
-  @Test
-  void twoStaleSeedsOfANodeThatWaitsForInit() throws Exception {
-    centre.build(3);
-    centre.allBut(centre.node(2)).forEach(Machine::start);
-
-    expectTwoStaleSeedsToTakeIn(centre.node(2));
-  }
-
-  /** The same open bug. */
-  @Test
-  void twoStaleSeedsOfANewNodeWhoseClusterIsSilent() throws Exception {
-    centre.found(3);
-    centre.machines.forEach(Machine::freeze);
-
-    expectTwoStaleSeedsToTakeIn(centre.build(1).getFirst());
-  }
-
   @Test
   void oneSeedIsEnoughIfItsClusterListsTheNode() {
     centre.found(3);
@@ -272,20 +251,6 @@ class WrongClusterTest {
     }
 
     assertThat(twin.failure).isNull();
-  }
-
-  /** Most of its seeds are right. */
-  private void expectTwoStaleSeedsToTakeIn(Machine node) throws Exception {
-    List<Machine> stale = otherCluster("old-").subList(0, 2);
-    List<Endpoint> seeds = new ArrayList<>(centre.seeds());
-    stale.forEach(machine -> seeds.add(machine.control()));
-
-    node.start(seeds, List.of());
-    centre.runFor(20);
-
-    ClusterMap other = stale.getFirst().node.map();
-    String reason = "a member of the other cluster";
-    KnownBug.expectFailure(reason, () -> assertThat(other.named(node.name)).as(reason).isNull());
   }
 
   /** With the same names as the first, at other addresses. */

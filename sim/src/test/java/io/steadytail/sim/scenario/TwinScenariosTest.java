@@ -100,7 +100,7 @@ class TwinScenariosTest extends Scene {
 
   @Scenario
   void aSuccessorWinsThoughOpenLinksStillLeadToTheRunningProcess() {
-    c.freezeAsTwin();
+    freezeC();
     c.thawTwin();
     int starts = c.starts();
 
@@ -117,7 +117,7 @@ class TwinScenariosTest extends Scene {
     Gate unheard = stop(Gate.body(Body.class)).from(c);
     restart(c);
     unheard.awaitCatch();
-    c.freezeAsTwin();
+    freezeC();
     c.setClockErrorMillis(0);
     cluster.network().reset(c.name());
     unheard.lift();
@@ -132,6 +132,10 @@ class TwinScenariosTest extends Scene {
     assertThat(c.starts()).isEqualTo(starts);
   }
 
+  void freezeC() {
+    c.freezeAsTwin();
+  }
+
   /** One that keeps its connection to the first C. */
   private SimClient connectedClient() {
     SimClient oldFriend = newClient();
@@ -141,7 +145,7 @@ class TwinScenariosTest extends Scene {
   }
 
   private void replaceFrozenC() {
-    c.freezeAsTwin();
+    freezeC();
     cluster.network().reset(c.name(), a.name());
     cluster.network().reset(c.name(), b.name());
     c.start();
