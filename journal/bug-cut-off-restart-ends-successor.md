@@ -1,5 +1,7 @@
 # A replaced machine that restarted while it was cut off ended its successor
 
+Superseded in part: [disk numbers](disk-numbers.md) now order a node's processes, and no clock does.
+
 **Found by** an independent tester (a model) of the fixes to membership.
 
 **How it showed.** A node was cut off, and a successor took its name and its DNS name. The old machine was restarted, and then the network healed. The successor ended with

@@ -1,5 +1,7 @@
 # Stale seeds kept a sound member from restarting
 
+What remained here is now settled by [the cluster's name](cluster-name.md), if it has one.
+
 **Found by** an independent tester (a model) of the fixes to membership. [The fix for misplaced folders](bug-wrong-cluster.md) caused it, and it was never released.
 
 **How it showed.** Two of a node's three seeds had been retired, and another cluster was founded at their addresses. At its next restart the node ended with

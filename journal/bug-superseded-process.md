@@ -1,5 +1,7 @@
 # A replaced process thawed, and voted beside its successor
 
+Superseded in part: [disk numbers](disk-numbers.md) now order a node's processes, and no clock does.
+
 **Found by** independent testers (models) of membership and of suspected losses.
 
 **How it showed.** A frozen node was replaced under its name, and then thawed. Reads were stale, locks were granted twice, acknowledged

@@ -1,4 +1,6 @@
-# A newcomer that thawed outbid its successor (open if a clock is wrong)
+# A newcomer that thawed outbid its successor
+
+Superseded in part: [disk numbers](disk-numbers.md) now order a node's processes, and no clock does.
 
 **Found by** a sweep: membership seed 26405750 at 0c796d40 did not converge. No answer was wrong, and one good disk kept every write.
 

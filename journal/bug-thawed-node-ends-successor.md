@@ -1,5 +1,7 @@
 # A replaced node that thawed ended its successor, and itself
 
+Superseded in part: [disk numbers](disk-numbers.md) now order a node's processes, and no clock does.
+
 **Found by** an independent tester (a model) of the core.
 
 **How it showed.** A frozen node was replaced under its name at another address. It thawed while its successor had been silent for 1.5 s. The leader moved the node back to the old address,

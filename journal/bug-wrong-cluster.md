@@ -1,5 +1,7 @@
 # A node took one word for which cluster it is in
 
+What remained here is now settled by [the cluster's name](cluster-name.md), if it has one.
+
 **Found by** independent testers (models) of membership and of suspected wrong answers, and by reading.
 
 | How it showed | Cause | Fix |
