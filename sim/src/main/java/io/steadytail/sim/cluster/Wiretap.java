@@ -8,7 +8,10 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Fence;
+import io.steadytail.replica.peer.Level;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.History;
@@ -29,6 +32,11 @@ final class Wiretap implements SimNetwork.Filter {
   private final Map<List<Integer>, Integer> firstExcluded = new HashMap<>();
   private final Map<Integer, Integer> lastPurges = new HashMap<>();
   private final Set<Integer> purgedByPairs = new HashSet<>();
+  private final Map<List<?>, Long> ranksOfFloors = new HashMap<>();
+
+  /** By partition, receiving host and sender: the era of the last listing. */
+  private final Map<List<?>, Integer> erasListed = new HashMap<>();
+
   private final Map<Integer, Placement> placements = new HashMap<>();
 
   private final Map<Integer, Map<Integer, Standing>> standings = new TreeMap<>();
@@ -55,6 +63,12 @@ final class Wiretap implements SimNetwork.Filter {
               .put(exchange.from(), exchange.standing());
       notePurge(exchange.partition(), before, exchange.standing());
       noteFence(exchange.partition(), exchange.standing());
+      if (exchange.body() instanceof Body.Listing) {
+        erasListed.put(
+            List.of(exchange.partition(), to.host(), exchange.from()),
+            exchange.standing().eras().clean());
+      }
+      noteProof(from.host(), exchange, before);
       noteMove(exchange.partition(), exchange.standing().placement());
     } else if (message instanceof Control.Envelope(_, AppendEntriesRequest append) && !mayFork) {
       checkOneLeader(append);
@@ -129,6 +143,44 @@ final class Wiretap implements SimNetwork.Filter {
       if ((standing.fence().excludesSomeone() || unshown) && purgedByPairs.add(partition)) {
         coverage.count("replica: partitions purged by a pair");
       }
+    }
+  }
+
+  /** Counts the purges that went on through a fault or a move. */
+  private void noteProof(String host, Exchange exchange, @Nullable Standing before) {
+    int partition = exchange.partition();
+    int node = exchange.from();
+    Standing standing = exchange.standing();
+    Eras eras = standing.eras();
+    if (before == null) {
+      return;
+    }
+    if (eras.floor() > before.eras().floor()) {
+      ranksOfFloors.putIfAbsent(List.of(partition, eras.floor()), standing.fence().rank());
+    }
+    Level pulled = standing.stability().pulled();
+    if (eras.forgotten() <= before.eras().forgotten() || eras.missedPurge()) {
+      return;
+    }
+    boolean isNewcomer = standing.placement().newcomer() == node;
+    if (!standing.whole() && pulled.era() >= eras.purged()) {
+      coverage.count(isNewcomer ? "purge: a newcomer kept up" : "purge: a replica behind kept up");
+    } else if (standing.whole() && standing.placement().phase() == Placement.Phase.COPYING) {
+      coverage.count("purge: during a move");
+    }
+    long began = ranksOfFloors.getOrDefault(List.of(partition, eras.forgotten()), Long.MAX_VALUE);
+    if (standing.fence().rank() > began) {
+      once("purge: across a fence", List.of(partition, eras.forgotten()));
+    }
+    if (standing.whole()
+        && !standing.fence().excludesSomeone()
+        && standing.stability().stable().era() >= eras.purged()
+        && standing.placement().members().stream()
+            .filter(other -> other != node)
+            .anyMatch(
+                other ->
+                    erasListed.getOrDefault(List.of(partition, host, other), 0) < eras.purged())) {
+      coverage.count("purge: through a peer");
     }
   }
 

@@ -73,6 +73,8 @@ final class NetworkFaults {
     chaos.offer(faults::blindClient);
     chaos.offer(() -> faults.intercept(faults.anyKind()));
     chaos.offer(faults::ambush);
+    chaos.offer(faults::breakPeerLink);
+    chaos.offer(faults::stallCopies);
     chaos.offerBlow(faults::isolate);
     chaos.offerBlow(faults::reset);
     chaos.offerBlow(faults::reuseAddress);
@@ -120,6 +122,34 @@ final class NetworkFaults {
 
   private void cutOneWay() {
     cut(anyHost(), anyHost(), dice.millis(5, 1500));
+  }
+
+  /** For several purges, while the third replica and the clients reach both ends. */
+  private void breakPeerLink() {
+    String one = chaos.anyNode().name();
+    String other = chaos.anyNode().name();
+    if (!one.equals(other)) {
+      Duration time = dice.millis(800, 3000);
+      cut(one, other, time);
+      cut(other, one, time);
+    }
+  }
+
+  /** A node gets no values while it is behind, so its next catch-up or move outlasts purges. */
+  private void stallCopies() {
+    SimNode node = chaos.anyNode();
+    Duration time = dice.millis(800, 4000);
+    chaos.note("stalled copies", node + " for " + time.toMillis() + " ms");
+    SimNetwork.Filter filter =
+        (from, _, message, _) ->
+            !(from.host().equals(node.name())
+                && message instanceof PeerMessage.Exchange call
+                && call.body() instanceof Body.Fetch
+                && !call.standing().whole()
+                && !dice.oneIn(8));
+    network.addFilter(filter);
+    chaos.undoAfter(time, () -> network.removeFilter(filter));
+    chaos.strike(node);
   }
 
   private void isolate(SimNode node) {
