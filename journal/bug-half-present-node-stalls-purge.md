@@ -1,4 +1,6 @@
-# A node that keeps restarting, or one broken link, stops purging (open)
+# A node that keeps restarting, or one broken link, stops purging
+
+Cured since: see [purging through faults](purging-through-faults.md).
 
 **Found by** an independent tester (a model) of the core.
 

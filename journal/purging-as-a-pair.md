@@ -1,5 +1,7 @@
 # Purging without the third
 
+The proof no longer goes by cursors: see [purging through faults](purging-through-faults.md). The rest still holds.
+
 ## The problem
 
 A tombstone waited for all three members. With one dead and none to replace it, 1,000 short-lived keys a second filled a 32 MiB index with tombstones in six minutes, and every new key was refused

@@ -4,6 +4,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.catchup.CatchUp;
 import io.steadytail.replica.catchup.Repair;
 import io.steadytail.replica.catchup.SealPull;
+import io.steadytail.replica.catchup.TombstonePull;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.AcceptedLoss;
@@ -29,6 +30,7 @@ final class Replica {
   private final PartitionState state;
   private final Repair repair;
   private final SealPull sealPull;
+  private final TombstonePull tombstonePull;
   private final Purge purge;
   private final Lapse lapse;
   private final ExpirySweep expiry;
@@ -47,24 +49,29 @@ final class Replica {
     this.seal = new Seal(partition, lastShown);
     this.sealPull = new SealPull(partition, seal);
     this.repair = new Repair(partition, lastShown);
-    this.purge = new Purge(partition, lastShown, repair.lastPulled());
+    this.tombstonePull = new TombstonePull(partition, catchUp);
+    this.purge = new Purge(partition, lastShown);
     this.lapse = new Lapse(partition, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
   }
 
   void tick() {
     catchUp.tick();
+    boolean purgeWaits = purge.tick();
     if (partition.isWhole()) {
       seal.tick();
       sealPull.tick();
-      if (lapse.tick()) {
+      if (lapse.tick() || purgeWaits) {
         repair.hurry();
       }
       repair.tick();
-      purge.tick();
       expiry.tick();
     } else {
       seal.tickWhileBehind();
+      if (purgeWaits) {
+        tombstonePull.hurry();
+      }
+      tombstonePull.tick();
     }
   }
 
@@ -140,6 +147,7 @@ final class Replica {
       partition.adopt(theirs, escrow == null ? null : escrow.forPartner());
     }
     cleanAlongWith(peer);
+    partition.barrier.noteShown(from, peer);
   }
 
   void close() {
@@ -210,18 +218,20 @@ final class Replica {
 
   /**
    * A failed write may be here that no voter has any more (R1): because this node went on with
-   * another disk, or because a newcomer's source did. Nobody pulls from a newcomer.
+   * another disk, or because a newcomer's source did or was left out. Nobody pulls from a newcomer.
    */
   private void checkForOldCopy(Standing peer) {
-    boolean sourceRestarted =
-        partition.isNewcomer() && state.isBad() && peer.fence().rank() > state.fence().rank();
+    boolean sourcesChanged =
+        partition.isNewcomer() && state.isBad() && state.fence().yieldsTo(peer.fence());
     if (!partition.isWhole()
         && !state.eras().isOldCopy()
-        && (sourceRestarted || partition.incarnation.ranElsewhere(peer))
+        && (sourcesChanged || partition.incarnation.ranElsewhere(peer))
         && (!state.isBad() || hasItems())) {
       state.markOldCopy();
       partition.save();
       startOver();
+    } else if (sourcesChanged && peer.fence().excludesSomeone()) {
+      startOver(); // Its first items may be on their way from the member that is out.
     }
   }
 

@@ -232,7 +232,7 @@ public final class CatchUp {
       case Copying _ -> inTurn(shard.copyTurns(), this::copy);
       case Unfenced _ when awaitsRelief -> inTurn(shard.catchUpTurns(), this::relieve);
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
-      case Sifting step -> inTurn(shard.catchUpTurns(), over -> sift(step.plan(), over));
+      case Sifting step -> inTurn(shard.listingTurns(), over -> sift(step.plan(), over));
       case Listing step -> inTurn(shard.listingTurns(), over -> pull(step, over));
       case Fetching step -> {
         if (!wasWhole || !shard.isWinningVotes(behindSinceNanos)) {
@@ -349,10 +349,12 @@ public final class CatchUp {
   private void copy(Runnable over) {
     List<Integer> sources =
         partition.sources().stream().filter(node -> !shard.peers().isRemoved(node)).toList();
+    // One that is sealed out may be in no state to list. The swap's fence brings it in.
+    List<Integer> voting = sources.stream().filter(node -> node != state.fence().out()).toList();
     if (state.eras().missedPurge()) {
       new Sift(
               partition,
-              sources,
+              voting,
               answered ->
                   answered.isEmpty() || answered.values().stream().anyMatch(partition::isGood),
               answered -> rules().areTwoGood(answered),
@@ -367,8 +369,6 @@ public final class CatchUp {
           .start();
     } else {
       Work work = sources.size() < partition.sources().size() ? Work.REPAIR : Work.REBALANCE;
-      // One that is sealed out may be in no state to list. The swap's fence brings it in.
-      List<Integer> voting = sources.stream().filter(node -> node != state.fence().out()).toList();
       pullNext(new Round.Order(voting, work, null, 0), () -> enter(new Copied()), over);
     }
   }

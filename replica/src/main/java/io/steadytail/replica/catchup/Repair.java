@@ -141,13 +141,14 @@ public final class Repair {
       }
     }
     // Purges go by the standings that come with listings.
-    return !partition.awaitsPurge();
+    return !partition.awaitsPurge() && !partition.barrier.awaitsPull();
   }
 
   private void noteHead(int source, Standing shown) {
     Peer peer = partition.peer(source);
     if (peer != null && !partition.missedPurge(shown)) {
       lastPulled.put(source, shown);
+      partition.barrier.notePulled(source, shown);
       if (!shown.bad()) {
         peer.sawHead(partition.state.cursorInto(source).position());
       }

@@ -83,7 +83,7 @@ final class Salvage {
    */
   void pull(
       int keeper, Map<Integer, Standing> pulled, BooleanSupplier wanted, Consumer<Boolean> done) {
-    boolean anyGood = pulled.values().stream().anyMatch(partition::isGood);
+    long vouched = Sift.vouchedUpTo(partition, pulled);
     pull =
         new Pull(
             partition,
@@ -100,7 +100,7 @@ final class Salvage {
               }
               done.accept(all);
             });
-    pull.salvage(entry -> !anyGood || !mayBeDeleted(entry));
+    pull.salvage(entry -> entry.version().counter() > vouched || !mayBeDeleted(entry));
   }
 
   /** A newcomer has just been fenced, so it runs, even if it was down when the command asked. */

@@ -179,13 +179,29 @@ final class Sift {
       done.accept(false);
       return;
     }
-    if (page.answered().values().stream().anyMatch(partition::isGood)) {
-      page.doubtful().values().forEach(this::drop);
+    boolean isComplete = complete.test(page.answered());
+    long vouched = vouchedUpTo(partition, page.answered());
+    for (Entry entry : page.doubtful().values()) {
+      if (vouched >= 0 && (isComplete || entry.version().counter() <= vouched)) {
+        drop(entry);
+      }
     }
-    if (complete.test(page.answered())) {
+    if (isComplete) {
       page.unshared().values().forEach(this::drop);
     }
     endPage(page);
+  }
+
+  /**
+   * The highest counter at which a good copy's lack of a key shows that it was deleted, or -1 if
+   * none is good. One that was catching up during a purge may lack it for that reason alone.
+   */
+  static long vouchedUpTo(Partition partition, Map<Integer, Standing> answered) {
+    return answered.values().stream()
+        .filter(partition::isGood)
+        .mapToLong(peer -> peer.stability().completeUpTo())
+        .max()
+        .orElse(-1);
   }
 
   private void drop(Entry doubtful) {

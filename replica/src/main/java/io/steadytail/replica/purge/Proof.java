@@ -1,136 +1,224 @@
 package io.steadytail.replica.purge;
 
-import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.core.Version;
+import io.steadytail.engine.Entry;
+import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.partition.Barrier;
 import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.partition.PartitionState;
+import io.steadytail.replica.partition.PurgeMark;
+import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Standing;
-import java.util.List;
-import java.util.function.Supplier;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The case for one purge, made step by step from what peers show under one epoch and fence. It
- * costs no message: a peer's cursor into our history says that it holds all of ours up to there.
+ * Says which of a replica's tombstones and records may go, and has every condition for that (R7).
+ * Each step raises a number, and waits until the {@link Barrier} finds it stable.
  *
- * <p>Once it is ripe its floor is <i>settled</i> (C9): no write at or below the floor is in flight,
- * and every replica has those that any has. So a conditional write that finds a key absent can rank
- * just above the floor.
+ * <ol>
+ *   <li>It notes the head of its log, and raises the <i>floor</i>. Once that is stable, all hold
+ *       its tombstones, and later writes outrank them. It saves this as a {@link PurgeMark}.
+ *   <li>It moves on two <i>eras</i>, which refuses stores from before that. Once the second is
+ *       stable, no write at or below the floor is in flight, and every quorum has those that any
+ *       member has.
+ *   <li>It calls the floor <i>settled</i> (C9). A conditional write that finds a key absent then
+ *       ranks just above it.
+ *   <li>Once that is stable, whatever a member lacks later on is above the floor, and is never
+ *       taken for a purged key (R11). It calls the floor <i>forgotten</i>.
+ * </ol>
  *
- * <p>The tombstones go only once all know that, and hold what was written before they did. So
- * whatever a member lacks later on is above the floor, and is never taken for a purged key (R11).
+ * <p>All four are saved, so a restart or a move repeats only the wait that it interrupts. The last
+ * three are the partition's: any whole member may take them, and the others inherit them.
+ *
+ * <p>A sealed pair needs no word from the third, whose votes count for nothing until it has caught
+ * up, and which then finds that it missed a purge (R8). That makes its disk known bad for a while.
+ * So a pair readies a proof as the index fills, and uses it only when room is short.
  */
 final class Proof {
-  private enum Stage {
-    /** All raise their floor, so that later writes outrank it. */
-    FLOOR,
-    /** All enter the era that refuses stores from before that (R7). */
-    ERA,
-    /** This replica pulls what the others had stored by then. */
-    PULL,
-    /** They pull from it in turn. */
-    SPREAD,
-    RIPE,
-    /**
-     * This replica pulls what the others had stored when they learned that the floor is settled.
-     */
-    PULL_AGAIN,
-    SPREAD_AGAIN,
-    KNOWN_TO_ALL
-  }
-
-  /** All who vote held our tombstones and records up to here. */
-  final long sequence;
-
-  /** At or above the counter of each of those tombstones. */
-  final long floor;
-
-  final boolean ofPair;
+  private static final int HURRIED_ERAS_PER_INTERVAL = 10;
 
   private final Partition partition;
-  private final Stamp stamp;
-  private Stage stage = Stage.FLOOR;
-  private int purgeEra;
-  private long head;
+  private final PartitionState state;
+  private final ShardContext shard;
+  private final Barrier barrier;
+  private final Map<Integer, Standing> lastShown;
 
-  Proof(Partition partition, List<Standing> peers) {
+  /** Its floor is not yet stable, so it has no era. */
+  private @Nullable PurgeMark begun;
+
+  /** A pair's earlier mark, which waits only for room to be short. */
+  private @Nullable PurgeMark ready;
+
+  private int era;
+  private long eraSinceNanos;
+  private int sealedTerm = -1;
+
+  /** The member that the pair has left out can't be clean in it. */
+  private int eraOfPair;
+
+  Proof(Partition partition, Map<Integer, Standing> lastShown) {
     this.partition = partition;
-    this.sequence = leastCursor(peers);
-    long highest = partition.shard.store().size(partition.id).highestTombstoneCounter();
-    // Zero would mean that nothing is settled.
-    this.floor = Math.max(1, Math.max(highest, partition.floor()));
-    this.ofPair = partition.state.isSealed();
-    this.stamp = partition.stamp();
+    this.state = partition.state;
+    this.shard = partition.shard;
+    this.barrier = partition.barrier;
+    this.lastShown = lastShown;
+    this.era = state.eras().admission();
+    this.eraSinceNanos = shard.now();
   }
 
-  /** A pair's proof ends with its seal, as soon as the third reserves a term. */
-  boolean stillHolds() {
-    Stamp now = partition.stamp();
-    return partition.isWhole()
-        && partition.state.isSealed() == ofPair
-        && now.epoch() == stamp.epoch()
-        && now.fence() == stamp.fence();
+  void cancel() {
+    begun = null;
+    ready = null;
   }
 
-  int purgeEra() {
-    return purgeEra;
+  /** Takes the step that is due. Returns the mark up to which entries may now go, if any. */
+  @Nullable PurgeMark advance() {
+    noteEra();
+    if (partition.isSaving() || state.eras().missedPurge() || state.isSetAside()) {
+      return null;
+    }
+    PurgeMark mark = state.purgeMark();
+    if (mark != null && isProven(mark)) {
+      return mark;
+    }
+    if (ready != null && isProven(ready)) {
+      return ready;
+    }
+    if (!barrier.isOpen() || (state.isSealed() && !pairNeedsRoom(0.5))) {
+      return null;
+    }
+    if (ready != null && state.isSealed() && pairNeedsRoom(1) && isRipe(ready)) {
+      finish(ready);
+    } else if (mark == null) {
+      mark();
+    } else if (!partition.isWhole()) {
+      return null; // The whole members take the other steps.
+    } else if (!isRipe(mark)) {
+      endEra();
+    } else if (!state.isSealed() || pairNeedsRoom(1)) {
+      finish(mark);
+    } else {
+      ready = mark;
+      state.dropPurgeMark();
+    }
+    return null;
   }
 
-  boolean waitsForEra() {
-    return stage == Stage.ERA;
+  /** Call it once all that the mark covers is gone, or must stay for other reasons. */
+  void onPurged(PurgeMark mark) {
+    ready = null;
+    if (mark.equals(state.purgeMark())) {
+      state.dropPurgeMark();
+    }
   }
 
-  boolean isRipe() {
-    return stage == Stage.RIPE;
+  /** Without its tombstone, a record would look like a proposal that is yet to be committed. */
+  boolean mayGo(Entry tombstone) {
+    return tombstone.version().counter() <= state.eras().forgotten()
+        && partition.records.newestRank(tombstone.key()).equals(Version.ABSENT);
   }
 
-  /** Call it once the floor is saved as settled. Each of a pair holds every write as it is. */
-  void onSettled() {
-    stage = ofPair ? Stage.KNOWN_TO_ALL : Stage.PULL_AGAIN;
+  boolean isShortOfRoom() {
+    return shard.store().indexShare() >= shard.settings().pairPurgesAt();
   }
 
-  boolean isKnownToAll() {
-    return stage == Stage.KNOWN_TO_ALL;
+  /** One that is behind can't raise what is forgotten, so it takes what the last purge allows. */
+  private boolean isProven(PurgeMark mark) {
+    Eras eras = state.eras();
+    long floor = partition.isWhole() ? mark.floor() : Math.min(mark.floor(), eras.settled());
+    return eras.purged() >= mark.era() && eras.forgotten() >= floor;
   }
 
-  /**
-   * Takes every step that is due. This replica's state must be saved.
-   *
-   * @param peers what all the others who vote last showed
-   * @param pulled what they showed at the head of their logs, as far as it has pulled them
-   */
-  void advance(List<Standing> peers, Supplier<List<Standing>> pulled) {
-    Eras own = partition.state.eras();
-    if (stage == Stage.FLOOR && peers.stream().allMatch(peer -> peer.eras().floor() >= floor)) {
+  private void mark() {
+    if (begun == null && partition.awaitsPurge()) {
+      long highest = shard.store().size(partition.id).highestTombstoneCounter();
+      // Peers have pulled this head only if they saw a floor that it did not show before.
+      long floor = Math.max(highest, state.eras().floor() + 1);
+      begun = new PurgeMark(shard.store().replication().head().sequence(), floor, 0);
+      state.raiseFloor(floor);
+      announce();
+    } else if (begun != null && barrier.stable().floor() >= begun.floor()) {
       // Peers' eras are inherited on first contact, so ours is the highest.
-      purgeEra = own.admission() + 2;
-      stage = Stage.ERA;
-    }
-    if (stage == Stage.ERA && own.clean() >= purgeEra && peers.stream().allMatch(this::isInEra)) {
-      stage = Stage.PULL;
-    }
-    if (stage == Stage.PULL
-        && pulled.get().stream().filter(this::isInEra).count() == peers.size()) {
-      head = partition.shard.store().replication().head().sequence();
-      stage = Stage.SPREAD;
-    }
-    if (stage == Stage.SPREAD && leastCursor(peers) >= head) {
-      stage = Stage.RIPE;
-    }
-    if (stage == Stage.PULL_AGAIN
-        && pulled.get().stream().filter(peer -> peer.eras().settled() >= floor).count()
-            == peers.size()) {
-      head = partition.shard.store().replication().head().sequence();
-      stage = Stage.SPREAD_AGAIN;
-    }
-    if (stage == Stage.SPREAD_AGAIN && leastCursor(peers) >= head) {
-      stage = Stage.KNOWN_TO_ALL;
+      state.keepPurgeMark(
+          new PurgeMark(begun.sequence(), begun.floor(), state.eras().admission() + 2));
+      begun = null;
+      partition.saveCursors();
     }
   }
 
-  private boolean isInEra(Standing peer) {
-    return peer.eras().clean() >= purgeEra;
+  private int eraOf(PurgeMark mark) {
+    return state.isSealed() ? Math.max(mark.era(), eraOfPair) : mark.era();
   }
 
-  private static long leastCursor(List<Standing> peers) {
-    return peers.stream().mapToLong(peer -> peer.cursor().position().sequence()).min().orElse(0);
+  private boolean isRipe(PurgeMark mark) {
+    return barrier.stable().era() >= eraOf(mark);
+  }
+
+  /** No member gets more than one era ahead of another, unless it is left out. */
+  private void endEra() {
+    if (barrier.stable().era() >= era && shard.now() - eraSinceNanos >= leastEraNanos()) {
+      state.beginEra();
+      announce();
+    }
+  }
+
+  private void finish(PurgeMark mark) {
+    Eras eras = state.eras();
+    if (eras.purged() < eraOf(mark) || eras.settled() < mark.floor()) {
+      if (!awaitsNewcomer(eraOf(mark))) {
+        state.settlePurge(eraOf(mark), mark.floor());
+        announce();
+      }
+    } else if (state.isSealed() || barrier.stable().settled() >= mark.floor()) {
+      // Each of a pair holds every write as it is.
+      state.forgetUpTo(mark.floor());
+      announce();
+    }
+  }
+
+  /** Nothing rests on a newcomer, but one that misses a purge must compare all its keys again. */
+  private boolean awaitsNewcomer(int purgeEra) {
+    if (state.placement().phase() == Placement.Phase.STABLE) {
+      return false;
+    }
+    Standing shown = lastShown.get(state.placement().newcomer());
+    boolean hasHadAnEra = shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos();
+    return (shown == null || shown.eras().clean() < purgeEra) && !(hasHadAnEra && isShortOfRoom());
+  }
+
+  private void noteEra() {
+    if (era != state.eras().admission()) {
+      era = state.eras().admission();
+      eraSinceNanos = shard.now();
+    }
+    if (state.isSealed() && sealedTerm != state.fence().term()) {
+      sealedTerm = state.fence().term();
+      eraOfPair = era + 2;
+    }
+  }
+
+  /** A short era is as safe as a long one, but a store that outlasts it may be refused (R7). */
+  private long leastEraNanos() {
+    if (!state.eras().hasSettledItsPurges()) {
+      // After an upgrade, conditional writes of new keys wait for this purge.
+      return 0;
+    }
+    long usual = shard.settings().eraInterval().toNanos();
+    // A pair began its proof late, and what room is left may not last for two usual eras.
+    boolean hurries = state.isSealed() && isShortOfRoom();
+    return hurries ? usual / HURRIED_ERAS_PER_INTERVAL : usual;
+  }
+
+  /** Nothing is gained by waiting for a third that is removed. */
+  private boolean pairNeedsRoom(double partOfLimit) {
+    return shard.peers().isRemoved(state.fence().out())
+        || shard.store().indexShare() >= partOfLimit * shard.settings().pairPurgesAt();
+  }
+
+  private void announce() {
+    partition.save();
+    partition.spreadNews();
   }
 }

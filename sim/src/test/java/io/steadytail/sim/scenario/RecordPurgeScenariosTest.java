@@ -252,7 +252,7 @@ class RecordPurgeScenariosTest extends RoundScene {
 
     assertRefused(finish(startAppend(a).operation()));
     assertThat(entryOn(a, KEY)).isNull();
-    repair.lift();
+    repair.deliver(); // A call that was lost would hold the pulls up for ten seconds more.
     pass(2000);
     append(a);
     assertThat(entryOn(a, KEY).version()).isGreaterThan(tombstone);

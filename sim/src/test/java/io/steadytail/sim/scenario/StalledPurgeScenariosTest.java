@@ -2,10 +2,11 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.sim.cluster.SimNode;
+import java.util.List;
 
-/** An open bug: a node that is only half there keeps tombstones for as long as that lasts (R7). */
-class StalledPurgeScenariosTest extends Scene {
+/** Purging goes on through any one ordinary fault, and through a move (R7). */
+class StalledPurgeScenariosTest extends BehindScene {
   private static final int STEPS = 40;
 
   @Scenario
@@ -15,18 +16,84 @@ class StalledPurgeScenariosTest extends Scene {
   }
 
   @Scenario
-  void itGoesThoughOneLinkIsBroken() throws Exception {
+  void itGoesThoughOneLinkIsBroken() {
     separate(a, b);
     delete(KEY);
 
-    KnownBug.expectFailure("the tombstone", () -> assertPurgedDespite(() -> {}));
+    assertPurgedDespite(() -> {});
   }
 
   @Scenario
-  void itGoesThoughOneNodeRestartsInEveryEra() throws Exception {
+  void itGoesThoughOneNodeRestartsInEveryEra() {
     delete(KEY);
 
-    KnownBug.expectFailure("the tombstone", () -> assertPurgedDespite(() -> restart(c)));
+    assertPurgedDespite(() -> restart(c));
+  }
+
+  @Scenario
+  void itGoesOnAllThreeDuringARebuild() {
+    String last = fill();
+    Gate stall = stallRebuild();
+    Gate sifts = stop(Gate.exchange(call -> call.standing().eras().missedPurge())).from(c);
+    deleteMissing(c, KEY);
+    awaitPurgeAlongWithTheOthers(KEY, c);
+
+    assertThat(c.isWhole()).isFalse();
+    stall.lift();
+    awaitWhole(c);
+    sifts.lift();
+    assertEveryPairReads(KEY, null);
+    assertEveryPairReads(LAST, last);
+  }
+
+  @Scenario
+  void itGoesWhileANodeThatWasAwayFetchesItsValues() {
+    put(KEY);
+    pass(200);
+    c.crash();
+    delete(KEY);
+    String last = put(LAST);
+    Gate stall = stop(valueOf(LAST)).to(c);
+    c.start();
+    stall.awaitCatch();
+    awaitPurgeAlongWithTheOthers(KEY, c);
+
+    assertThat(c.behind()).singleElement().matches(behind -> behind.voting() && !behind.knownBad());
+    stall.lift();
+    assertEveryPairReads(KEY, null);
+    assertEveryPairReads(LAST, last);
+  }
+
+  @Scenario
+  void itGoesOnTheNewcomerTooDuringAMove() {
+    SimNode n = addSpare();
+    String last = fill();
+    Gate stall = stallMove(n);
+    stop(Gate.exchange(call -> call.standing().eras().missedPurge())).from(n);
+    delete(KEY);
+    awaitPurgeAlongWithTheOthers(KEY, n);
+
+    assertThat(placement().members()).doesNotContain(n.id());
+    stall.lift();
+    awaitPromotion(n);
+    assertEveryPairReads(KEY, null);
+    assertEveryPairReads(LAST, last);
+  }
+
+  @Scenario
+  void itGoesWhileADeadNodeIsReplaced() {
+    SimNode n = addSpare();
+    String last = fill();
+    c.crash();
+    Gate stall = stallMove(n);
+    delete(KEY);
+    awaitPurgeOn(KEY, a, b);
+
+    assertThat(placement().members()).doesNotContain(n.id());
+    stall.lift();
+    awaitPromotion(n);
+    assertEveryPairReads(KEY, null);
+    assertEveryPairReads(LAST, last);
   }
 
   private void assertPurgedDespite(Runnable faultInEachEra) {
@@ -35,6 +102,7 @@ class StalledPurgeScenariosTest extends Scene {
       awaitWhole(c);
       pass((int) blueprint().replica().eraInterval().toMillis());
     }
-    assertThat(entryOn(a, KEY)).as("the tombstone").isNull();
+    assertThat(List.of(a, b, c))
+        .allSatisfy(node -> assertThat(entryOn(node, KEY)).as("the tombstone").isNull());
   }
 }
