@@ -85,7 +85,7 @@ class AcceptLossIT {
         cluster.start(node);
       }
       awaitStatus(cluster, "16 partitions", "accept-loss node-0 node-1");
-      cluster.run("accept-loss", "--yes", "node-0", "node-1").succeeded();
+      cluster.run("accept-loss", "--yes", "--force", "node-0", "node-1").succeeded();
       cluster.awaitHealthy();
 
       try (SteadytailClient client = TestClients.of(cluster)) {
@@ -118,7 +118,9 @@ class AcceptLossIT {
       cluster.up("--nodes", 5, "--no-wait");
 
       awaitStatus(cluster, "node-3", "node-4", "accept-loss");
-      cluster.run("accept-loss", "--yes", "node-1", "node-2").succeeded();
+      assertThat(cluster.run("accept-loss", "--yes", "node-1", "node-2").failed())
+          .contains("nothing was changed", "--force");
+      cluster.run("accept-loss", "--yes", "--force", "node-1", "node-2").succeeded();
       cluster.awaitHealthy();
     }
   }

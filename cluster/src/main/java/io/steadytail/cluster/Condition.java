@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.steadytail.cluster.lease.LeaseKeeper;
 import io.steadytail.cluster.raft.SeatHolder;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Json;
@@ -43,6 +44,7 @@ final class Condition {
 
   private final Site site;
   private final HeldMap maps;
+  private final LeaseKeeper lease;
   private final SeatHolder seats;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private Trouble sickness = Trouble.NONE;
@@ -53,9 +55,10 @@ final class Condition {
   private SortedMap<Integer, Long> untold = new TreeMap<>();
   private long ledAtNanos;
 
-  Condition(Site site, HeldMap maps, SeatHolder seats) {
+  Condition(Site site, HeldMap maps, LeaseKeeper lease, SeatHolder seats) {
     this.site = site;
     this.maps = maps;
+    this.lease = lease;
     this.seats = seats;
     ledAtNanos = site.loop().nowNanos();
     drainEndNanos = ledAtNanos;
@@ -106,7 +109,9 @@ final class Condition {
     done.entrySet()
         .removeIf(e -> maps.current().placements().get(e.getKey()).epoch() > e.getValue());
     boolean wasStarted = started;
-    site.node().inspect(shards -> to.accept(note(shards, wasStarted)));
+    boolean lacksMap =
+        outlook == null || newerMap() != null || !maps.hasSaved(outlook.mapVersion());
+    site.node().inspect(shards -> to.accept(note(shards, wasStarted, lacksMap)));
   }
 
   /** Asking costs the shards time, so a flood of questions is dropped. */
@@ -147,12 +152,13 @@ final class Condition {
                   ShardStatus.sickness(shards),
                   shards.stream().anyMatch(ShardStatus::isOutOfService),
                   site.node().isWarming(),
+                  lease.report(),
                   figures));
         };
     site.node().inspect(answer);
   }
 
-  private Note note(List<ShardStatus> shards, boolean wasStarted) {
+  private Note note(List<ShardStatus> shards, boolean wasStarted, boolean lacksMap) {
     logSickness(ShardStatus.sickness(shards));
     int self = maps.identity().id();
     List<Placement> placements = maps.current().placements();
@@ -188,6 +194,7 @@ final class Condition {
         disputes,
         emptied,
         untold,
+        lacksMap,
         newerMap());
   }
 

@@ -5,6 +5,7 @@ import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.lease.Renewal;
 import io.steadytail.cluster.raft.MapLog;
 import io.steadytail.cluster.raft.SeatHolder;
 import io.steadytail.cluster.wire.Control;
@@ -159,6 +160,10 @@ public final class ControlLane implements Receiver {
             new Control.Refusal(
                 "this needs " + control.needs() + " rights", Control.Refusal.Kind.FORBIDDEN));
       }
+    } else if (participant != null
+        && message instanceof Renewal renewal
+        && link.rights().include(Rights.NODE)) {
+      participant.lease().onRenewal(link, renewal);
     } else if (participant != null && message instanceof Follow follow) {
       participant.maps().serve(link, follow);
     } else if (participant != null

@@ -32,6 +32,7 @@ final class HeldMap {
   private final MapFeed feed;
   private final Consumer<ClusterMap> onChange;
   private Identity identity;
+  private ClusterMap saved;
   private boolean unsaved;
   private @Nullable Link source;
   private long followedAtNanos;
@@ -48,6 +49,7 @@ final class HeldMap {
     this.loop = loop;
     this.file = file;
     this.identity = identity;
+    saved = identity.map();
     this.onChange = onChange;
     feed = new MapFeed(loop);
     feed.publish(identity.map());
@@ -108,7 +110,14 @@ final class HeldMap {
     if (unsaved) {
       unsaved = false;
       file.save(identity);
+      ClusterMap saving = current();
+      file.whenSaved(() -> saved = saving);
     }
+  }
+
+  /** Whether it has that version or a later one, with members that a restart would find too. */
+  boolean hasSaved(long version) {
+    return current().version() >= version && saved.members().equals(current().members());
   }
 
   void whenSaved(Runnable task) {

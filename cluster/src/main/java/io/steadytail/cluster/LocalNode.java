@@ -3,6 +3,7 @@ package io.steadytail.cluster;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.Lease;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,9 @@ public interface LocalNode {
   void open(ClusterMap map, Member self, boolean founding, Runnable opened);
 
   void onMap(ClusterMap map);
+
+  /** Its replicas may vote until then, under the last map that it was given. */
+  void onLease(Lease lease);
 
   void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
 

@@ -8,6 +8,7 @@ import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.lead.Leader;
 import io.steadytail.cluster.lead.RollCall;
+import io.steadytail.cluster.lease.LeaseKeeper;
 import io.steadytail.cluster.raft.MapLog;
 import io.steadytail.cluster.raft.SeatHolder;
 import io.steadytail.cluster.wire.Control;
@@ -20,6 +21,8 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.replica.peer.Lease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,15 +34,13 @@ final class Participant {
   private static final long LEAD_NANOS = SECONDS.toNanos(5);
   private static final int NODES_CALLED_PER_TICK = 8;
 
-  /** For so long after a start, or a pause as long, replicas wait to hear of a removal. */
-  private static final int TICKS_OF_DOUBT = 3;
-
   private final Site site;
   private final SeatHolder seats;
   private final Member self;
   private final SavedFile<Identity> file;
   private final HeldMap maps;
   private final OwnDisk disk;
+  private final LeaseKeeper lease;
   private final Condition condition;
   private final RollCall rollCall;
   private final Doorman doorman = new Doorman();
@@ -48,8 +49,6 @@ final class Participant {
   private boolean opening;
   private boolean ended;
   private long ledUntilNanos;
-  private long tickedNanos;
-  private int ticksOfDoubt = TICKS_OF_DOUBT;
   private long callsToRemoved;
   private long callsInDoubt;
 
@@ -59,10 +58,12 @@ final class Participant {
     this.file = file;
     self = identity.member();
     ledUntilNanos = site.loop().nowNanos();
-    tickedNanos = ledUntilNanos;
     maps = new HeldMap(site.loop(), file, identity, this::onMap);
     disk = new OwnDisk(site, maps, new DiskHost());
-    condition = new Condition(site, maps, seats);
+    lease =
+        new LeaseKeeper(
+            site.loop(), site.settings().lease(), self.id(), maps.current(), new LeaseHost());
+    condition = new Condition(site, maps, lease, seats);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
   }
 
@@ -73,6 +74,7 @@ final class Participant {
       return;
     }
     disk.start();
+    lease.start(founding);
     seats.onMap(self.id(), maps.current());
     if (charter != null) {
       onCharter(charter);
@@ -86,6 +88,10 @@ final class Participant {
 
   OwnDisk disk() {
     return disk;
+  }
+
+  LeaseKeeper lease() {
+    return lease;
   }
 
   Condition condition() {
@@ -113,6 +119,7 @@ final class Participant {
   void stop() {
     ended = true;
     disk.stop();
+    lease.stop();
     maps.save();
   }
 
@@ -240,6 +247,7 @@ final class Participant {
       seats.onMap(self.id(), map);
       site.node().onMap(map);
       disk.onMap();
+      lease.onMap(map);
     }
   }
 
@@ -256,6 +264,7 @@ final class Participant {
     open();
     ended = true;
     disk.stop();
+    lease.stop();
     seats.stop();
     Runnable end = () -> site.end(Doorman.removedMessage(self.name()), Ending.REMOVED);
     new Retirement(site, maps.current(), condition::isStarted, end).check();
@@ -264,6 +273,7 @@ final class Participant {
   private void end(String reason, Ending ending) {
     ended = true;
     disk.stop();
+    lease.stop();
     seats.stop();
     site.end(reason, ending);
   }
@@ -307,13 +317,7 @@ final class Participant {
 
   /** The members' calls may not reach it. Whoever has a newer map answers with that. */
   private void askWhetherRemoved() {
-    long now = site.loop().nowNanos();
-    if (now - tickedNanos >= TICKS_OF_DOUBT * TICK_NANOS) {
-      ticksOfDoubt = TICKS_OF_DOUBT;
-    }
-    tickedNanos = now;
-    if (ticksOfDoubt > 0) {
-      ticksOfDoubt--;
+    if (!lease.isInForce()) {
       List<Endpoint> others =
           seedsAndOthers().stream().distinct().filter(at -> !at.equals(self.control())).toList();
       callsInDoubt += showPosition(others, callsInDoubt);
@@ -321,9 +325,9 @@ final class Participant {
   }
 
   /**
-   * Two removed nodes that had sealed can serve by themselves, and all whom they know to ask may be
-   * down. One that sees a newer position fetches the map, and ends. Their replicas wait only a few
-   * seconds for that.
+   * Nodes that were given up by force can grant each other a lease, and all whom they know to ask
+   * may be down. One that sees a newer position fetches the map, and ends. Such a lease waits only
+   * a few seconds for that.
    */
   private void callRemovedNodes() {
     List<Endpoint> removed =
@@ -367,8 +371,26 @@ final class Participant {
     public void end(String reason) {
       if (!ended) {
         ended = true;
+        lease.stop();
         site.afterSaving(file, () -> Participant.this.end(reason, Ending.REFUSED));
       }
+    }
+  }
+
+  private final class LeaseHost implements LeaseKeeper.Host {
+    @Override
+    public void send(Member node, Message message) {
+      site.links().send(node.control(), message);
+    }
+
+    @Override
+    public Message position() {
+      return maps.position();
+    }
+
+    @Override
+    public void onLease(Lease latest) {
+      site.node().onLease(latest);
     }
   }
 }

@@ -14,7 +14,12 @@ public interface Loop {
   /** Monotonic time. Only differences mean anything. */
   long nowNanos();
 
-  /** Unix time, which may be wrong or jump. Only expiry and displays read it. */
+  /** The same, but it also counts the time for which the machine was suspended. */
+  default long bootNanos() {
+    return nowNanos();
+  }
+
+  /** Unix time, which may be wrong or jump. Only expiry, leases and displays read it. */
   long wallMillis();
 
   RandomGenerator random();

@@ -20,6 +20,7 @@ import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.AddressCheck.Finding;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fitness;
+import io.steadytail.replica.peer.Lease;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
@@ -112,6 +113,11 @@ public final class Shard implements ShardReplicas, Receiver {
     } else if (!retired) {
       holdings(map).onMap(map);
     }
+  }
+
+  /** Call it often, since a pause suspends the lease until the next call (R13). */
+  public void onLease(Lease lease, long asOfBootNanos) {
+    shard.peers().lease().confirm(lease, asOfBootNanos);
   }
 
   @Override
@@ -227,7 +233,7 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   private void onPeerMessage(Link link, PeerMessage message) {
-    shard.peers().noteRunning(shard.now());
+    shard.peers().lease().check();
     if (message instanceof PeerMessage.Ping ping && !shard.peers().isRemoved(ping.from())) {
       link.send(shard.peers().pong(ping));
     } else if (message instanceof PeerMessage.OfKeptCopy(Exchange call)

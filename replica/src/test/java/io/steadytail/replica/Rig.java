@@ -22,6 +22,7 @@ import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
+import io.steadytail.replica.peer.Lease;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
@@ -296,7 +297,14 @@ final class Rig {
       if (founding) {
         shard.found(map, () -> {});
       }
+      grantLease();
       shard.onMap(map);
+    }
+
+    private void grantLease() {
+      shard.onLease(
+          Lease.endingNow(loop).longerBy(Duration.ofDays(1000).toMillis()), loop.bootNanos());
+      loop.schedule(settings.pingInterval().toNanos(), this::grantLease);
     }
 
     private Member member(Member.Status status) {

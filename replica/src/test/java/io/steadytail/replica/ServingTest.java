@@ -41,7 +41,7 @@ class ServingTest {
   }
 
   @Test
-  void aReadLooksItsKeyUpOnceAndABatchReadsTheClockOnce() {
+  void aReadLooksItsKeyUpOnceAndABatchReadsEachClockOnce() {
     ServingRig shard =
         started(
             new ServingRig() {
@@ -58,7 +58,7 @@ class ServingTest {
       assertThat(lookups).as("%s", want).isEqualTo(KEYS);
       // A write's first step also tells the time, by both clocks.
       int forTheTime = want == Want.TO_WRITE || want == Want.TO_DELETE ? 2 * KEYS : 0;
-      assertThat(shard.clockReadings).as("%s", want).isEqualTo(KEYS / BATCH + forTheTime);
+      assertThat(shard.clockReadings).as("%s", want).isEqualTo(2 * KEYS / BATCH + forTheTime);
     }
   }
 

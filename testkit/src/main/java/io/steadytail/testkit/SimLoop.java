@@ -11,6 +11,7 @@ public final class SimLoop implements Loop {
   private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
   private long clockErrorMillis;
   private long leaptNanos;
+  private long suspendedNanos;
   private boolean keepsUp;
   private boolean paused;
   private boolean alive = true;
@@ -23,6 +24,11 @@ public final class SimLoop implements Loop {
   @Override
   public long nowNanos() {
     return world.nowNanos() + leaptNanos;
+  }
+
+  @Override
+  public long bootNanos() {
+    return nowNanos() + suspendedNanos;
   }
 
   @Override
@@ -63,6 +69,12 @@ public final class SimLoop implements Loop {
   /** Moves the monotonic clock ahead. Its timers stay as they are. */
   public void leap(long nanos) {
     leaptNanos += nanos;
+  }
+
+  /** Takes time out of the monotonic clock, but not out of the boot clock. */
+  public void noteSuspended(long nanos) {
+    leaptNanos -= nanos;
+    suspendedNanos += nanos;
   }
 
   /** Holds back its tasks, timers and messages, as a stopped process would. Time goes on. */

@@ -6,6 +6,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
+import io.steadytail.linux.BootClock;
 import io.steadytail.linux.ShortSlices;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -44,6 +45,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Turns turns;
   private long lentNanos = System.nanoTime() - BURST_NANOS;
   private @Nullable Datagrams datagrams;
+  private @Nullable BootClock bootClock;
   private long turn;
   private long drainedNanos = System.nanoTime();
   private volatile boolean abandoned;
@@ -80,6 +82,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public long nowNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long bootNanos() {
+    if (!Epoll.isAvailable()) {
+      return nowNanos();
+    }
+    if (bootClock == null) {
+      bootClock = new BootClock();
+    }
+    return bootClock.nowNanos();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.admin.LeaseWait;
 import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.protocol.map.Member;
 import java.util.List;
@@ -30,6 +31,13 @@ public final class AcceptLossCommand implements Subcommand {
   @Option(names = "--yes", description = "Go ahead. It can't be undone.")
   private boolean yes;
 
+  @Option(
+      names = "--force",
+      description =
+          "Go ahead although the lost nodes could be most of the cluster. Their old machines and"
+              + " disks must be off for good.")
+  private boolean force;
+
   @Override
   public Integer call() {
     Admin admin = new Admin(cluster);
@@ -43,9 +51,19 @@ public final class AcceptLossCommand implements Subcommand {
           "nothing was changed: one node can't serve alone, so add nodes first, until there are"
               + " three, and then repeat the command");
     }
+    LeaseWait.Forecast wait = admin.call(AdminClient::forecastLeases);
+    if (wait.needsForce() && !force) {
+      throw new CommandFailure(LeaseWait.NEEDS_FORCE);
+    }
+    if (wait.millis() > 0) {
+      System.out.printf(
+          "The lost nodes may still have leases, so it first waits for about %d s.%n",
+          Math.ceilDiv(wait.millis(), 1000));
+    }
     if (!yes) {
       throw new CommandFailure("nothing was changed: to go ahead, repeat the command with --yes");
     }
+    admin.call(client -> client.awaitLeases(force));
     System.out.println(StatusText.of(admin.call(client -> client.acceptLoss(names))));
     return 0;
   }

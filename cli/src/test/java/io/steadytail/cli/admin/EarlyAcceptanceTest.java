@@ -22,6 +22,7 @@ class EarlyAcceptanceTest {
       cluster.runFor(1);
     }
 
+    cluster.await(cluster.admin().awaitLeases(true));
     cluster.await(cluster.admin().acceptLoss(LOST));
     cluster.add("e");
     cluster.runFor(60);

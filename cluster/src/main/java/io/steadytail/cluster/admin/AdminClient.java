@@ -138,16 +138,37 @@ public final class AdminClient {
     return afterCensus(false, now -> loss(now, names).thenApply(Loss::cost));
   }
 
-  /** Lets waiting partitions go on without what these nodes' disks have lost. */
+  /** What {@link #awaitLeases} would take. It changes nothing. */
+  public CompletableFuture<LeaseWait.Forecast> forecastLeases() {
+    return afterCensus(false, now -> completedFuture(LeaseWait.forecast(now)));
+  }
+
+  /**
+   * Completes once no disk that the cluster has given up can serve.
+   *
+   * @param force the operator's word that those disks are off, in case no majority can show it
+   */
+  public CompletableFuture<ClusterMap> awaitLeases(boolean force) {
+    return afterCensus(false, now -> new LeaseWait(inquiry, force).await(now))
+        .thenApply(now -> now.map);
+  }
+
+  /**
+   * Lets waiting partitions go on without what these nodes' disks have lost. It first {@link
+   * #awaitLeases waits}, without force.
+   */
   public CompletableFuture<ClusterStatus> acceptLoss(List<String> names) {
     return afterCensus(
             false,
-            now ->
-                loss(now, names)
-                    .thenCompose(loss -> inquiry.ask(now.map.present(), loss.order(), Report.class))
-                    .thenAccept(heard -> requireAllHeard(now, heard.keySet()))
-                    .thenCompose(_ -> inquiry.after(POLL)))
+            now -> new LeaseWait(inquiry, false).await(now).thenCompose(then -> order(then, names)))
         .thenCompose(_ -> status());
+  }
+
+  private CompletableFuture<Boolean> order(Census now, List<String> names) {
+    return loss(now, names)
+        .thenCompose(loss -> inquiry.ask(now.map.present(), loss.order(), Report.class))
+        .thenAccept(heard -> requireAllHeard(now, heard.keySet()))
+        .thenCompose(_ -> inquiry.after(POLL));
   }
 
   /** A node that was down already is no failure: partitions that need it are in the cost. */

@@ -112,7 +112,15 @@ final class Census {
   }
 
   private boolean takesPart(int node, int partition) {
-    return isServing(node) && !sickness(node).stopsLog() && !isLeftOut(node, partition);
+    return isServing(node)
+        && !lacksLease(node)
+        && !sickness(node).stopsLog()
+        && !isLeftOut(node, partition);
+  }
+
+  boolean lacksLease(int node) {
+    Report report = reports.get(node);
+    return report != null && !report.lease().inForce();
   }
 
   Trouble sickness(int node) {

@@ -4,6 +4,7 @@ import static io.steadytail.cluster.admin.ClusterStatus.Problem.BY_ITSELF;
 
 import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.raft.SeatCheck;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.cluster.wire.Outlook;
@@ -77,6 +78,7 @@ final class Diagnosis {
       moving += placement.phase() == Phase.STABLE ? 0 : 1;
       swapped += placement.phase() == Phase.SWAPPED ? 1 : 0;
     }
+    examineLeases();
     examineLosses();
     census.map.members().values().forEach(this::examine);
     if (swapped > 0) {
@@ -113,6 +115,28 @@ final class Diagnosis {
         problems,
         warnings,
         census.map.members().values().stream().sorted(BY_NAME).map(this::nodeStatus).toList());
+  }
+
+  /** Nodes lose their leases together and for one cause, so they are one problem. */
+  private void examineLeases() {
+    List<Integer> without =
+        census.reports.keySet().stream()
+            .filter(node -> census.isServing(node) && census.lacksLease(node))
+            .toList();
+    if (!without.isEmpty()) {
+      String what =
+          "no lease on %s: a node serves only while it hears from most of the cluster"
+              .formatted(census.names(without, ", "));
+      problems.add(new Problem(what, 0, null, remedyForNoLease()));
+    }
+  }
+
+  private String remedyForNoLease() {
+    if (new Electorate(census.map).isMajority(census.reports::containsKey)) {
+      return "most nodes run, so this ends within seconds unless the network between them is cut";
+    }
+    List<Integer> silent = census.silent().stream().map(Member::id).toList();
+    return "start %s again, or mend the network".formatted(census.names(silent, ", "));
   }
 
   /** One command ends all these waits, so they are one problem. */

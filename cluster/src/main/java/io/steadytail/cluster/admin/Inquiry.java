@@ -6,6 +6,7 @@ import io.steadytail.cluster.wire.Survey;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Follow;
+import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.SeedPoll;
@@ -36,6 +37,7 @@ final class Inquiry {
   private final Network network;
   private final List<Endpoint> seeds;
   private @Nullable ClusterMap known;
+  private int lineage;
 
   Inquiry(Loop loop, Network network, List<Endpoint> seeds) {
     this.loop = loop;
@@ -101,6 +103,12 @@ final class Inquiry {
   }
 
   private CompletableFuture<Census> census(ClusterMap map, boolean withFigures, boolean mayRepeat) {
+    if (Generation.lineageOf(map.version()) < lineage) {
+      known = null;
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("only nodes that were given up by force answer now"));
+    }
+    lineage = Generation.lineageOf(map.version());
     return ask(map.present(), new AskReport(withFigures), Report.class)
         .thenCompose(
             reports -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.plan.Seating;
 import io.steadytail.cluster.wire.Control.Charter;
 import io.steadytail.cluster.wire.Control.Description;
@@ -13,6 +14,7 @@ import io.steadytail.cluster.wire.Seat;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
+import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
@@ -41,6 +43,7 @@ public final class MapRebuild {
   private final SortedMap<Integer, Member> members;
   private final Set<Endpoint> asked = new HashSet<>();
   private final SortedMap<Integer, Recalled> answers = new TreeMap<>();
+  private final boolean newLineage;
   private ClusterMap newest;
 
   /** A rebuild was called off, and changed nothing. */
@@ -52,7 +55,13 @@ public final class MapRebuild {
     }
   }
 
-  private MapRebuild(Inquiry inquiry, ClusterMap start, List<Member> moved, Set<Integer> gone) {
+  private MapRebuild(
+      Inquiry inquiry,
+      ClusterMap start,
+      List<Member> moved,
+      Set<Integer> gone,
+      boolean newLineage) {
+    this.newLineage = newLineage;
     this.inquiry = inquiry;
     this.start = start;
     this.moved = moved;
@@ -69,7 +78,17 @@ public final class MapRebuild {
    */
   public static CompletableFuture<ClusterMap> run(
       Loop loop, Network network, ClusterMap start, List<Member> moved, Set<Integer> gone) {
-    return new MapRebuild(new Inquiry(loop, network, List.of()), start, moved, gone).recall();
+    return new MapRebuild(new Inquiry(loop, network, List.of()), start, moved, gone, false)
+        .recall();
+  }
+
+  /**
+   * Starts a settled map in the next lineage, even if the old one has a leader. It outranks
+   * whatever the nodes that were given up have made of theirs (R13).
+   */
+  static CompletableFuture<ClusterMap> inNewLineage(Loop loop, Network network, ClusterMap start) {
+    return new MapRebuild(new Inquiry(loop, network, List.of()), start, List.of(), Set.of(), true)
+        .recall();
   }
 
   private CompletableFuture<ClusterMap> recall() {
@@ -94,13 +113,25 @@ public final class MapRebuild {
     if (!map.clusterId().equals(start.clusterId())) {
       return;
     }
+    int lineage = Generation.lineageOf(map.version());
+    if (lineage > Generation.lineageOf(start.version())) {
+      throw new IllegalStateException(answer.self().name() + " has a map of a later lineage");
+    }
     if (answer.led()) {
-      throw new Needless(answer.self().name());
+      callOffUnlessForced(answer);
     }
     newest = map.version() > newest.version() ? map : newest;
-    map.members().values().forEach(this::learn);
+    if (lineage == Generation.lineageOf(start.version())) {
+      map.members().values().forEach(this::learn);
+    }
     // Of two processes under one name, the one at the map's address is the member.
     answers.merge(answer.self().id(), answer, (first, second) -> isListed(first) ? first : second);
+  }
+
+  private void callOffUnlessForced(Recalled led) {
+    if (!newLineage) {
+      throw new Needless(led.self().name());
+    }
   }
 
   private boolean isListed(Recalled answer) {
@@ -134,13 +165,20 @@ public final class MapRebuild {
                   .map(Member::name)
                   .collect(joining(", ")));
     }
-    ClusterMap map =
+    ClusterMap rebuilt =
         new ClusterMap(
             start.clusterId(),
-            Generation.after(newest.version()),
+            newLineage
+                ? Generation.afterLineage(newest.version())
+                : Generation.after(newest.version()),
             Collections.unmodifiableSortedMap(members),
             newest.placements(),
             newest.header());
+    int margin =
+        newLineage
+            ? MapHeader.SETTLED
+            : Electorate.marginAfter(newest.header().margin(), newest, rebuilt);
+    ClusterMap map = rebuilt.withHeader(rebuilt.header().withMargin(margin));
     List<Seat> seats =
         Seating.first(running).stream()
             .map(node -> new Seat(node.id(), requireNonNull(answers.get(node.id())).token()))

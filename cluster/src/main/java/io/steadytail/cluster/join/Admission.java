@@ -11,6 +11,7 @@ import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.DiskNumber;
+import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Network;
@@ -158,6 +159,11 @@ public final class Admission {
   public void onCharter(Charter charter) {
     Member listed = charter.map().named(self.name());
     if (!asking || listed == null || !listed.isPlacedLike(self) || !isOfOwnCluster(charter)) {
+      return;
+    }
+    if (moved != null
+        && Generation.lineageOf(charter.map().version())
+            < Generation.lineageOf(moved.map().version())) {
       return;
     }
     stopAsking();

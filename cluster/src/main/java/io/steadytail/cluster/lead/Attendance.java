@@ -121,6 +121,14 @@ final class Attendance {
     return standing != null && standing.everHeard && !isSilentFor(node, DOWN_AFTER);
   }
 
+  /** Whether it answers, though it may be sick. */
+  boolean answers(int node) {
+    Standing standing = standings.get(node);
+    return standing != null
+        && standing.everHeard
+        && loop.nowNanos() - standing.answeredNanos < DOWN_AFTER.toNanos();
+  }
+
   /** Whether it answers promptly, and is neither starting nor about to stop. */
   boolean isFit(int node) {
     return isUp(node) && !isSilentFor(node, DOWN_AFTER.dividedBy(3)) && !saysUnfit(node);

@@ -3,6 +3,7 @@ package io.steadytail.cluster.lead;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.plan.Planner;
 import io.steadytail.cluster.raft.MapLog;
 import io.steadytail.cluster.wire.Control;
@@ -48,6 +49,7 @@ public final class Leader {
   private final ClusterSettings settings;
   private final BiConsumer<Roll, Consumer<Present>> rollCall;
   private final Attendance attendance;
+  private final Settlement settlement;
   private final Roster roster;
   private final DiskRegistry disks;
   private final Naming naming = new Naming();
@@ -78,7 +80,8 @@ public final class Leader {
     this.settings = settings;
     this.rollCall = rollCall;
     attendance = new Attendance(loop, silentMillis);
-    roster = new Roster(attendance);
+    settlement = new Settlement(log.map());
+    roster = new Roster(attendance, settlement);
     disks = new DiskRegistry(loop, network, life);
     plans = new Plans(loop);
     mover = new Mover(loop, attendance, settings.movesPerNode());
@@ -167,7 +170,13 @@ public final class Leader {
             replacement.brake());
     List<Integer> others = nodes.stream().filter(node -> node != self).toList();
     Roll roll = new Roll(map.clusterId(), attendance.call(nodes), others, outlook);
-    rollCall.accept(roll, attendance::hear);
+    settlement.onRoll(map, roll.round());
+    rollCall.accept(
+        roll,
+        present -> {
+          attendance.hear(present);
+          settlement.hear(present);
+        });
   }
 
   /** Where replicas and the map disagree, the replicas are right (R11). */
@@ -211,12 +220,17 @@ public final class Leader {
       placements.putAll(settlements);
       members = Roster.standIns(map, settlements.values());
     }
-    if (!members.isEmpty() || !placements.isEmpty()) {
+    int margin = settlement.marginOf(map);
+    if (!members.isEmpty() || !placements.isEmpty() || margin != map.header().margin()) {
       members.forEach(
           m ->
               LOG.info(
                   "{} at {} becomes {}, on disk {}", m.name(), m.address(), m.status(), m.disk()));
       MapDelta delta = MapDelta.next(map, members, placements);
+      if (!members.isEmpty()) {
+        margin = Electorate.marginAfter(margin, map, delta.applyTo(map));
+      }
+      delta = delta.withHeader(delta.header().withMargin(margin));
       Steps.check(map, delta, settlements.keySet());
       log.propose(delta);
     }

@@ -3,6 +3,7 @@ package io.steadytail.cluster.lead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.wire.Control.Remove;
 import io.steadytail.cluster.wire.Seat;
 import io.steadytail.protocol.map.ClusterMap;
@@ -34,10 +35,12 @@ final class Roster {
   private static final Duration LEAVER_PATIENCE = Duration.ofSeconds(20);
 
   private final Attendance attendance;
+  private final Settlement settlement;
   private final SortedMap<String, Member> arriving = new TreeMap<>();
   private final SortedMap<Integer, Boolean> leaving = new TreeMap<>();
 
-  Roster(Attendance attendance) {
+  Roster(Attendance attendance, Settlement settlement) {
+    this.settlement = settlement;
     this.attendance = attendance;
   }
 
@@ -60,6 +63,8 @@ final class Roster {
       admit(map, changes);
     }
     long active = map.present().stream().filter(m -> m.status() == Status.ACTIVE).count();
+    // Were many to go at once, the map could not show that they had stopped granting leases.
+    int mayLeave = settlement.isUnderWay(map) ? 0 : Math.max(1, map.present().size() / 4);
     for (Member member : map.present()) {
       if (changes.stream().anyMatch(changed -> changed.id() == member.id())) {
         continue;
@@ -71,8 +76,10 @@ final class Roster {
         active--;
         changes.add(member.withStatus(Status.LEAVING));
       } else if (member.status() == Status.LEAVING
+          && mayLeave > 0
           && isFree(map, seats, member.id())
           && keepsNothing(member.id())) {
+        mayLeave--;
         changes.add(member.withStatus(Status.REMOVED));
       }
     }
@@ -93,13 +100,17 @@ final class Roster {
   private void admit(ClusterMap map, List<Member> changes) {
     Map<String, Member> byName = new HashMap<>();
     map.members().values().forEach(member -> byName.put(member.name(), member));
+    // Newcomers could make a majority of a minority that others have given up.
+    boolean mayGrow = new Electorate(map).isMajority(attendance::answers);
     for (Member node : arriving.values()) {
       Member known = byName.get(node.name());
       if (known == null) {
         int id = idFor(map, node, changes);
         // A node that was forgotten has its address already. For a new one a clash is a mistake.
-        if (node.id() == id || (node.id() == Member.NONE && !isListedAt(map, node, changes))) {
-          long disk = Math.max(node.disk(), DiskNumber.FIRST);
+        if (node.id() == id
+            || (node.id() == Member.NONE && mayGrow && !isListedAt(map, node, changes))) {
+          boolean isNew = node.id() == Member.NONE || node.disk() == DiskNumber.NONE;
+          long disk = isNew ? DiskNumber.AWAITED : node.disk();
           changes.add(node.withId(id).withDisk(disk).withStatus(Status.ACTIVE));
         }
       } else if (known.status() != Status.REMOVED

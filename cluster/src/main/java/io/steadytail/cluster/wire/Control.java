@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.microraft.model.message.RaftMessage;
 import io.steadytail.cluster.join.ClusterName;
+import io.steadytail.cluster.lease.LeaseReport;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -188,6 +189,7 @@ public sealed interface Control extends Message {
       Trouble sickness,
       boolean outOfService,
       boolean warming,
+      LeaseReport lease,
       JsonNode figures)
       implements Control {}
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param disputes placements in its map that its replicas won't follow
  * @param emptied whether it is leaving, and the members of all its partitions are whole without it
  * @param silentMillis the silences that earlier rolls told of, where this one's are shorter
+ * @param lacksMap it has yet to save the members of the roll's map
  * @param newerMap a version that the leader's map must reach for this node to follow it, if the
  *     roll's was too low
  */
@@ -36,6 +37,7 @@ public record Note(
     List<Dispute> disputes,
     boolean emptied,
     SortedMap<Integer, Long> silentMillis,
+    boolean lacksMap,
     @JsonSetter(nulls = Nulls.SET) @Nullable Long newerMap) {
   public boolean saysNothing() {
     return !unfit
@@ -47,6 +49,7 @@ public record Note(
         && disputes.isEmpty()
         && !emptied
         && silentMillis.isEmpty()
+        && !lacksMap
         && newerMap == null;
   }
 }

@@ -3,8 +3,8 @@ package io.steadytail.protocol.map;
 import java.util.random.RandomGenerator;
 
 /**
- * Orders the disks that a node has had (R10). The high half counts them. The low half is random, so
- * that not even a map which has forgotten a number gives it out again.
+ * Orders the disks that a node has had (R10). The high half counts replacements. The low half is
+ * random, so that not even a map which has forgotten a number gives it out again.
  */
 public final class DiskNumber {
   /** That of a folder which has yet to get one. */
@@ -13,9 +13,20 @@ public final class DiskNumber {
   /** That of a founder's disk, and of any from before there were numbers. */
   public static final long FIRST = 0;
 
+  /** What the map lists for a new node, until its first disk gets a number. */
+  public static final long AWAITED = 1;
+
   private DiskNumber() {}
 
+  /** Whether the node may have had another disk before this one. */
+  public static boolean isReplacement(long number) {
+    return number >> Integer.SIZE > 0;
+  }
+
   public static long after(long latest, RandomGenerator random) {
+    if (latest == AWAITED) {
+      return random.nextLong(AWAITED + 1, 1L << Integer.SIZE);
+    }
     long count = (Math.max(latest, FIRST) >> Integer.SIZE) + 1;
     return count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
   }

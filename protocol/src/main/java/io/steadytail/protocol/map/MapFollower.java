@@ -110,7 +110,11 @@ public final class MapFollower implements MapSource, Receiver {
     if (!(message instanceof MapDelta delta) || !old.clusterId().equals(delta.clusterId())) {
       return;
     }
-    boolean goesBack = isForgotten() && delta.advances(null);
+    // A lower lineage is of nodes that were given up, however long the others are silent (R13).
+    boolean goesBack =
+        isForgotten()
+            && delta.advances(null)
+            && Generation.lineageOf(delta.to()) >= Generation.lineageOf(version());
     if ((delta.to() >= version() || goesBack) && candidates.remove(link)) {
       adopt(link);
       searchAtTick = Long.MAX_VALUE;

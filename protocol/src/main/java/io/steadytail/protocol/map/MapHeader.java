@@ -9,6 +9,9 @@ import io.steadytail.protocol.proto.MapProto;
 public record MapHeader(MapProto.MapHeader fields) {
   public static final MapHeader EMPTY = new MapHeader(MapProto.MapHeader.getDefaultInstance());
 
+  /** The {@link #margin} of a map whose earlier sets of members can grant no more leases. */
+  public static final int SETTLED = Integer.MAX_VALUE;
+
   /** Which messages, rules and formats are on. A map from before there were any has the first. */
   public int clusterVersion() {
     return Math.max(1, fields.getClusterVersion());
@@ -25,5 +28,19 @@ public record MapHeader(MapProto.MapHeader fields) {
 
   public MapHeader withClusterVersion(int version) {
     return new MapHeader(fields.toBuilder().setClusterVersion(version).build());
+  }
+
+  /**
+   * How many members may have missed the last changes of members, before they and the nodes that
+   * were given up could be a majority of an earlier map (R13). If it is negative, those that were
+   * given up could be by themselves.
+   */
+  public int margin() {
+    return fields.hasMargin() ? fields.getMargin() : SETTLED;
+  }
+
+  public MapHeader withMargin(int margin) {
+    var next = fields.toBuilder();
+    return new MapHeader((margin == SETTLED ? next.clearMargin() : next.setMargin(margin)).build());
   }
 }

@@ -6,7 +6,6 @@ import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Fitness;
-import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Standing;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +62,7 @@ final class Fencing {
 
   private void act(Map<Integer, Standing> answered) {
     PartitionState state = partition.state;
-    switch (rules.get().decide(answered, mayHaveBeenGivenUp(answered))) {
+    switch (rules.get().decide(answered, !partition.shard.peers().lease().holds())) {
       case Decision.ThroughSeal(int source) -> {
         partition.incarnation.establish();
         state.beginCatchUp();
@@ -84,24 +83,6 @@ final class Fencing {
       }
       case Wait wait -> done.accept(new Waiting(wait));
     }
-  }
-
-  /**
-   * Whether the cluster may have given up on all these nodes while they were down, and has not had
-   * time to call and say so. A whole peer has had that time, unless it was paused. A founder was
-   * never down.
-   */
-  private boolean mayHaveBeenGivenUp(Map<Integer, Standing> answered) {
-    boolean isFounder = partition.incarnation.isFounder();
-    return !isFounder
-        && answered.entrySet().stream()
-            .noneMatch(peer -> peer.getValue().whole() && isAssured(peer.getKey()))
-        && partition.shard.peers().mayYetHearFromOthersThan(answered.keySet());
-  }
-
-  private boolean isAssured(int node) {
-    Peer peer = partition.peer(node);
-    return peer != null && peer.isAssured();
   }
 
   private void succeed(Plan plan) {

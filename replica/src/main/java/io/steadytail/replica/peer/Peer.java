@@ -101,11 +101,6 @@ public final class Peer implements Receiver {
     return pong != null && pong.fitness() != Fitness.WELL;
   }
 
-  /** Whether its last word was that it has its {@link Assurance}. */
-  public boolean isAssured() {
-    return pong != null && pong.assured();
-  }
-
   public boolean isLeaving() {
     return pong != null && pong.fitness() == Fitness.LEAVING;
   }
@@ -251,13 +246,6 @@ public final class Peer implements Receiver {
     if (through.send(new Ping(self, now))) {
       provenTime.asked(ownMillis, now);
     }
-  }
-
-  /** Whether it has answered a ping from that moment on, and had no newer map then. */
-  boolean confirms(long sinceNanos, long mapVersion) {
-    return pong != null
-        && pong.pingSentNanos() - sinceNanos >= 0
-        && pong.mapVersion() <= mapVersion;
   }
 
   void close() {

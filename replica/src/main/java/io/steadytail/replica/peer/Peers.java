@@ -5,10 +5,8 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.peer.PeerMessage.Pong;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -25,11 +23,10 @@ public final class Peers {
   private final Network network;
   private final long pingNanos;
   private final long sealAfterNanos;
-  private final long startedNanos;
   private final Long2ObjectHashMap<Peer> byShard = new Long2ObjectHashMap<>(8, 0.5f, false);
   private final WatchedClock ownClock = new WatchedClock(Long.MAX_VALUE);
   private final Witness witness;
-  private final Assurance assurance;
+  private final HeldLease lease;
   private final Runnable displaced;
   private SortedMap<Integer, Member> members = new TreeMap<>();
 
@@ -40,7 +37,6 @@ public final class Peers {
   private List<Integer> silentNodes = List.of();
   private Fitness ownFitness = Fitness.WELL;
   private long storedNanos;
-  private long mapVersion;
 
   /**
    * @param displaced runs when a peer has found another process at this node's address
@@ -59,9 +55,8 @@ public final class Peers {
     this.pingNanos = pingNanos;
     this.sealAfterNanos = sealAfterNanos;
     this.witness = new Witness(loop.random().nextLong());
-    this.startedNanos = loop.nowNanos();
-    this.storedNanos = startedNanos;
-    this.assurance = new Assurance(startedNanos, sealAfterNanos, pingNanos, this::confirmSince);
+    this.storedNanos = loop.nowNanos();
+    this.lease = new HeldLease(loop, sealAfterNanos);
     readOwnClock(loop.nowNanos());
   }
 
@@ -81,7 +76,6 @@ public final class Peers {
   }
 
   public void onMap(ClusterMap map) {
-    mapVersion = map.version();
     if (!members.equals(map.members())) {
       members = map.members();
       byId.clear();
@@ -139,35 +133,12 @@ public final class Peers {
     return member != null && member.status() == Member.Status.REMOVED;
   }
 
-  /** Whether this process is too new to take the silence of all but these nodes for absence. */
-  public boolean mayYetHearFromOthersThan(Set<Integer> heard) {
-    return loop.nowNanos() - startedNanos < sealAfterNanos && !areAllOthers(heard);
+  public HeldLease lease() {
+    return lease;
   }
 
-  /** Call it with the time after each wait, before anything is answered. */
-  public void noteRunning(long nowNanos) {
-    if (assurance.noteRunning(nowNanos)) {
-      byShard.values().forEach(Peer::ping);
-    }
-  }
-
-  /** Whether this shard was paused, and has yet to learn that its node is still a member. */
   public boolean isUnsureAfterPause() {
-    return assurance.withholdsVotes();
-  }
-
-  /** An assured peer's map would show that this node was removed, or replaced under its name. */
-  private boolean confirmSince(long nanos) {
-    List<Peer> heard =
-        byShard.values().stream().filter(peer -> peer.confirms(nanos, mapVersion)).toList();
-    return !heard.isEmpty()
-        && (heard.stream().anyMatch(Peer::isAssured)
-            || areAllOthers(heard.stream().map(Peer::node).toList()));
-  }
-
-  private boolean areAllOthers(Collection<Integer> nodes) {
-    return members.keySet().stream()
-        .allMatch(node -> node == self || nodes.contains(node) || isRemoved(node));
+    return !lease.holds();
   }
 
   /** False unless a node is removed, or at the last tick stepped aside or had long been silent. */
@@ -184,14 +155,7 @@ public final class Peers {
   }
 
   public Pong pong(PeerMessage.Ping ping) {
-    return new Pong(
-        ping.sentNanos(),
-        loop.wallMillis(),
-        silentNodes,
-        ownFitness,
-        life(),
-        assurance.holds(),
-        mapVersion);
+    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life(), true, 0);
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {
@@ -210,8 +174,7 @@ public final class Peers {
 
   /** Call once every ping interval. */
   public void tick() {
-    noteRunning(loop.nowNanos());
-    assurance.tick();
+    lease.readClocks();
     readOwnClock(loop.nowNanos());
     byShard
         .values()

@@ -33,7 +33,7 @@ final class Voice {
   void readClock() {
     nowNanos = shard.now();
     load = null;
-    shard.peers().noteRunning(nowNanos);
+    shard.peers().lease().check();
   }
 
   long nowNanos() {

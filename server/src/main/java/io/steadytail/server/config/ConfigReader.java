@@ -2,6 +2,7 @@ package io.steadytail.server.config;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.ClusterName;
+import io.steadytail.cluster.lease.LeaseTerms;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.scheduler.SchedulerSettings;
 import io.steadytail.server.config.NodeConfig.Addresses;
@@ -25,7 +26,7 @@ final class ConfigReader {
           """
           cluster name zone data seeds listen advertise port shard-port-step http-listen http-port
           tls-ca tls-certificate tls-key users allow-insecure shards cache index io background
-          partitions replace-after experiments\
+          partitions replace-after lease experiments\
           """
               .split("\\s+"));
   private static final String LOOPBACK = "127.0.0.1";
@@ -106,6 +107,7 @@ final class ConfigReader {
     var defaults = ClusterSettings.defaults();
     String listen = file.get("listen", Values::host).orElse(LOOPBACK);
     return defaults
+        .withLease(file.get("lease", this::lease).orElse(defaults.lease()))
         .withName(
             new ClusterName(file.get("cluster", Values::name).orElse(""), !isLoopback(listen)))
         .withPartitions(
@@ -121,6 +123,18 @@ final class ConfigReader {
     } catch (IllegalArgumentException _) {
       return host.equalsIgnoreCase("localhost");
     }
+  }
+
+  /** A node with a longer lease than the others would outlast their wait for it. */
+  private LeaseTerms lease(String text) {
+    if (!file.get("experiments", Values::flag).orElse(false)) {
+      throw new IllegalArgumentException("only tests may change it, with 'experiments = true'");
+    }
+    Duration length = Values.duration(text);
+    if (length.toSeconds() < 5 || length.toHours() >= 1) {
+      throw new IllegalArgumentException("expected at least 5s, and less than 1h");
+    }
+    return LeaseTerms.defaults().withLength(length);
   }
 
   private Path path(String text) {

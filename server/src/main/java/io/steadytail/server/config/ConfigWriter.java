@@ -49,6 +49,9 @@ public final class ConfigWriter {
     keys.put("background", background(config.background()));
     keys.put("partitions", config.cluster().partitions());
     keys.put("replace-after", duration(config.cluster().replaceAfter()));
+    if (config.experiments()) {
+      keys.put("lease", duration(config.cluster().lease().length()));
+    }
     keys.put("experiments", config.experiments());
     return keys.entrySet().stream()
         .map(key -> key.getKey() + " = " + key.getValue() + "\n")

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.client.Coordinator;
 import io.steadytail.cluster.ControlLane;
 import io.steadytail.cluster.LocalNode;
+import io.steadytail.cluster.lease.RenewalCodec;
 import io.steadytail.cluster.wire.ControlCodec;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
@@ -19,6 +20,7 @@ import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.Lease;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.scheduler.Scheduler;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ public final class Node {
   private final Scheduler scheduler;
   private final List<ShardLane> shards = new ArrayList<>();
   private @Nullable ControlLane controlLane;
+  private Lease lease = Lease.NONE;
   private volatile int id = Member.NONE;
   private volatile @Nullable ClusterMap map;
 
@@ -64,7 +67,8 @@ public final class Node {
 
   /** What every lane's network must speak. */
   public static List<Codec> codecs() {
-    return List.of(new QuorumCodec(), new PeerCodec(), new MapCodec(), new ControlCodec());
+    return List.of(
+        new QuorumCodec(), new PeerCodec(), new MapCodec(), new ControlCodec(), new RenewalCodec());
   }
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */
@@ -132,6 +136,11 @@ public final class Node {
   /** On the control loop only. Null unless it has a seat in the map's Raft group. */
   public @Nullable SeatState seat() {
     return controlLane == null ? null : controlLane.seat();
+  }
+
+  /** On the control loop only. For how long it may vote, unless its lease is renewed. */
+  public long leaseMillis() {
+    return lease.millisLeft(control.loop());
   }
 
   /** Answers on the control loop, once every loop has had its turn. */
@@ -259,6 +268,13 @@ public final class Node {
     public void onMap(ClusterMap newer) {
       map = newer;
       shards.forEach(shard -> shard.loop().execute(() -> shard.maps().offer(newer)));
+    }
+
+    @Override
+    public void onLease(Lease latest) {
+      lease = latest;
+      long now = loop.bootNanos();
+      shards.forEach(shard -> shard.loop().execute(() -> shard.onLease(latest, now)));
     }
 
     @Override

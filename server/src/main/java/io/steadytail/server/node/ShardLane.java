@@ -16,6 +16,7 @@ import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.Shard;
 import io.steadytail.replica.ShardReplicas.MoveListener;
+import io.steadytail.replica.peer.Lease;
 import io.steadytail.scheduler.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,6 +43,8 @@ final class ShardLane {
   private final Network network;
   private final Coordinator coordinator;
   private @Nullable Open open;
+  private Lease lease = Lease.NONE;
+  private long leaseAsOfNanos;
   private boolean closed;
   private volatile boolean warming;
   private volatile Provenance files = Provenance.OWN;
@@ -81,6 +84,14 @@ final class ShardLane {
   /** Any thread may call it, before the store opens. */
   void noteProvenance(Provenance provenance) {
     files = provenance;
+  }
+
+  void onLease(Lease latest, long asOfBootNanos) {
+    lease = latest;
+    leaseAsOfNanos = asOfBootNanos;
+    if (open != null) {
+      open.replicas().onLease(latest, asOfBootNanos);
+    }
   }
 
   @Nullable Open open() {
@@ -180,6 +191,7 @@ final class ShardLane {
       return;
     }
     open = shard;
+    shard.replicas().onLease(lease, leaseAsOfNanos);
     maps.subscribe(shard.replicas()::onMap);
     opened.run();
   }

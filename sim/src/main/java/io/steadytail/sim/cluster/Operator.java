@@ -157,7 +157,20 @@ public final class Operator {
   public void acceptLoss(List<SimNode> nodes) {
     insist(
         "accept-loss " + nodes,
-        () -> admin().acceptLoss(nodes.stream().map(this::nameOf).toList()));
+        () ->
+            admin()
+                .awaitLeases(false)
+                .exceptionallyCompose(this::forceIfTold)
+                .thenCompose(_ -> admin().acceptLoss(nodes.stream().map(this::nameOf).toList())));
+  }
+
+  private CompletableFuture<ClusterMap> forceIfTold(Throwable failure) {
+    if (!AdminClient.reason(failure).contains("--force")) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    cluster.history().note("operator: adds --force");
+    cluster.coverage().count("operator: losses accepted by force");
+    return admin().awaitLeases(true);
   }
 
   /**

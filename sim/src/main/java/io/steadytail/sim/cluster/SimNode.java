@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.lease.LeaseTerms;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.EngineStats;
@@ -15,6 +16,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ReplicaCounters;
+import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.server.node.Lane;
@@ -121,11 +123,17 @@ public final class SimNode {
             plan.replica(),
             plan.scheduler(),
             CoordinatorSettings.defaults(),
-            plan.cluster());
+            plan.cluster().withLease(leaseTerms(plan.replica())));
     node = new Node(settings, lanes.getFirst(), lanes.subList(1, lanes.size()), new Supervisor());
     node.maps(0).subscribe(cluster::observe);
     node.noteProvenance(files);
     node.start();
+  }
+
+  /** The lease keeps pace with the replicas, but is short enough for a run to wait it out. */
+  private static LeaseTerms leaseTerms(ReplicaSettings replica) {
+    Duration length = Duration.ofMillis(Math.min(40 * replica.sealAfter().toMillis(), 20_000));
+    return new LeaseTerms(length, replica.pingInterval(), replica.sealAfter());
   }
 
   /** Like {@code kill}: it ends once its peers have sealed, can't, or take too long. */

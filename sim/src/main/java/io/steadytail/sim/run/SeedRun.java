@@ -75,6 +75,7 @@ public record SeedRun(
       LossBudget losses = new LossBudget(cluster, policy);
       ProcessFaults.offer(chaos, workload);
       NetworkFaults.offer(chaos, workload);
+      LeaseFaults.offer(chaos);
       DiskFaults.offer(chaos, losses);
       if (conditional) {
         OutsiderFaults.offer(chaos, losses);

@@ -49,6 +49,9 @@ final class Datacentre {
   /** Set it before machines are built. */
   int zones = 3;
 
+  /** The nodes that commands can't reach. */
+  List<Machine> hiddenFromOperator = List.of();
+
   Datacentre(long seed, ClusterSettings settings) {
     this.settings = settings;
     world = new SimWorld(seed);
@@ -97,6 +100,12 @@ final class Datacentre {
     return machines.stream().filter(m -> m.name.equals(name)).findFirst().orElseThrow();
   }
 
+  List<Machine> membersOf(int partition) {
+    return map().placements().get(partition).members().stream()
+        .map(id -> named(map().member(id).name()))
+        .toList();
+  }
+
   List<Machine> allBut(Machine one) {
     return machines.stream().filter(machine -> !machine.equals(one)).toList();
   }
@@ -138,6 +147,7 @@ final class Datacentre {
   <T> T command(Function<AdminClient, CompletableFuture<T>> command) {
     SimLoop loop = world.newLoop();
     String host = "operator-" + operators++;
+    hiddenFromOperator.forEach(machine -> network.cut(host, machine.host));
     CompletableFuture<T> result =
         command.apply(new AdminClient(loop, network.attach(loop, host), seeds()));
     world.runUntil(result::isDone, PATIENCE);

@@ -27,7 +27,7 @@ class ForkedMapTest {
   @ParameterizedTest
   @CsvSource({
     "3,2,1", "3,2,7", "3,3,1", "4,2,1", "4,2,6", "4,3,1", "5,2,1", "5,3,1", "5,5,1", "6,3,1",
-    "6,5,1"
+    "6,5,1", "4,3,6", "6,4,1"
   })
   void oldSeatsGoOnWhileAllWhoKnowBetterAreDown(int nodes, int oldCopies, long seed) {
     found(nodes, seed);
@@ -42,7 +42,8 @@ class ForkedMapTest {
     List<Machine> later = centre.build(3);
     later.forEach(Machine::start);
     centre.runFor(60);
-    assertThat(later).allMatch(machine -> machine.started == 2 * oldCopies > seats);
+    assertThat(later)
+        .allMatch(machine -> machine.started == (2 * oldCopies > seats && 2 * oldCopies > nodes));
 
     knowing.forEach(Machine::start);
     finish();

@@ -207,6 +207,7 @@ class GrowthAndLossTest {
     assertThat(status.problems())
         .extracting(Problem::remedy)
         .anyMatch(remedy -> remedy.endsWith("steadytail accept-loss node-1 node-2"));
+    centre.command(admin -> admin.awaitLeases(true));
     centre.command(admin -> admin.acceptLoss(List.of("node-1", "node-2")));
     centre.awaitBalanced();
   }

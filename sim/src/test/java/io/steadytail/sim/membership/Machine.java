@@ -1,6 +1,7 @@
 package io.steadytail.sim.membership;
 
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.ReplicaSettings;
@@ -11,6 +12,7 @@ import io.steadytail.server.node.NodeListener;
 import io.steadytail.server.node.NodeSettings;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +25,7 @@ final class Machine implements NodeListener {
   String host;
   SimDisk controlDisk;
   SimDisk shardDisk;
+  ClusterName cluster = ClusterName.NONE;
   EngineSettings engine = EngineSettings.tiny();
 
   /** The name that it tells others to call, if that is not its host. */
@@ -73,7 +76,7 @@ final class Machine implements NodeListener {
             ReplicaSettings.defaults(),
             SchedulerSettings.defaults(),
             CoordinatorSettings.defaults(),
-            centre.settings);
+            centre.settings.withName(cluster));
     Lane control = lane(Endpoint.CONTROL, controlDisk);
     Lane shard = lane(0, shardDisk);
     node =
@@ -115,6 +118,22 @@ final class Machine implements NodeListener {
   void wakeFromSuspension() {
     loops.forEach(loop -> loop.leap(frozenAtNanos - centre.world.nowNanos()));
     thaw();
+  }
+
+  /** Thaws it with only its boot clock having counted the pause. */
+  void wakeWithWallClockBehind() {
+    long nanos = centre.world.nowNanos() - frozenAtNanos;
+    loops.forEach(loop -> loop.noteSuspended(nanos));
+    setClockError(Duration.ofNanos(-nanos));
+    thaw();
+  }
+
+  void setClockError(Duration error) {
+    loops.forEach(loop -> loop.setClockErrorMillis(error.toMillis()));
+  }
+
+  boolean hasLease() {
+    return node != null && node.leaseMillis() > 0;
   }
 
   long mapVersion() {

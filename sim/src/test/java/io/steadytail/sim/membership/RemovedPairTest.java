@@ -1,30 +1,19 @@
 package io.steadytail.sim.membership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.client.Coordinator;
-import io.steadytail.client.CoordinatorSettings;
-import io.steadytail.client.Operations.Failure;
-import io.steadytail.client.Operations.Found;
-import io.steadytail.client.Operations.Outcome;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.protocol.map.Follow;
-import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.peer.PeerMessage;
-import io.steadytail.testkit.KnownBug;
-import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Nodes that could serve a partition by themselves go away, are given up, and return together. */
 class RemovedPairTest {
   private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
-  private static final Duration READ_EVERY = Duration.ofMillis(50);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -61,7 +49,7 @@ class RemovedPairTest {
   @ValueSource(ints = {1, 2, 3})
   void soAreAllThreeMembersOfAPartition(int seed) {
     Datacentre centre = Datacentre.of(seed, 7, SMALL);
-    List<Machine> three = firstMembers(centre);
+    List<Machine> three = centre.membersOf(0);
     three.forEach(Machine::kill);
     giveUp(centre, three);
 
@@ -72,7 +60,7 @@ class RemovedPairTest {
   @ValueSource(ints = {1, 2, 3})
   void nodesThatNobodyCallsAskTheOneMemberThatIsUp(int seed) {
     Datacentre centre = Datacentre.of(seed, 9, SMALL);
-    List<Machine> three = firstMembers(centre);
+    List<Machine> three = centre.membersOf(0);
     three.forEach(Machine::kill);
     giveUp(centre, three);
     Machine known = centre.running().getFirst();
@@ -110,7 +98,7 @@ class RemovedPairTest {
   void norDoesOneThatWasReplacedUnderItsNames() {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
     Reader reader = new Reader(centre);
-    List<Machine> pair = firstMembers(centre).subList(0, 2);
+    List<Machine> pair = centre.membersOf(0).subList(0, 2);
     Set<String> oldHosts = Set.of(pair.getFirst().host, pair.getLast().host);
     SimNetwork.Filter onlyPongs =
         (from, to, message, _) ->
@@ -127,6 +115,7 @@ class RemovedPairTest {
       successor.start();
     }
     centre.runFor(30);
+    centre.command(admin -> admin.awaitLeases(true));
     centre.command(admin -> admin.acceptLoss(pair.stream().map(node -> node.name).toList()));
     centre.awaitHealthy();
 
@@ -142,7 +131,7 @@ class RemovedPairTest {
   void norDoTwoThatStartBesideOneThatThaws() {
     Datacentre centre = Datacentre.of(1, 7, SMALL);
     Reader reader = new Reader(centre);
-    List<Machine> three = firstMembers(centre);
+    List<Machine> three = centre.membersOf(0);
     three.getFirst().freeze();
     three.subList(1, 3).forEach(Machine::kill);
     giveUp(centre, three);
@@ -156,77 +145,90 @@ class RemovedPairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 2, 500", "false, 3, 500", "true, 1, 500", "true, 2, 4000"})
-  void membersThatThawServeAgain(boolean thirdIsDead, int frozen, int withinMillis) {
+  @CsvSource({
+    "false, 2, 10, 500", "false, 3, 10, 500", "true, 1, 10, 500", "true, 2, 10, 4000",
+    "false, 2, 200, 500", "false, 3, 200, 500", "true, 1, 200, 4000", "true, 2, 200, 4000"
+  })
+  void membersThatThawServeAgain(boolean thirdIsDead, int frozen, int seconds, int withinMillis) {
     Datacentre centre = Datacentre.of(1, 3, SMALL);
     if (thirdIsDead) {
       centre.node(2).kill();
       centre.runFor(10);
     }
     centre.machines.subList(0, frozen).forEach(Machine::freeze);
-    centre.runFor(10);
+    centre.runFor(seconds);
     centre.machines.subList(0, frozen).forEach(Machine::thaw);
 
     assertThat(new Reader(centre).isAnsweredWithin(Duration.ofMillis(withinMillis))).isTrue();
   }
 
-  /** An open bug: this is just what two members see that thaw while their third is dead. */
-  @Test
-  void aThawedPairThatNoMemberReaches() throws Exception {
-    Datacentre centre = Datacentre.of(1, 3, SMALL);
-    Reader reader = new Reader(centre);
-    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
-    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
-
-    pair.forEach(Machine::thaw);
-    boolean answered = reader.isAnsweredWithin(Duration.ofSeconds(10));
-
-    String reason = "an answer from removed nodes";
-    KnownBug.expectFailure(reason, () -> assertThat(answered).as(reason).isFalse());
-  }
-
-  /** An open bug: cut off, they can't tell this from a restart while the third is still down. */
-  @Test
-  void aSealedPairThatNoMemberReaches() throws Exception {
-    Datacentre centre = Datacentre.of(1, 3, SMALL);
-    List<Endpoint> firstSeeds = centre.seeds();
-    List<Machine> pair = replaceASealedPair(centre);
-    centre.split(pair, centre.running());
-
-    pair.forEach(machine -> machine.start(firstSeeds, List.of()));
-    centre.runFor(10);
-
-    String reason = "removed nodes that vote";
-    KnownBug.expectFailure(
-        reason, () -> assertThat(pair).as(reason).noneMatch(RemovedPairTest::isWholeOnAny));
-  }
-
-  /**
-   * An open bug. Only the clocks differ from {@link #aPairThatThawsAnswersNothingUntilItIsTold}.
-   */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void aPairWhoseClocksDidNotCountThePause(int seed) throws Exception {
-    Datacentre centre = Datacentre.of(seed, 3, SMALL);
+  void aThawedPairThatNoMemberReaches(int seed) {
+    Datacentre centre = Datacentre.of(seed, 5, SMALL);
     Reader reader = new Reader(centre);
-    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
+    List<Machine> pair = giveUpASealedPairOfFive(centre, Machine::freeze);
 
-    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
-    pair.forEach(Machine::wakeFromSuspension);
-    boolean answered = reader.isAnsweredWithin(Duration.ofMillis(1500));
+    pair.forEach(Machine::thaw);
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSealedPairThatNoMemberReaches(int seed) {
+    Datacentre centre = Datacentre.of(seed, 5, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = giveUpASealedPairOfFive(centre, Machine::kill);
+
+    pair.forEach(Machine::start);
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
+    assertThat(pair).allMatch(machine -> machine.started).noneMatch(RemovedPairTest::isWholeOnAny);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aPairThatWasCutOffAndNeverStopped(int seed) {
+    Datacentre centre = Datacentre.of(seed, 5, SMALL);
+    Reader reader = new Reader(centre);
+    giveUpASealedPairOfFive(centre, _ -> {});
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
+  }
+
+  /** Of the wall clock and the boot clock, only one counts it. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, true", "1, false"})
+  void aPairWhoseMonotonicClocksDidNotCountThePause(int seed, boolean wallClockCounts) {
+    Datacentre centre = Datacentre.of(seed, 5, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = giveUpASealedPairOfFive(centre, Machine::freeze);
+
+    pair.forEach(wallClockCounts ? Machine::wakeFromSuspension : Machine::wakeWithWallClockBehind);
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
     centre.network.heal();
     centre.runFor(10);
 
     assertThat(pair)
         .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
-    String reason = "an answer from removed nodes";
-    KnownBug.expectFailure(reason, () -> assertThat(answered).as(reason).isFalse());
   }
 
-  private static List<Machine> firstMembers(Datacentre centre) {
-    return centre.map().placements().getFirst().members().stream()
-        .map(id -> centre.named(centre.map().member(id).name()))
-        .toList();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aSuspendedPairOfThreeAnswersNothingUntilItIsTold(int seed) {
+    Datacentre centre = Datacentre.of(seed, 3, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
+
+    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
+    pair.forEach(Machine::wakeWithWallClockBehind);
+    assertThat(reader.isAnsweredWithin(Duration.ofMillis(1500))).isFalse();
+    centre.network.heal();
+    centre.runFor(10);
+
+    assertThat(pair)
+        .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
   }
 
   private static List<Machine> replaceASealedPair(Datacentre centre) {
@@ -246,11 +248,31 @@ class RemovedPairTest {
     return pair;
   }
 
+  /** The first partition's pair is a minority, so no force is needed. */
+  private static List<Machine> giveUpASealedPairOfFive(Datacentre centre, Consumer<Machine> fault) {
+    List<Machine> members = centre.membersOf(0);
+    List<Machine> pair = members.subList(0, 2);
+    members.getLast().kill();
+    centre.runFor(10);
+    pair.forEach(fault);
+    centre.split(pair, centre.machines.stream().filter(not(pair::contains)).toList());
+    centre.hiddenFromOperator = pair;
+    members.getLast().start();
+    centre.runFor(10);
+    centre.remove(pair.toArray(Machine[]::new));
+    centre.runFor(5);
+    centre.command(admin -> admin.acceptLoss(pair.stream().map(node -> node.name).toList()));
+    return pair;
+  }
+
+  /** By force, if they are most of the cluster. */
   private static void giveUp(Datacentre centre, List<Machine> dead) {
+    boolean areMost = 2 * dead.size() > centre.map().present().size();
     centre.runFor(10);
     centre.remove(dead.toArray(Machine[]::new));
     centre.build(2).forEach(Machine::start);
     centre.runFor(20);
+    centre.command(admin -> admin.awaitLeases(areMost));
     centre.command(admin -> admin.acceptLoss(dead.stream().map(node -> node.name).toList()));
     centre.awaitBalanced();
   }
@@ -273,48 +295,5 @@ class RemovedPairTest {
   /** The digest covers only the replicas that are open and whole. */
   private static boolean isWholeOnAny(Machine machine) {
     return machine.started && machine.node.replicas(0).status().membersDigest() != 0;
-  }
-
-  /** A client that keeps the map of its start, and reads a key of the first partition. */
-  private static final class Reader implements Outcome<@Nullable Found> {
-    static final String HOST = "reader";
-
-    private final Datacentre centre;
-    private final SimLoop loop;
-    private final Coordinator coordinator;
-    private final byte[] key;
-    private boolean answered;
-
-    Reader(Datacentre centre) {
-      this.centre = centre;
-      loop = centre.world.newLoop();
-      LocalMap map = new LocalMap();
-      map.offer(centre.map());
-      coordinator =
-          new Coordinator(
-              loop, centre.network.attach(loop, HOST), map, CoordinatorSettings.defaults());
-      key =
-          IntStream.range(0, 1000)
-              .mapToObj(i -> ("key" + i).getBytes(UTF_8))
-              .filter(each -> centre.map().partitionOf(each) == 0)
-              .findFirst()
-              .orElseThrow();
-    }
-
-    boolean isAnsweredWithin(Duration time) {
-      for (long at = 0; at < time.toNanos(); at += READ_EVERY.toNanos()) {
-        coordinator.read(key, true, loop.nowNanos() + Duration.ofSeconds(1).toNanos(), this);
-        centre.world.runFor(READ_EVERY);
-      }
-      return answered;
-    }
-
-    @Override
-    public void succeeded(@Nullable Found found) {
-      answered = true;
-    }
-
-    @Override
-    public void failed(Failure failure, String reason) {}
   }
 }

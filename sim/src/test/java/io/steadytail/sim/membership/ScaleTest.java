@@ -19,10 +19,15 @@ class ScaleTest {
   private record Cost(
       LongSummaryStatistics messages,
       LongSummaryStatistics connections,
+      LeaseCost lease,
       long heapBytes,
       Duration spread,
       Duration spreadPastFrozenRelays,
       Duration rebuild) {}
+
+  /** Over the seconds watched, and the shortest lease at their end. */
+  private record LeaseCost(
+      LongSummaryStatistics messages, LongSummaryStatistics bytes, long leastMillisLeft) {}
 
   @Test
   void aNodeCostsNoMoreAtAThousandNodesAndChangesSpreadWithinTwoSeconds() {
@@ -33,6 +38,11 @@ class ScaleTest {
     assertThat((double) thousand.messages.getMax()).isLessThan(1.5 * sixty.messages.getMax());
     assertThat(thousand.connections.getAverage()).isLessThan(1.5 * sixty.connections.getAverage());
     assertThat((double) thousand.connections.getMax()).isLessThan(1.5 * sixty.connections.getMax());
+    Datacentre smallest = Datacentre.of(1, 3, ClusterSettings.defaults().withPartitions(8));
+    LeaseCost three = leaseCost(smallest, new Traffic(smallest, SECONDS_WATCHED));
+    System.out.println("3 nodes: " + three);
+    assertThat(thousand.lease.messages.getAverage()).isLessThan(1.5 * three.messages.getAverage());
+    assertThat(thousand.lease.bytes.getAverage()).isLessThan(2.5 * three.bytes.getAverage());
     assertThat((double) thousand.heapBytes).isLessThan(1.5 * sixty.heapBytes);
     assertThat(List.of(thousand.spread, thousand.spreadPastFrozenRelays))
         .allMatch(time -> time.compareTo(Duration.ofSeconds(2)) < 0);
@@ -45,6 +55,7 @@ class ScaleTest {
     Traffic traffic = new Traffic(centre, SECONDS_WATCHED);
     LongSummaryStatistics messages = over(centre, m -> traffic.messages(m) / SECONDS_WATCHED);
     LongSummaryStatistics connections = over(centre, traffic::connections);
+    LeaseCost lease = leaseCost(centre, traffic);
     long heapBytes = (usedHeap() - heapBefore) / nodes;
 
     Machine lost = centre.machines.getLast();
@@ -67,12 +78,20 @@ class ScaleTest {
         new Cost(
             messages,
             connections,
+            lease,
             heapBytes,
             spread,
             spreadOfRemoval(centre, next, frozen),
             rebuild);
     System.out.println(nodes + " nodes: " + cost);
     return cost;
+  }
+
+  private static LeaseCost leaseCost(Datacentre centre, Traffic traffic) {
+    return new LeaseCost(
+        over(centre, traffic::leaseMessages),
+        over(centre, traffic::leaseBytes),
+        over(centre, machine -> machine.node.leaseMillis()).getMin());
   }
 
   /** From the first node that has the change to the last. Others freeze at that first moment. */

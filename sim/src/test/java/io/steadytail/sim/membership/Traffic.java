@@ -2,11 +2,15 @@ package io.steadytail.sim.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.steadytail.client.Coordinator;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.cluster.lease.Renewal;
+import io.steadytail.cluster.lease.RenewalCodec;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
@@ -25,6 +29,8 @@ final class Traffic implements SimNetwork.Filter, Outcome<Boolean> {
 
   private final Map<String, Long> sent = new HashMap<>();
   private final Map<String, Set<Endpoint>> reached = new HashMap<>();
+  private final Map<String, Long> leaseMessages = new HashMap<>();
+  private final Map<String, Long> leaseBytes = new HashMap<>();
   private int saved;
 
   /** Runs the load, and counts meanwhile. */
@@ -55,6 +61,15 @@ final class Traffic implements SimNetwork.Filter, Outcome<Boolean> {
     return sent.get(machine.host);
   }
 
+  /** Those of its messages that renew leases. */
+  long leaseMessages(Machine machine) {
+    return leaseMessages.get(machine.host);
+  }
+
+  long leaseBytes(Machine machine) {
+    return leaseBytes.get(machine.host);
+  }
+
   /** The lanes of other nodes that it talked to. */
   long connections(Machine machine) {
     return reached.get(machine.host).size();
@@ -65,6 +80,12 @@ final class Traffic implements SimNetwork.Filter, Outcome<Boolean> {
     if (!to.host().equals(WRITER)) {
       sent.merge(from.host(), 1L, Long::sum);
       reached.computeIfAbsent(from.host(), _ -> new HashSet<>()).add(to);
+    }
+    if (message instanceof Renewal) {
+      ByteBuf bytes = Unpooled.buffer();
+      new RenewalCodec().encode(message, bytes);
+      leaseMessages.merge(from.host(), 1L, Long::sum);
+      leaseBytes.merge(from.host(), (long) bytes.readableBytes(), Long::sum);
     }
     return true;
   }

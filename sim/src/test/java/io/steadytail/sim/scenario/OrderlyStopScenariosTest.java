@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
@@ -180,6 +181,7 @@ class OrderlyStopScenariosTest extends Scene {
     String value = put(KEY);
     pass(8000);
     List.of(a, b, witness).forEach(SimNode::cutPower);
+    startOnlyToGrantLeases(witness);
     List.of(a, b).forEach(SimNode::start);
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
@@ -231,6 +233,7 @@ class OrderlyStopScenariosTest extends Scene {
     String value = put(KEY);
     List.of(b, a).forEach(this::stopInOrder);
     witness.crash();
+    startOnlyToGrantLeases(witness);
     List.of(a, b).forEach(SimNode::start);
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
@@ -289,6 +292,13 @@ class OrderlyStopScenariosTest extends Scene {
     assertRefused(tryRead(b, forgetful, KEY));
     holder.start();
     assertThat(read(b, forgetful, KEY)).isEqualTo(newest);
+  }
+
+  /** Two nodes of four have no lease (R13). */
+  private void startOnlyToGrantLeases(SimNode node) {
+    stop(PeerMessage.class).across(node);
+    stop(Control.class).across(node);
+    node.start();
   }
 
   private void addWitness() {

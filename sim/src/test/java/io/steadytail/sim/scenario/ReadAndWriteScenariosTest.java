@@ -94,17 +94,18 @@ class ReadAndWriteScenariosTest extends Scene {
 
   @Scenario
   void anExpiryThatAReadSawOutlastsAMomentaryJumpOfTheClocks() {
-    saved(client.put(KEY, 20, new Expiry.After(HOUR_MILLIS), PATIENT, NOTHING));
+    // The jump is shorter than a lease, or C would abstain.
+    saved(client.put(KEY, 20, new Expiry.After(2000), PATIENT, NOTHING));
     stop(Request.class).from(client).to(a);
 
     // Only C learns that two clocks are ahead, and only between two of its sweeps.
     Gate unaware = stop(PeerMessage.Pong.class).from(c);
-    a.setClockErrorMillis(2 * HOUR_MILLIS);
+    a.setClockErrorMillis(4000);
     pass(50);
     Gate atC = stop(Request.Read.class).from(client).to(c);
     Operation read = client.get(KEY, false, PATIENT, NOTHING);
     atC.awaitCatch();
-    c.setClockErrorMillis(2 * HOUR_MILLIS);
+    c.setClockErrorMillis(4000);
     stop(PeerMessage.Ping.class).from(c).to(a).awaitCatch().deliver();
     pass(2);
     atC.deliver();

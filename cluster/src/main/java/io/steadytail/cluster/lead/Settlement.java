@@ -1,0 +1,62 @@
+package io.steadytail.cluster.lead;
+
+import io.steadytail.cluster.lease.Electorate;
+import io.steadytail.cluster.wire.Control.Present;
+import io.steadytail.cluster.wire.Note;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapHeader;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds out when so many nodes have saved the map's members that those which have not are no
+ * majority of any earlier electorate. The map then says that it is settled (R13).
+ */
+final class Settlement {
+  /** Nodes that have not saved it by then may never. */
+  private static final int ROUNDS_OF_PATIENCE = 8;
+
+  private final Set<Integer> saved = new HashSet<>();
+  private ClusterMap called;
+  private long firstRound = Long.MAX_VALUE;
+  private long lastRound;
+
+  Settlement(ClusterMap map) {
+    called = map;
+  }
+
+  void onRoll(ClusterMap map, long round) {
+    if (!map.members().equals(called.members()) || firstRound == Long.MAX_VALUE) {
+      saved.clear();
+      firstRound = round;
+    }
+    called = map;
+    lastRound = round;
+  }
+
+  void hear(Present present) {
+    if (present.round() >= firstRound && present.round() <= lastRound) {
+      List<Integer> lagging =
+          present.notes().stream().filter(Note::lacksMap).map(Note::node).toList();
+      present.nodes().stream().filter(node -> !lagging.contains(node)).forEach(saved::add);
+    }
+  }
+
+  /** Whether the map is not settled, but may soon be. */
+  boolean isUnderWay(ClusterMap map) {
+    return map.header().margin() >= 0
+        && marginOf(map) != MapHeader.SETTLED
+        && (!map.members().equals(called.members()) || lastRound - firstRound < ROUNDS_OF_PATIENCE);
+  }
+
+  /** The map's margin, or {@link MapHeader#SETTLED} if it has been met. */
+  int marginOf(ClusterMap map) {
+    if (map.header().margin() == MapHeader.SETTLED || !map.members().equals(called.members())) {
+      return map.header().margin();
+    }
+    long unsure =
+        new Electorate(map).nodes().stream().filter(node -> !saved.contains(node.id())).count();
+    return unsure <= map.header().margin() ? MapHeader.SETTLED : map.header().margin();
+  }
+}

@@ -1,0 +1,175 @@
+package io.steadytail.sim.membership;
+
+import static java.util.function.Predicate.not;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.admin.AdminClient;
+import io.steadytail.cluster.admin.LeaseWait.Forecast;
+import io.steadytail.cluster.join.Doorman;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Generation;
+import io.steadytail.protocol.map.MapFollower;
+import io.steadytail.protocol.map.MapHeader;
+import io.steadytail.testkit.SimLoop;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When an accepted loss waits, when it needs force, and what follows from force (R13). */
+class LineageTest {
+  private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
+
+  @Test
+  void theSmallerSideOfASplitCannotAcceptTheLossOfTheOther() {
+    Datacentre centre = Datacentre.of(1, 7, SMALL);
+    List<Machine> most = centre.machines.subList(3, 7);
+    removeAcrossASplit(centre, most);
+
+    assertNeedsForce(centre, most);
+  }
+
+  @Test
+  void norOnceItHasGrown() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    List<Machine> pair = List.copyOf(centre.machines.subList(1, 3));
+    removeAcrossASplit(centre, pair);
+    add(centre, 4, pair);
+
+    assertNeedsForce(centre, pair);
+  }
+
+  /** With the seats on its side, each removal by itself leaves it most of the nodes. */
+  @Test
+  void norIfItRemovesThemOneAtATime() {
+    Datacentre centre = Datacentre.of(1, 11, SMALL);
+    List<Machine> seated = centre.seated();
+    List<Machine> most = centre.machines.stream().filter(not(seated::contains)).toList();
+    cutOff(centre, most);
+    most.forEach(centre::remove);
+
+    assertNeedsForce(centre, most);
+  }
+
+  @Test
+  void aMinorityThatHasTheLeaderTakesNoNewNodes() {
+    Datacentre centre = Datacentre.of(1, 11, SMALL);
+    List<Machine> seated = centre.seated();
+    List<Machine> most = centre.machines.stream().filter(not(seated::contains)).toList();
+    most.forEach(Machine::kill);
+    centre.runFor(5);
+
+    add(centre, 2, most);
+    assertThat(centre.map().present()).hasSize(11);
+    most.getFirst().start();
+    centre.runFor(10);
+    assertThat(centre.map().present()).hasSize(13);
+  }
+
+  @Test
+  void aHalfThatRemovesTheOtherHalfServesAlone() {
+    Datacentre centre = Datacentre.of(1, 6, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> holders = centre.membersOf(0);
+    removeAcrossASplit(centre, holders);
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(1))).isTrue();
+
+    centre.command(admin -> admin.acceptLoss(names(holders)));
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).isFalse();
+    centre.awaitHealthy();
+    assertThat(Generation.lineageOf(centre.map().version())).isZero();
+  }
+
+  /** Were it to restart, it would be a fourth that grants leases to the three. */
+  @Test
+  void aNodeThatHasNotSavedTheRemovalIsNoWitnessOfIt() {
+    Datacentre centre = Datacentre.of(1, 7, SMALL);
+    List<Machine> seated = centre.seated();
+    List<Machine> others = centre.machines.stream().filter(not(seated::contains)).toList();
+    List<Machine> gone = List.of(seated.getFirst(), seated.getLast(), others.getFirst());
+    gone.forEach(Machine::kill);
+    others.getLast().controlDisk.hang(true);
+    centre.runFor(10);
+
+    centre.remove(gone.toArray(Machine[]::new));
+    centre.runFor(20);
+    assertThat(centre.map().header().margin()).isZero();
+
+    others.getLast().controlDisk.hang(false);
+    centre.runFor(5);
+    assertThat(centre.map().header().margin()).isEqualTo(MapHeader.SETTLED);
+  }
+
+  @Test
+  void plannedChangesLeaveNothingToForceOrToWaitFor() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    centre.grow(9);
+    centre.remove(centre.machines.subList(3, 12).toArray(Machine[]::new));
+    centre.await(status -> status.balanced() && centre.running().size() == 3);
+    centre.runFor(140);
+
+    assertThat(centre.command(AdminClient::forecastLeases)).isEqualTo(new Forecast(false, 0));
+  }
+
+  @Test
+  void afterForceNeitherNodesNorClientsGoBackToTheOldSide() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    List<Machine> pair = List.copyOf(centre.machines.subList(1, 3));
+    removeAcrossASplit(centre, pair);
+    add(centre, 2, pair);
+    centre.command(admin -> admin.awaitLeases(true));
+    centre.command(admin -> admin.acceptLoss(names(pair)));
+    centre.awaitHealthy();
+    ClusterMap forced = centre.map();
+    assertThat(Generation.lineageOf(forced.version())).isOne();
+    SimLoop loop = centre.world.newLoop();
+    MapFollower client =
+        new MapFollower(loop, centre.network.attach(loop, "client"), centre.seeds(), forced);
+
+    List<Machine> heirs = centre.machines.stream().filter(not(pair::contains)).toList();
+    heirs.forEach(Machine::kill);
+    centre.runFor(30);
+    assertThat(client.current().present()).isEqualTo(forced.present());
+
+    heirs.forEach(Machine::start);
+    centre.network.heal();
+    centre.runFor(30);
+    assertThat(pair).allMatch(node -> Doorman.removedMessage(node.name).equals(node.failure));
+    centre.awaitHealthy();
+  }
+
+  private static void assertNeedsForce(Datacentre centre, List<Machine> lost) {
+    centre.runFor(150);
+    assertThat(lost).allMatch(Machine::hasLease);
+    assertThat(centre.command(AdminClient::forecastLeases).needsForce()).isTrue();
+    assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(names(lost))))
+        .hasMessageContaining("--force");
+  }
+
+  private static void removeAcrossASplit(Datacentre centre, List<Machine> side) {
+    cutOff(centre, side);
+    centre.remove(side.toArray(Machine[]::new));
+    centre.runFor(10);
+  }
+
+  private static void cutOff(Datacentre centre, List<Machine> side) {
+    centre.mayFork = true;
+    centre.hiddenFromOperator = side;
+    centre.split(side, centre.machines.stream().filter(not(side::contains)).toList());
+    centre.runFor(10);
+  }
+
+  private static void add(Datacentre centre, int count, List<Machine> outOfReach) {
+    List<Machine> seeds = centre.running().stream().filter(not(outOfReach::contains)).toList();
+    List<Machine> added = centre.build(count);
+    centre.split(added, outOfReach.stream().filter(node -> node.node != null).toList());
+    added.forEach(node -> node.start(seeds.stream().map(Machine::control).toList(), List.of()));
+    centre.runFor(20);
+  }
+
+  private static List<String> names(List<Machine> nodes) {
+    return nodes.stream().map(node -> node.name).toList();
+  }
+}
