@@ -64,6 +64,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Cleaning on {{ $labels.instance }} is not keeping up"}
+      - alert: SteadytailLeaseRunningOut
+        expr: steadytail_lease_seconds < 60
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} can't hear from most nodes, and stops serving when its lease ends"}
       - alert: SteadytailCannotStore
         expr: steadytail_cannot_store > 0
         for: 30s

@@ -158,7 +158,8 @@ public final class Node {
                                 open.replicas().unreadableKeys()))),
         all ->
             done.accept(
-                new NodeReport(id, settings.name(), map, scheduler.stats(), all, isWarming())));
+                new NodeReport(
+                    id, settings.name(), map, scheduler.stats(), all, isWarming(), leaseMillis())));
   }
 
   private boolean isWarming() {

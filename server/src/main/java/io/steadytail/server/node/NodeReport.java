@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param id {@code Member.NONE}, and the map null, until the node is in a cluster
  * @param shards those whose stores are open
  * @param warming whether a cache is still being filled after the start
+ * @param leaseMillis for how long it may vote, unless its lease is renewed
  */
 public record NodeReport(
     int id,
@@ -21,7 +22,8 @@ public record NodeReport(
     @Nullable ClusterMap map,
     SchedulerStats scheduler,
     List<Shard> shards,
-    boolean warming) {
+    boolean warming,
+    long leaseMillis) {
 
   /** Whether its map has no place for it, and its open shards have no replica. */
   public boolean isRemovedAndEmpty() {

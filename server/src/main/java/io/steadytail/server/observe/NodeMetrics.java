@@ -45,6 +45,10 @@ final class NodeMetrics {
         "1 if every partition here is whole and served",
         one(node.unready() == null ? 1 : 0));
     all.gauge("map_version", "The newest map that this node has", one(node.mapVersion()));
+    all.gauge(
+        "lease_seconds",
+        "For how long it may vote, unless most nodes renew its lease",
+        one(node.leaseMillis() / 1000));
     Map<Labels, Number> partitions = by("stage", node.behind());
     partitions.put(Labels.of("stage", "whole"), node.whole());
     all.gauge("partitions", "Partitions here, by what they are doing", partitions);

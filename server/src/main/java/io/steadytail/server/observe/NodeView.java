@@ -28,6 +28,7 @@ record NodeView(
     String name,
     @Nullable String unready,
     long mapVersion,
+    long leaseMillis,
     int whole,
     Map<Stage, Integer> behind,
     int notVoting,
@@ -55,6 +56,7 @@ record NodeView(
         report.name(),
         unready(report, sickness, owed, alone),
         report.map() == null ? 0 : report.map().version(),
+        report.leaseMillis(),
         shards.stream().mapToInt(ShardStatus::whole).sum(),
         behind,
         (int) owed.stream().filter(partition -> !partition.voting()).count(),
@@ -78,6 +80,9 @@ record NodeView(
     }
     if (report.shards().size() < self.shards()) {
       return "opening its data";
+    }
+    if (report.leaseMillis() == 0) {
+      return "no lease: it has yet to hear from most of the cluster";
     }
     if (sickness != Trouble.NONE) {
       return "can't store: its " + sickness.describe();

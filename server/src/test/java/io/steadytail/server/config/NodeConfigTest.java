@@ -81,7 +81,7 @@ class NodeConfigTest {
       textBlock =
           """
           cahce = 1G           | unknown key 'cahce'
-          colour = red         | the keys are name, zone
+          colour = red         | the keys are cluster, name
           cache = 512          | with a unit
           cache = 1,500 MB     | with a unit
           cache = 1.500 MB     | with a unit
@@ -92,6 +92,7 @@ class NodeConfigTest {
           shard-port-step = -1 | from 0 to
           io = fast            | one of direct, buffered
           replace-after = 15   | with a unit
+          lease = 10s          | only tests may change it
           partitions = 100     | power of two
           listen = a:7400      | without a port
           listen = 0.0.0.0     | set 'advertise'
@@ -145,6 +146,7 @@ io = buffered
 background = 1500k/s
 partitions = 64
 replace-after = 1h 1500ms
+lease = 10s
 experiments = on
 """
       })

@@ -72,6 +72,7 @@ class ObserverTest {
   private final HttpClient http = HttpClient.newHttpClient();
   private volatile List<Behind> behind = List.of();
   private volatile boolean warming;
+  private volatile long leaseMillis = 120_000;
   private volatile int alone;
   private volatile Trouble sickness = Trouble.NONE;
   private Observer observer;
@@ -119,6 +120,16 @@ class ObserverTest {
     assertThat(send(to("/ready")).statusCode()).isEqualTo(503);
     assertThat(send(to("/ready")).body()).isEqualTo("can't store: its disk doesn't answer\n");
     assertThat(send(to("/metrics")).body()).contains("steadytail_cannot_store 1.0");
+  }
+
+  @Test
+  void nodeWithoutALeaseIsNotReadyAndNeedsNoRestart() throws Exception {
+    leaseMillis = 0;
+
+    assertThat(send(to("/health")).statusCode()).isEqualTo(200);
+    assertThat(send(to("/ready")).statusCode()).isEqualTo(503);
+    assertThat(send(to("/ready")).body()).startsWith("no lease");
+    assertThat(send(to("/metrics")).body()).contains("steadytail_lease_seconds 0.0");
   }
 
   @Test
@@ -272,7 +283,8 @@ class ObserverTest {
         map,
         scheduler.stats(),
         List.of(new NodeReport.Shard(status, empty, List.of(), List.of())),
-        warming);
+        warming,
+        leaseMillis);
   }
 
   private static List<String> matches(String pattern, String text) {

@@ -25,7 +25,7 @@ class UnfinishedRequestsTest {
   @Test
   void healthIsAnsweredAndFewConnectionsAreHeldHoweverManyAreLeftUnfinished() throws IOException {
     var stats = new Scheduler(SchedulerSettings.defaults()).stats();
-    var report = new NodeReport(1, "n0", null, stats, List.of(), false);
+    var report = new NodeReport(1, "n0", null, stats, List.of(), false, 0);
     try (var observer =
         new Observer(
             new InetSocketAddress(HERE, 0),
