@@ -27,7 +27,8 @@ A close alone means nothing. What makes a command old is that the server stood s
 - If the client has closed, a standstill of over 250 ms is enough to cancel it.
 
 A write asks just after its version is reserved. Any write that starts later outranks that version, so a pause after the question does no harm.
-A cancelled connection ends as in a stop, because its client's kernel may hold more old commands, and nothing marks where they end.
+A cancellation lasts until the connection has caught up. If much input waited, the connection ends as in a stop, because its client's kernel may hold more old commands, and nothing marks where they end.
+The first version ended every cancelled connection. That closed clients which had only a `GET` waiting, since the server can't tell what unread input is.
 
 A write used to cost a system call, and now costs a reading of the clock. The kernel is asked only after a standstill: which connections have unread input, and which have closed.
 

@@ -136,17 +136,21 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** A connection with nothing to write, and nothing unread, can hold no old command. */
-  void onStandstill(long lengthNanos) {
+  /**
+   * Returns whether its writes are now cancelled. A connection with nothing to write, and nothing
+   * unread, can hold no old command.
+   */
+  boolean onStandstill(long lengthNanos) {
     if (!intake.isBetweenRequests() || pipeline.hasWrites() || socket.mayHaveUnread()) {
-      guard.onStandstill(lengthNanos);
+      guard.onStandstill(lengthNanos, intake.queuedBytes());
       wake();
     }
+    return guard.isCancelled();
   }
 
   /** Call it before its first input, which may have waited for so long. */
   void onArrivedAfterStandstill(long lengthNanos) {
-    guard.onStandstill(lengthNanos);
+    guard.onStandstill(lengthNanos, 0);
   }
 
   /**
@@ -276,6 +280,7 @@ final class Connection extends ChannelInboundHandlerAdapter
       bytes.release();
     } else {
       stalls.moved(bytes.readableBytes());
+      guard.onInput(bytes.readableBytes());
       intake.add(bytes);
       pipeline.onInput();
       reads++;
@@ -336,9 +341,6 @@ final class Connection extends ChannelInboundHandlerAdapter
       return;
     }
     boolean wrote = sendReplies();
-    if (guard.isCancelled()) {
-      leave(Failures.STOOD_STILL, loop.nowNanos());
-    }
     try {
       startCommands();
     } catch (RuntimeException bug) {
@@ -349,14 +351,23 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (inputEnded && walks.watch()) {
       wrote |= probeForReader();
     }
+    updateGuard(); // Before the client can answer these replies.
     if (wrote) {
       channel.flush();
     }
+    if (!closed) {
+      prepareNextTurn();
+    }
+  }
+
+  private void updateGuard() {
     if (guard.isBehind() && awaitsNoWrite()) {
       guard.onProgress();
     }
-    if (!closed) {
-      prepareNextTurn();
+    if (guard.isCancelledForGood()) {
+      leave(Failures.STOOD_STILL, loop.nowNanos());
+    } else if (guard.isCancelled() && isAtAPause() && !socket.mayHaveUnread()) {
+      guard.onCaughtUp();
     }
   }
 

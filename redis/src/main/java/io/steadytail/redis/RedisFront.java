@@ -30,9 +30,13 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the Redis protocol on one loop, where all of its methods are called. */
 public final class RedisFront {
+  private static final Logger LOG = LoggerFactory.getLogger(RedisFront.class);
+
   private final NettyLoop loop;
   private final Operations operations;
   private final Set<Connection> connections = new LinkedHashSet<>();
@@ -98,7 +102,21 @@ public final class RedisFront {
   }
 
   void beat() {
-    pulse.beat(nanos -> connections.forEach(connection -> connection.onStandstill(nanos)));
+    pulse.beat(this::onStandstill);
+  }
+
+  /** A client that has closed hears of no refusal, so the log is its only trace. */
+  private void onStandstill(long lengthNanos) {
+    int cancelled = 0;
+    for (Connection connection : connections) {
+      cancelled += connection.onStandstill(lengthNanos) ? 1 : 0;
+    }
+    if (cancelled > 0) {
+      LOG.warn(
+          "This loop stood still for {} ms, so any writes that waited on {} Redis connections are refused",
+          TimeUnit.NANOSECONDS.toMillis(lengthNanos),
+          cancelled);
+    }
   }
 
   /** Takes over a channel of this loop. Bytes that were already read are passed on afterwards. */

@@ -148,11 +148,29 @@ class ClosedClientTest {
   }
 
   @Test
-  void afterALongerStandstillItsWritesAreRefusedAndItsConnectionEnds() throws Exception {
+  void afterALongerStandstillItsWritesAreRefusedButNotTheNext() throws Exception {
     server.standStill(2001, () -> send("SET k v\r\nINCR n\r\nDEL k\r\n"));
 
-    assertThat(client.rest().lines()).containsExactly(STOOD_STILL, STOOD_STILL, STOOD_STILL);
+    assertThat(client.replies(3)).containsOnly(STOOD_STILL);
     assertThat(server.store.values).isEmpty();
+    server.runFor(100);
+    assertThat(client.call("SET", "k", "new")).isEqualTo("+OK");
+  }
+
+  @Test
+  void aClientThatWasOnlyReadingLosesNothing() throws Exception {
+    server.standStill(60_000, () -> send("GET k\r\n"));
+
+    assertThat(client.reply()).isEqualTo("$-1");
+    server.runFor(100);
+    assertThat(client.call("SET", "k", "v")).isEqualTo("+OK");
+  }
+
+  @Test
+  void aConnectionWithMuchOldInputIsAnsweredAndEnds() throws Exception {
+    server.standStill(2001, () -> send(setsOfAKilobyte(20)));
+
+    assertThat(client.rest().lines()).hasSize(20).containsOnly(STOOD_STILL);
   }
 
   /** Its close waits in its own kernel, with the commands that the server's has no room for. */

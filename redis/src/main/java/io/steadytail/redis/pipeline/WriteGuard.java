@@ -12,10 +12,14 @@ import java.util.function.BooleanSupplier;
  * If the client has closed, any {@linkplain Pulse standstill} is too long. A close alone cancels
  * nothing, and neither does a wait while the loop runs.
  *
- * <p>Invariant: a cancellation is final, since more old commands may wait in the client's kernel.
+ * <p>Invariant: a cancellation lasts until every old command has been answered. If the socket may
+ * have been full, that is for ever: the client's kernel holds more, and nothing marks their end.
  */
 public final class WriteGuard {
   private static final long BOUND_NANOS = SECONDS.toNanos(2);
+
+  /** Less than a socket takes before it makes its client wait. */
+  private static final int FEW_BYTES = 16 << 10;
 
   private final Pulse pulse;
   private final BooleanSupplier clientHasClosed;
@@ -25,6 +29,9 @@ public final class WriteGuard {
   private volatile boolean behind;
 
   private volatile long behindSinceNanos;
+
+  /** The input that was waiting at a standstill, and all since, until it is made up for. */
+  private long suspectBytes;
 
   /** {@code clientHasClosed} is asked only after a standstill, and on any thread. */
   public WriteGuard(Pulse pulse, BooleanSupplier clientHasClosed) {
@@ -48,7 +55,8 @@ public final class WriteGuard {
   }
 
   /** The loop has just stood still, and this connection has a write or some input waiting. */
-  public void onStandstill(long lengthNanos) {
+  public void onStandstill(long lengthNanos, long queuedBytes) {
+    suspectBytes += queuedBytes;
     if (!behind) {
       behindSinceNanos = pulse.nowNanos() - lengthNanos;
       behind = true;
@@ -62,7 +70,28 @@ public final class WriteGuard {
   public void onProgress() {
     if (behind && allowsWrites()) {
       behind = false;
+      suspectBytes = 0;
     }
+  }
+
+  /** Input may be read before the loop has noticed a standstill. */
+  public void onInput(int bytes) {
+    if (behind || cancelled || pulse.nowNanos() - pulse.beatNanos() > Pulse.STANDSTILL_NANOS) {
+      suspectBytes += bytes;
+    }
+  }
+
+  /** Every command is answered, and the socket is empty. */
+  public void onCaughtUp() {
+    if (!isCancelledForGood()) {
+      behind = false;
+      cancelled = false;
+      suspectBytes = 0;
+    }
+  }
+
+  public boolean isCancelledForGood() {
+    return cancelled && suspectBytes > FEW_BYTES;
   }
 
   public boolean isBehind() {

@@ -83,6 +83,17 @@ class WriteGuardTest {
     assertThat(guard.allowsWrites()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"16384,true", "16385,false"})
+  void aCancellationEndsOnlyIfTheSocketCannotHaveBeenFull(int bytes, boolean allowed) {
+    guard.onInput(1 << 20);
+    standStill(2001);
+    guard.onInput(bytes);
+    guard.onCaughtUp();
+
+    assertThat(guard.allowsWrites()).isEqualTo(allowed);
+  }
+
   @Test
   void aConnectionFromBeforeTheEndOfAStandstillIsTakenToHaveMetIt() {
     standStill(3000);
@@ -109,6 +120,6 @@ class WriteGuardTest {
   }
 
   private void beat() {
-    pulse.beat(guard::onStandstill);
+    pulse.beat(nanos -> guard.onStandstill(nanos, 0));
   }
 }
