@@ -177,6 +177,19 @@ public final class Replication {
     parts.log.append(new Change.State(partition, state), Work.FOREGROUND);
   }
 
+  /** The last accepted loss that a partition's items are known not to have missed, or zero. */
+  public long lossMark(int partition) {
+    return parts.catalog.lossMarks.getOrDefault(partition, 0L);
+  }
+
+  /** It goes into both manifests, so it outlasts damage that takes the partition's state. */
+  public void raiseLossMark(int partition, long mark) {
+    if (mark > lossMark(partition)) {
+      parts.catalog.lossMarks.put(partition, mark);
+      parts.catalog.save(() -> {});
+    }
+  }
+
   /** The states that were found at opening, in partition order. */
   public Map<Integer, byte[]> recoveredStates() {
     return recoveredStates;

@@ -1,5 +1,9 @@
 package io.steadytail.engine.format;
 
+import java.util.TreeMap;
+
+import java.util.Map;
+
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.format.Manifest.Checkpoint;
@@ -22,7 +26,8 @@ public final class Catalog {
 
   public final ManifestFiles files;
   public final List<Run> runs = new ArrayList<>();
-  public Checkpoint checkpoint = Checkpoint.START;
+  public final Map<Integer, Long> lossMarks = new TreeMap<>();
+ public Checkpoint checkpoint = Checkpoint.START;
   public boolean lostKeys;
 
   private final List<Position> openings = new ArrayList<>();
@@ -65,6 +70,7 @@ public final class Catalog {
       }
     }
     runs.addAll(manifest.runs());
+ lossMarks.putAll(manifest.lossMarks());
   }
 
   public Label label() {
@@ -167,6 +173,6 @@ public final class Catalog {
         openings.stream().map(this::asSaved).toList(),
         runs,
         segments.get(),
-        keysPerPartition.getAsInt());
+        keysPerPartition.getAsInt(), lossMarks);
   }
 }

@@ -1,5 +1,13 @@
 package io.steadytail.engine.format;
 
+import io.steadytail.engine.Records;
+
+import java.util.TreeMap;
+
+import java.util.Map;
+
+import java.util.BitSet;
+
 import static io.steadytail.engine.format.MalformedException.require;
 
 import io.steadytail.engine.Position;
@@ -19,6 +27,7 @@ import java.util.zip.CRC32C;
  * @param runs oldest first
  * @param segments by number
  * @param keysPerPartition the mean, which only tells an opening how large to make its tables
+ * @param lossMarks by partition, for those that have one
  */
 public record Manifest(
     Label label,
@@ -29,7 +38,7 @@ public record Manifest(
     List<Position> openings,
     List<Run> runs,
     List<SegmentInfo> segments,
-    int keysPerPartition) {
+    int keysPerPartition, Map<Integer, Long> lossMarks) {
   public static final int MAX_SEGMENT_BYTES = 64 << 20;
   public static final int MAX_BYTES = 64 << 20;
 
@@ -73,7 +82,11 @@ public record Manifest(
 
   public ByteBuffer encode() {
     int rows = openings.size() + runs.size() + segments.size();
-    var out = ByteBuffer.allocate(128 + rows * MAX_ROW_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    // One loss marks many partitions at once, and the file can't grow much on a full disk.
+    Map<Long, BitSet> marked = new TreeMap<>();
+    lossMarks.forEach((id, mark) -> marked.computeIfAbsent(mark, _ -> new BitSet()).set(id));
+    int markBytes = marked.values().stream().mapToInt(ids -> MAX_ROW_BYTES + ids.length() / Byte.SIZE).sum();
+    var out = ByteBuffer.allocate(128 + rows * MAX_ROW_BYTES + markBytes).order(ByteOrder.LITTLE_ENDIAN);
     label.encode(out);
     out.putLong(generation).putInt(nextNumber).put((byte) (lostKeys ? 1 : 0));
     out.putInt(checkpoint.segment).putInt(checkpoint.sector);
@@ -92,7 +105,11 @@ public record Manifest(
       out.putInt(segment.number).putInt(segment.fileId).putLong(segment.stamp);
       out.putInt(segment.sectors).put((byte) (segment.hot ? 1 : 0)).putInt(segment.sealedAt);
     }
-    out.putInt(keysPerPartition);
+    out.putInt(keysPerPartition).putInt(marked.size());
+    marked.forEach((mark, ids) -> {
+      byte[] bits = ids.toByteArray();
+      out.putLong(mark).putInt(bits.length).put(bits);
+    });
     return out.putInt(checksum(out)).flip();
   }
 
@@ -126,7 +143,8 @@ public record Manifest(
       }
       List<SegmentInfo> segments = decodeSegments(in, nextNumber);
       int keysPerPartition = label.format() < 3 ? 0 : intIn(in, 0, Integer.MAX_VALUE);
-      require(checksum(in) == in.getInt(), "torn manifest");
+      Map<Integer, Long> lossMarks = label.format() < 5 ? Map.of() : decodeLossMarks(in);
+ require(checksum(in) == in.getInt(), "torn manifest");
       return new Manifest(
           label,
           generation,
@@ -135,8 +153,7 @@ public record Manifest(
           checkpoint,
           openings,
           runs,
-          segments,
-          keysPerPartition);
+          segments, keysPerPartition, lossMarks);
     } catch (BufferUnderflowException _) {
       throw new MalformedException("the manifest is cut short");
     }
@@ -155,6 +172,17 @@ public record Manifest(
       segments.add(new SegmentInfo(number, fileId, stamp, sectors, hot, intIn(in, 0, sectors)));
     }
     return segments;
+  }
+
+  private static Map<Integer, Long> decodeLossMarks(ByteBuffer in) throws MalformedException {
+    Map<Integer, Long> marks = new TreeMap<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      long mark = in.getLong();
+      byte[] bits = new byte[intIn(in, 0, Records.END / Byte.SIZE)];
+      in.get(bits);
+      BitSet.valueOf(bits).stream().forEach(partition -> marks.put(partition, mark));
+    }
+    return marks;
   }
 
   private static long sequence(ByteBuffer in) throws MalformedException {

@@ -226,22 +226,19 @@ class ReturnAfterLossScenariosTest extends Scene {
     awaitWhole(b);
   }
 
-  /** An open bug: only its state showed that such a disk is newer than the loss. */
+  
   @Scenario
-  void soDoesADiskThatWasFilledAfterTheLoss() throws Exception {
+  void soDoesADiskThatWasFilledAfterTheLoss() {
     acceptLossOf(a, b);
     pass(500);
     wipe(b);
     awaitWhole(a, b, c);
     String since = damageBAndLoseA();
-    cluster.history().excuseLoss(KEY);
+    assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since);
+ awaitWhole(b);
+ }
 
-    KnownBug.expectFailure(
-        "what B still holds",
-        () -> assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since));
-  }
-
-  /** An open bug: the second loss is recorded without the copy that has been fetched since. */
+/** An open bug: the second loss is recorded without the copy that has been fetched since. */
   @Scenario
   void oneDiscardSufficesThoughASecondLossIsStillBeingRebuilt() throws Exception {
     put("kept");
