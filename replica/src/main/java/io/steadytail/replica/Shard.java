@@ -4,6 +4,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
+import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -66,7 +67,7 @@ public final class Shard implements ShardReplicas, Receiver {
       int shardIndex,
       Loop loop,
       Network network,
-      Store store,
+      WritableStore store,
       Pacer pacer,
       ReplicaSettings settings,
       MoveListener moves) {

@@ -9,7 +9,7 @@ import io.steadytail.core.Version;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
-import io.steadytail.engine.Store;
+import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Member;
@@ -83,7 +83,7 @@ final class Rig {
       return real;
     }
 
-    default Store store(Store real) {
+    default WritableStore store(WritableStore real) {
       return real;
     }
   }

@@ -2,7 +2,6 @@ package io.steadytail.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.protocol.quorum.Reply;
@@ -46,7 +45,7 @@ class ServingTest {
         started(
             new ServingRig() {
               @Override
-              public WritableStore store(Store real) {
+              public WritableStore store(WritableStore real) {
                 return countingLookups(real);
               }
             });
@@ -62,7 +61,7 @@ class ServingTest {
     }
   }
 
-  private WritableStore countingLookups(Store real) {
+  private WritableStore countingLookups(WritableStore real) {
     return (WritableStore)
         Proxy.newProxyInstance(
             WritableStore.class.getClassLoader(),

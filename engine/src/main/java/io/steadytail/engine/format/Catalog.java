@@ -1,9 +1,5 @@
 package io.steadytail.engine.format;
 
-import java.util.TreeMap;
-
-import java.util.Map;
-
 import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.format.Manifest.Checkpoint;
@@ -13,7 +9,9 @@ import io.steadytail.engine.io.Device;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -27,7 +25,7 @@ public final class Catalog {
   public final ManifestFiles files;
   public final List<Run> runs = new ArrayList<>();
   public final Map<Integer, Long> lossMarks = new TreeMap<>();
- public Checkpoint checkpoint = Checkpoint.START;
+  public Checkpoint checkpoint = Checkpoint.START;
   public boolean lostKeys;
 
   private final List<Position> openings = new ArrayList<>();
@@ -70,7 +68,7 @@ public final class Catalog {
       }
     }
     runs.addAll(manifest.runs());
- lossMarks.putAll(manifest.lossMarks());
+    lossMarks.putAll(manifest.lossMarks());
   }
 
   public Label label() {
@@ -173,6 +171,7 @@ public final class Catalog {
         openings.stream().map(this::asSaved).toList(),
         runs,
         segments.get(),
-        keysPerPartition.getAsInt(), lossMarks);
+        keysPerPartition.getAsInt(),
+        lossMarks);
   }
 }

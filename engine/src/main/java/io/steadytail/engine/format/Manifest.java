@@ -1,22 +1,18 @@
 package io.steadytail.engine.format;
 
-import io.steadytail.engine.Records;
-
-import java.util.TreeMap;
-
-import java.util.Map;
-
-import java.util.BitSet;
-
 import static io.steadytail.engine.format.MalformedException.require;
 
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Records;
 import io.steadytail.engine.io.Sectors;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
 /**
@@ -38,7 +34,8 @@ public record Manifest(
     List<Position> openings,
     List<Run> runs,
     List<SegmentInfo> segments,
-    int keysPerPartition, Map<Integer, Long> lossMarks) {
+    int keysPerPartition,
+    Map<Integer, Long> lossMarks) {
   public static final int MAX_SEGMENT_BYTES = 64 << 20;
   public static final int MAX_BYTES = 64 << 20;
 
@@ -85,8 +82,10 @@ public record Manifest(
     // One loss marks many partitions at once, and the file can't grow much on a full disk.
     Map<Long, BitSet> marked = new TreeMap<>();
     lossMarks.forEach((id, mark) -> marked.computeIfAbsent(mark, _ -> new BitSet()).set(id));
-    int markBytes = marked.values().stream().mapToInt(ids -> MAX_ROW_BYTES + ids.length() / Byte.SIZE).sum();
-    var out = ByteBuffer.allocate(128 + rows * MAX_ROW_BYTES + markBytes).order(ByteOrder.LITTLE_ENDIAN);
+    int markBytes =
+        marked.values().stream().mapToInt(ids -> MAX_ROW_BYTES + ids.length() / Byte.SIZE).sum();
+    var out =
+        ByteBuffer.allocate(128 + rows * MAX_ROW_BYTES + markBytes).order(ByteOrder.LITTLE_ENDIAN);
     label.encode(out);
     out.putLong(generation).putInt(nextNumber).put((byte) (lostKeys ? 1 : 0));
     out.putInt(checkpoint.segment).putInt(checkpoint.sector);
@@ -106,10 +105,11 @@ public record Manifest(
       out.putInt(segment.sectors).put((byte) (segment.hot ? 1 : 0)).putInt(segment.sealedAt);
     }
     out.putInt(keysPerPartition).putInt(marked.size());
-    marked.forEach((mark, ids) -> {
-      byte[] bits = ids.toByteArray();
-      out.putLong(mark).putInt(bits.length).put(bits);
-    });
+    marked.forEach(
+        (mark, ids) -> {
+          byte[] bits = ids.toByteArray();
+          out.putLong(mark).putInt(bits.length).put(bits);
+        });
     return out.putInt(checksum(out)).flip();
   }
 
@@ -144,7 +144,7 @@ public record Manifest(
       List<SegmentInfo> segments = decodeSegments(in, nextNumber);
       int keysPerPartition = label.format() < 3 ? 0 : intIn(in, 0, Integer.MAX_VALUE);
       Map<Integer, Long> lossMarks = label.format() < 5 ? Map.of() : decodeLossMarks(in);
- require(checksum(in) == in.getInt(), "torn manifest");
+      require(checksum(in) == in.getInt(), "torn manifest");
       return new Manifest(
           label,
           generation,
@@ -153,7 +153,9 @@ public record Manifest(
           checkpoint,
           openings,
           runs,
-          segments, keysPerPartition, lossMarks);
+          segments,
+          keysPerPartition,
+          lossMarks);
     } catch (BufferUnderflowException _) {
       throw new MalformedException("the manifest is cut short");
     }

@@ -30,6 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class Ingest {
   private static final int MEMBERS = 3;
 
+  /** Carries the store's put methods past the rest of the shard, which can't get at them. */
+  public static final class Access {
+    private final WritableStore store;
+
+    public Access(WritableStore store) {
+      this.store = store;
+    }
+  }
+
   /** What became of an item. */
   public enum Result {
     /** It, or a newer one, is held or on its way to the disk. */
@@ -64,7 +73,7 @@ public final class Ingest {
   Ingest(Partition partition) {
     this.partition = partition;
     this.state = partition.state;
-    this.store = (WritableStore) partition.shard.store();
+    this.store = partition.shard.ingestAccess().store;
   }
 
   /** The one watcher hears of each expiry tombstone before it is put. */

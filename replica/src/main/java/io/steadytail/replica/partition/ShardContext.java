@@ -3,6 +3,7 @@ package io.steadytail.replica.partition;
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.Store;
+import io.steadytail.engine.WritableStore;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
@@ -14,6 +15,7 @@ public record ShardContext(
     Birth birth,
     Loop loop,
     Store store,
+    Ingest.Access ingestAccess,
     Pacer pacer,
     ReplicaSettings settings,
     Peers peers,
@@ -34,7 +36,7 @@ public record ShardContext(
       int self,
       long disk,
       Loop loop,
-      Store store,
+      WritableStore store,
       Pacer pacer,
       ReplicaSettings settings,
       Peers peers,
@@ -44,6 +46,7 @@ public record ShardContext(
         new Birth(disk, peers.life()),
         loop,
         store,
+        new Ingest.Access(store),
         pacer,
         settings,
         peers,

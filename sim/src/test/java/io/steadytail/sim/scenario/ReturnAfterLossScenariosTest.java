@@ -226,7 +226,6 @@ class ReturnAfterLossScenariosTest extends Scene {
     awaitWhole(b);
   }
 
-  
   @Scenario
   void soDoesADiskThatWasFilledAfterTheLoss() {
     acceptLossOf(a, b);
@@ -235,10 +234,10 @@ class ReturnAfterLossScenariosTest extends Scene {
     awaitWhole(a, b, c);
     String since = damageBAndLoseA();
     assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since);
- awaitWhole(b);
- }
+    awaitWhole(b);
+  }
 
-/** An open bug: the second loss is recorded without the copy that has been fetched since. */
+  /** An open bug: the second loss is recorded without the copy that has been fetched since. */
   @Scenario
   void oneDiscardSufficesThoughASecondLossIsStillBeingRebuilt() throws Exception {
     put("kept");
