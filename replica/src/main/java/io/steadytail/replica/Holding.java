@@ -360,7 +360,7 @@ final class Holding {
   }
 
   private boolean isLeftOut(Succession rules) {
-    return rules.wasLeftOutOfLoss(shard.store().replication(), state.watermarks().loss())
+    return rules.wasLeftOutOfLoss(shard.store().replication(), id, state.watermarks().loss())
         && Holdings.hasItems(shard.store(), id);
   }
 

@@ -135,6 +135,10 @@ final class Replica {
     }
     learnEras(peer.eras());
     partition.inherit(peer.watermarks());
+    long lossMark = state.watermarks().loss().mark();
+    if (lossMark > 0 && !state.isSetAside()) {
+      partition.shard.store().replication().raiseLossMark(partition.id, lossMark);
+    }
     if (knowsLastLoss) {
       checkForRollback(peer.cursor());
     }
@@ -204,7 +208,8 @@ final class Replica {
    * A conditional write ranks just above its base, so their items could undo those made since.
    */
   private void checkForMissedLoss(AcceptedLoss loss) {
-    if (loss.leftOut(partition.shard.store().replication(), state.watermarks().loss())) {
+    if (loss.leftOut(
+        partition.shard.store().replication(), partition.id, state.watermarks().loss())) {
       // These tell of disks that are gone, and would make the new ones seem old.
       state.forgetLostDisks();
       if (mayHoldOldItems && hasItems()) {
@@ -226,7 +231,7 @@ final class Replica {
     if (!partition.isWhole()
         && !state.eras().isOldCopy()
         && (sourcesChanged || partition.incarnation.ranElsewhere(peer))
-        && (!state.isBad() || hasItems())) {
+        && (!state.isBad() || hasItems() || partition.ingest.hasCopied())) {
       state.markOldCopy();
       partition.save();
       startOver();

@@ -110,8 +110,9 @@ record Succession(
   }
 
   /** Whether a member says that the partition went on after a loss, without this node's copy. */
-  boolean wasLeftOutOfLoss(Replication store, AcceptedLoss known) {
-    return answers.values().stream().anyMatch(answer -> answer.loss().leftOut(store, known));
+  boolean wasLeftOutOfLoss(Replication store, int partition, AcceptedLoss known) {
+    return answers.values().stream()
+        .anyMatch(answer -> answer.loss().leftOut(store, partition, known));
   }
 
   /**

@@ -69,6 +69,7 @@ public final class Ingest {
   private final PartitionState state;
   private final WritableStore store;
   private Consumer<Item> onExpiry = _ -> {};
+  private boolean hasCopied;
 
   Ingest(Partition partition) {
     this.partition = partition;
@@ -81,11 +82,17 @@ public final class Ingest {
     onExpiry = watcher;
   }
 
+  /** Whether it has taken a peer's item, which the store shows only once it is durable. */
+  public boolean hasCopied() {
+    return hasCopied;
+  }
+
   public Result take(Item item, ItemSource source, Work work) {
     Result refusal = refusal(partition.id, item, source);
     if (refusal != null) {
       return refusal;
     }
+    hasCopied |= source instanceof ItemSource.Copy;
     if (item.version().isExpiry()) {
       onExpiry.accept(item);
     }

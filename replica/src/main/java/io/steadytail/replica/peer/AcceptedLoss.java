@@ -37,8 +37,10 @@ public record AcceptedLoss(long mark, List<Position> used) {
   }
 
   /** Whether this loss went on without a store's copy, which last knew of {@code known}. */
-  public boolean leftOut(Replication store, AcceptedLoss known) {
-    return mark > known.mark && used.stream().noneMatch(store::hasEverReached);
+  public boolean leftOut(Replication store, int partition, AcceptedLoss known) {
+    return mark > known.mark
+        && mark > store.lossMark(partition)
+        && used.stream().noneMatch(store::hasEverReached);
   }
 
   AcceptedLoss orLater(AcceptedLoss other) {

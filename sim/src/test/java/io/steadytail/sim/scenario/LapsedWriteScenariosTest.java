@@ -207,7 +207,9 @@ class LapsedWriteScenariosTest extends Scene {
     deleteOnlyOnA();
     question.awaitCatch();
     stop(Gate.body(Body.ListChanges.class)).from(c);
-    wipe(a);
+    a.crash();
+    dataOf(a).wipe();
+    a.start();
     await(a::isSealed);
     awaitWhole(a);
     putOnlyOn(b, KEY);
@@ -325,6 +327,32 @@ class LapsedWriteScenariosTest extends Scene {
     assertThat(placement().phase()).isEqualTo(Phase.COPYING);
 
     lastSource.lift();
+    await(() -> placement().members().contains(n.id()));
+
+    assertEveryoneEndsWith(later);
+  }
+
+  @Scenario
+  void norOneThatWasOnItsWayToTheNewcomersDisk() {
+    Gate repair = stopRepair();
+    putOnlyOn(b, KEY);
+    SimNode n = addSpare();
+    Gate value = stop(Gate.body(Body.Items.class)).to(n);
+    cluster.operator().remove(c);
+    value.awaitCatch();
+    Gate listings = stop(Gate.body(Body.Listing.class)).to(n);
+    dataOf(n).hang(true);
+    value.deliver();
+    pass(5);
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+    awaitWhole(b);
+    dataOf(n).heal();
+    repair.lift();
+    String later = appendToNothing();
+
+    listings.lift();
     await(() -> placement().members().contains(n.id()));
 
     assertEveryoneEndsWith(later);
