@@ -46,6 +46,7 @@ final class Condition {
   private final HeldMap maps;
   private final LeaseKeeper lease;
   private final SeatHolder seats;
+  private final HeldVersion heldVersion;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private Trouble sickness = Trouble.NONE;
   private boolean started;
@@ -55,7 +56,8 @@ final class Condition {
   private SortedMap<Integer, Long> untold = new TreeMap<>();
   private long ledAtNanos;
 
-  Condition(Site site, HeldMap maps, LeaseKeeper lease, SeatHolder seats) {
+  Condition(Site site, HeldMap maps, LeaseKeeper lease, SeatHolder seats, HeldVersion heldVersion) {
+    this.heldVersion = heldVersion;
     this.site = site;
     this.maps = maps;
     this.lease = lease;
@@ -153,6 +155,7 @@ final class Condition {
                   shards.stream().anyMatch(ShardStatus::isOutOfService),
                   site.node().isWarming(),
                   lease.report(),
+                  heldVersion.state(),
                   figures));
         };
     site.node().inspect(answer);

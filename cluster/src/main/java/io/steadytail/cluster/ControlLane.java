@@ -44,6 +44,7 @@ public final class ControlLane implements Receiver {
   private final Site site;
   private final SeatHolder seats;
   private final SavedFile<Identity> identityFile;
+  private final HeldVersion version;
   private final Admission admission;
   private final Rebuilder rebuilder;
   private @Nullable Participant participant;
@@ -78,6 +79,7 @@ public final class ControlLane implements Receiver {
             settings,
             node);
     identityFile = new SavedFile<>(loop, disk, "node", Identity.class);
+    version = new HeldVersion(loop, disk, network.versions(), node::onClusterVersion);
     admission =
         new Admission(
             loop,
@@ -97,7 +99,7 @@ public final class ControlLane implements Receiver {
 
   /** Starts. With founders, this start is also the step that creates the cluster on them. */
   public void start(List<Endpoint> founders) {
-    seats.load(() -> admission.start(() -> site.network().listen(this)));
+    version.load(this::loadUnlessTooOld);
     rebuilder.tick();
     if (!founders.isEmpty()) {
       var _ =
@@ -180,6 +182,15 @@ public final class ControlLane implements Receiver {
     }
   }
 
+  private void loadUnlessTooOld() {
+    String objection = version.objectionToFolder();
+    if (objection == null) {
+      seats.load(() -> admission.start(() -> site.network().listen(this)));
+    } else {
+      site.end(objection, Ending.REFUSED);
+    }
+  }
+
   private void onControl(Link link, Control message) {
     if (message instanceof Control.Hello hello) {
       rebuilder.onHello(hello.self());
@@ -242,7 +253,13 @@ public final class ControlLane implements Receiver {
   private final class Verdict implements Admission.Verdict {
     @Override
     public void admitted(Identity identity, Control.@Nullable Charter charter, boolean founding) {
-      participant = new Participant(site, identityFile, identity, seats);
+      String objection = version.objectionTo(identity.map());
+      if (objection != null) {
+        refused(objection, Ending.REFUSED);
+        return;
+      }
+      version.start(identity.map());
+      participant = new Participant(site, identityFile, identity, seats, version);
       participant.start(charter, founding);
     }
 

@@ -49,4 +49,7 @@ public interface LocalNode {
 
   /** The same, but it was removed or replaced, and should not be started again. */
   void dismiss(String reason);
+
+  /** Turns on what a cluster version brings. The first call comes before {@link #open}. */
+  void onClusterVersion(int version);
 }

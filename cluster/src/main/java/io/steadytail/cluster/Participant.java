@@ -25,6 +25,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.replica.peer.Lease;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class Participant {
   private final Member self;
   private final SavedFile<Identity> file;
   private final HeldMap maps;
+  private final HeldVersion version;
   private final OwnDisk disk;
   private final LeaseKeeper lease;
   private final Condition condition;
@@ -52,7 +54,13 @@ final class Participant {
   private long callsToRemoved;
   private long callsInDoubt;
 
-  Participant(Site site, SavedFile<Identity> file, Identity identity, SeatHolder seats) {
+  Participant(
+      Site site,
+      SavedFile<Identity> file,
+      Identity identity,
+      SeatHolder seats,
+      HeldVersion version) {
+    this.version = version;
     this.site = site;
     this.seats = seats;
     this.file = file;
@@ -63,7 +71,7 @@ final class Participant {
     lease =
         new LeaseKeeper(
             site.loop(), site.settings().lease(), self.id(), maps.current(), new LeaseHost());
-    condition = new Condition(site, maps, lease, seats);
+    condition = new Condition(site, maps, lease, seats, version);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
   }
 
@@ -161,7 +169,10 @@ final class Participant {
       case Control.Invite invite -> seats.onInvite(invite);
       case Control.Description description when leader != null -> leader.onRequest(description);
       case Control.Hello hello when !hello.relayed() -> {
-        if (!doorman.answer(link, hello, maps.current(), condition.outlook() != null)) {
+        String objection = version.objectionToJoining(link.versions(), maps.current());
+        if (objection != null) {
+          link.send(new Control.Refusal(objection, Control.Refusal.Kind.FORBIDDEN));
+        } else if (!doorman.answer(link, hello, maps.current(), condition.outlook() != null)) {
           tellLeader(new Control.Hello(hello.self(), hello.cluster(), hello.token(), true));
         }
       }
@@ -173,6 +184,16 @@ final class Participant {
       case Control.Hello _, Control.Remove _, Control.AskNumber _, Control.ProposeName _
           when leader != null ->
           leader.onRequest(message);
+      case Control.Pledge pledge ->
+          version.pledge(pledge.version(), () -> condition.report(false, link::send));
+      case Control.Raise raise -> {
+        if (leader != null) {
+          leader.onRequest(raise);
+        }
+        if (!raise.restores()) {
+          condition.report(false, link::send);
+        }
+      }
       case Charter charter -> onCharter(charter);
       case Control.AskReport ask -> condition.report(ask.withFigures(), link::send);
       case Control.Drain drain -> {
@@ -232,6 +253,7 @@ final class Participant {
       return;
     }
     Member listed = map.member(self.id());
+    String misfit = version.objectionTo(map);
     if (maps.identity().isRemoved() && maps.identity().isListed()) {
       site.node().onMap(map);
       retire();
@@ -243,7 +265,10 @@ final class Participant {
       end(Doorman.removedMessage(self.name()), Ending.REMOVED);
     } else if (listed != null && !listed.address().equals(self.address())) {
       end(self.name() + " has since been started at " + listed.address(), Ending.REPLACED);
+    } else if (misfit != null) {
+      end(misfit, Ending.REFUSED);
     } else {
+      version.onMap(map);
       seats.onMap(self.id(), map);
       site.node().onMap(map);
       disk.onMap();
@@ -292,6 +317,10 @@ final class Participant {
       tellLeader(new Control.ProposeName(self.id(), name.text()));
     }
     askWhetherRemoved();
+    int inUse = version.versionUnder(maps.current());
+    if (inUse > maps.current().clusterVersion()) {
+      tellLeader(new Control.Raise(inUse, new TreeSet<>(), true));
+    }
     if (seats.seat() != null) {
       callRemovedNodes();
     }

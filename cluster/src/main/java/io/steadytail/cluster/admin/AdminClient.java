@@ -82,6 +82,18 @@ public final class AdminClient {
     return afterCensus(false, now -> completedFuture(StopCheck.objections(now, now.named(name))));
   }
 
+  /** The reasons not to stop all the nodes of a zone now. */
+  public CompletableFuture<List<String>> objectionsToStoppingZone(String zone) {
+    return afterCensus(false, now -> completedFuture(StopCheck.objectionsToZone(now, zone)));
+  }
+
+  /**
+   * Raises the cluster version to the newest that the nodes have. It completes once the map has.
+   */
+  public CompletableFuture<Upgrade.Finished> finishUpgrade() {
+    return afterCensus(false, now -> new Upgrade(now).finish(inquiry));
+  }
+
   /** Whether any of these partitions lacks two whole members. It fails if no node answers. */
   public CompletableFuture<Boolean> isAnyAtRisk(Set<Integer> partitions) {
     return afterCensus(

@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
  * @param healthy whether every partition has three running voters that hold every value and have
  *     room for more, and the map's Raft group has healed
  * @param balanced whether it is healthy, and no copy is still to be moved
+ * @param clusterVersion which messages, rules and formats are on
  * @param unavailablePartitions those with fewer than two voters
  * @param movesLeft null while the leader is planning, or there is none
  * @param problems why it is not healthy, worst first
@@ -24,6 +25,7 @@ public record ClusterStatus(
     boolean balanced,
     String clusterId,
     long mapVersion,
+    int clusterVersion,
     int partitions,
     int wholePartitions,
     int unavailablePartitions,

@@ -90,6 +90,7 @@ final class Diagnosis {
     }
     problems.sort(Comparator.comparing(problem -> !problem.needsOperator()));
     examineLeader();
+    new Upgrade(census).notice().ifPresent(warnings::add);
     if (!hasSpareNode()
         && census.map.present().stream().anyMatch(m -> m.status() == Member.Status.LEAVING)) {
       warnings.add(new Problem("a leaving node has nowhere to move its data", 0, null, ADD_A_NODE));
@@ -106,6 +107,7 @@ final class Diagnosis {
             && census.map.present().stream().allMatch(m -> m.status() == Member.Status.ACTIVE),
         census.map.clusterId().toString(),
         census.map.version(),
+        census.map.clusterVersion(),
         placements.size(),
         whole,
         unavailable,

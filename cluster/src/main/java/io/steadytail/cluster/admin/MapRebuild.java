@@ -46,6 +46,9 @@ public final class MapRebuild {
   private final boolean newLineage;
   private ClusterMap newest;
 
+  /** The highest of any map's, since the newest may be a fork that missed a rise. */
+  private int clusterVersion;
+
   /** A rebuild was called off, and changed nothing. */
   static final class Needless extends IllegalStateException {
     private static final long serialVersionUID = 1;
@@ -66,6 +69,7 @@ public final class MapRebuild {
     this.start = start;
     this.moved = moved;
     newest = start;
+    clusterVersion = start.clusterVersion();
     members = new TreeMap<>(start.members());
     gone.forEach(id -> learn(requireNonNull(start.member(id)).withStatus(Member.Status.REMOVED)));
   }
@@ -120,6 +124,7 @@ public final class MapRebuild {
     if (answer.led()) {
       callOffUnlessForced(answer);
     }
+    clusterVersion = Math.max(clusterVersion, map.clusterVersion());
     newest = map.version() > newest.version() ? map : newest;
     if (lineage == Generation.lineageOf(start.version())) {
       map.members().values().forEach(this::learn);
@@ -155,6 +160,11 @@ public final class MapRebuild {
   }
 
   private CompletableFuture<ClusterMap> install() {
+    if (!inquiry.network().versions().includes(clusterVersion)) {
+      throw new IllegalStateException(
+          "this release can't rebuild a map of cluster version %d: use the nodes' release"
+              .formatted(clusterVersion));
+    }
     members.replaceAll((_, member) -> whereItIs(member));
     List<Member> running = remaining().stream().filter(this::hasAnswered).toList();
     if (2 * running.size() <= remaining().size()) {
@@ -173,7 +183,7 @@ public final class MapRebuild {
                 : Generation.after(newest.version()),
             Collections.unmodifiableSortedMap(members),
             newest.placements(),
-            newest.header());
+            newest.header().withClusterVersion(clusterVersion));
     int margin =
         newLineage
             ? MapHeader.SETTLED

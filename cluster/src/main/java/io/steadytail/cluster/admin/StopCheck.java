@@ -1,42 +1,78 @@
 package io.steadytail.cluster.admin;
 
+import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.wire.Control.Report;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.Shortage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** Whether a node can stop now without costing any partition its quorum. */
+/** Whether a node, or a whole zone, can stop now without costing any partition its quorum. */
 final class StopCheck {
   private StopCheck() {}
 
   /** The reasons against it, which are none if it is safe. */
   static List<String> objections(Census census, Member node) {
+    return objections(census, Set.of(node.id()));
+  }
+
+  /** The same for all the nodes of a zone at once. */
+  static List<String> objectionsToZone(Census census, String zone) {
+    Set<Integer> stopping =
+        census.map.present().stream()
+            .filter(node -> node.zone().equals(zone))
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    if (stopping.isEmpty()) {
+      throw new IllegalArgumentException("the cluster has no node in a zone named '" + zone + "'");
+    }
+    List<String> objections = new ArrayList<>(objections(census, stopping));
+    if (!new Electorate(census.map)
+        .isMajority(node -> !stopping.contains(node) && census.isServing(node))) {
+      objections.add("the nodes that stay up would be too few to renew their leases");
+    }
+    return objections;
+  }
+
+  private static List<String> objections(Census census, Set<Integer> stopping) {
     SortedMap<String, Integer> partitionsByReason = new TreeMap<>();
     for (int partition = 0; partition < census.map.placements().size(); partition++) {
-      Placement placement = census.map.placements().get(partition);
-      if (!placement.holders().contains(node.id())) {
-        continue;
-      }
-      if (placement.phase() == Placement.Phase.SWAPPED) {
-        partitionsByReason.merge("a move is handing over", 1, Integer::sum);
-      } else if (placement.members().contains(node.id())) {
-        for (int peer : placement.members()) {
-          String fault = peer == node.id() ? "" : fault(census, node.id(), peer, partition);
-          if (!fault.isEmpty()) {
-            partitionsByReason.merge(census.name(peer) + " " + fault, 1, Integer::sum);
-          }
-        }
+      for (String reason : reasons(census, stopping, partition)) {
+        partitionsByReason.merge(reason, 1, Integer::sum);
       }
     }
     return partitionsByReason.entrySet().stream()
         .map(reason -> reason.getKey() + " (" + reason.getValue() + " partitions)")
         .toList();
+  }
+
+  private static List<String> reasons(Census census, Set<Integer> stopping, int partition) {
+    Placement placement = census.map.placements().get(partition);
+    List<Integer> going = placement.members().stream().filter(stopping::contains).sorted().toList();
+    if (placement.phase() == Placement.Phase.SWAPPED
+        && placement.holders().stream().anyMatch(stopping::contains)) {
+      return List.of("a move is handing over");
+    } else if (going.size() > 1) {
+      return List.of(census.names(going, " and ") + " hold the same data");
+    }
+    List<String> reasons = new ArrayList<>();
+    for (int node : going) {
+      for (int peer : placement.members()) {
+        String fault = peer == node ? "" : fault(census, node, peer, partition);
+        if (!fault.isEmpty()) {
+          reasons.add(census.name(peer) + " " + fault);
+        }
+      }
+    }
+    return reasons;
   }
 
   private static String fault(Census census, int stopping, int peer, int partition) {

@@ -11,6 +11,7 @@ import io.steadytail.cluster.wire.Control.Description;
 import io.steadytail.cluster.wire.Seat;
 import io.steadytail.cluster.wire.Survey;
 import io.steadytail.core.Loop;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Slots;
@@ -74,7 +75,10 @@ public final class Founder {
                 return;
               }
               if (answers.size() == nodes.size()) {
-                create(nodes.stream().map(answers::get).distinct().toList(), partitions);
+                create(
+                    nodes.stream().map(answers::get).distinct().toList(),
+                    partitions,
+                    survey.sharedVersions());
               } else if (survey.refusal() != null) {
                 fail(survey.refusal());
               } else if (loop.nowNanos() - deadlineNanos > 0) {
@@ -85,7 +89,12 @@ public final class Founder {
             });
   }
 
-  private void create(List<Description> nodes, @Nullable Integer wanted) {
+  private void create(
+      List<Description> nodes, @Nullable Integer wanted, @Nullable VersionRange versions) {
+    if (versions == null) {
+      fail("the nodes' releases have no cluster version in common: run one release on all");
+      return;
+    }
     List<Integer> set = nodes.stream().map(Description::partitions).distinct().toList();
     if (wanted == null && set.size() > 1) {
       fail(
@@ -113,7 +122,11 @@ public final class Founder {
     UUID clusterId = UUID.nameUUIDFromBytes((tokens + "/" + partitions).getBytes(UTF_8));
     ClusterMap unnamed = FirstMap.of(clusterId, members, partitions);
     ClusterMap map =
-        unnamed.withHeader(unnamed.header().withName(nodes.getFirst().cluster().text()));
+        unnamed.withHeader(
+            unnamed
+                .header()
+                .withName(nodes.getFirst().cluster().text())
+                .withClusterVersion(versions.newest()));
     List<Seat> seats =
         Seating.first(members).stream().map(m -> new Seat(m.id(), tokens.get(m.id() - 1))).toList();
     Charter charter = new Charter(map, new TreeSet<>(tokens), seats);

@@ -53,6 +53,7 @@ public final class Leader {
   private final Roster roster;
   private final DiskRegistry disks;
   private final Naming naming = new Naming();
+  private final Raising raising = new Raising();
   private final Plans plans;
   private final Mover mover;
   private final SeatKeeper seats;
@@ -102,6 +103,7 @@ public final class Leader {
       case Control.Hello hello -> roster.onHello(hello.self());
       case Control.AskNumber ask -> disks.onRequest(ask, log.map());
       case Control.ProposeName proposal -> naming.onProposal(proposal, log.map());
+      case Control.Raise raise -> raising.onRequest(raise);
       case Control.Remove remove -> roster.onRemove(remove);
       case Control.Description description -> seats.onDescription(description);
       default -> {}
@@ -194,6 +196,12 @@ public final class Leader {
   }
 
   private void change(ClusterMap map) {
+    MapDelta rise = raising.decide(map);
+    if (rise != null) {
+      LOG.info("The cluster version rises to {}", rise.header().clusterVersion());
+      log.propose(rise);
+      return;
+    }
     String name = naming.decide(map);
     if (name != null) {
       LOG.info("The cluster is now named {}", name);

@@ -35,6 +35,8 @@ public sealed interface Control extends Message {
           AskCopies _,
           Recall _ ->
           Rights.ADMIN;
+      case Pledge _ -> Rights.ADMIN;
+      case Raise raise when !raise.restores() -> Rights.ADMIN;
       default -> Rights.NODE;
     };
   }
@@ -190,6 +192,7 @@ public sealed interface Control extends Message {
       boolean outOfService,
       boolean warming,
       LeaseReport lease,
+      VersionState versions,
       JsonNode figures)
       implements Control {}
 
@@ -223,4 +226,18 @@ public sealed interface Control extends Message {
 
   /** How many values a node has of each partition of which it has anything. */
   record Copies(int node, SortedMap<Integer, Long> values) implements Control {}
+
+  /**
+   * The first step of finishing an upgrade: the node's folder is to refuse any release that lacks
+   * this cluster version. Answered by {@link Report}, which shows whether it does.
+   */
+  record Pledge(int version) implements Control {}
+
+  /**
+   * The second step, for the leader. Answered by {@link Report}, unless it restores.
+   *
+   * @param pledgers the version rises only if these are all the members
+   * @param restores whether it is instead from a node that runs at a version which a fork has lost
+   */
+  record Raise(int version, NavigableSet<Integer> pledgers, boolean restores) implements Control {}
 }

@@ -38,7 +38,9 @@ public final class ControlCodec implements Codec {
           entry(104, Control.AskNumber.class),
           entry(105, Control.ProposeName.class),
           entry(106, Control.AskLife.class),
-          entry(107, Control.Life.class));
+          entry(107, Control.Life.class),
+          entry(108, Control.Pledge.class),
+          entry(109, Control.Raise.class));
 
   private static final Map<Class<?>, Integer> NUMBERS =
       TYPES.keySet().stream().collect(toMap(TYPES::get, number -> number));

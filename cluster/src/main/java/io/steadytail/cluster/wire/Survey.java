@@ -3,6 +3,7 @@ package io.steadytail.cluster.wire;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.steadytail.core.Loop;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -33,6 +34,7 @@ public final class Survey<T extends Message> {
   private final Map<Endpoint, T> answers = new LinkedHashMap<>();
   private final Set<Endpoint> settled = new HashSet<>();
   private final Set<Endpoint> outsiders = new HashSet<>();
+  private @Nullable VersionRange sharedVersions;
   private Predicate<T> conclusive = _ -> false;
   private boolean insists;
   private @Nullable String refusal;
@@ -43,6 +45,7 @@ public final class Survey<T extends Message> {
     this.network = network;
     this.question = question;
     this.answerType = answerType;
+    sharedVersions = network.versions();
   }
 
   /** Lets one answer end the survey. */
@@ -67,6 +70,11 @@ public final class Survey<T extends Message> {
   /** In the order of their arrival. */
   public Map<Endpoint, T> answers() {
     return answers;
+  }
+
+  /** The cluster versions that the asker and all who answered have, or null if there are none. */
+  public @Nullable VersionRange sharedVersions() {
+    return sharedVersions;
   }
 
   /** What some node said, if the asker lacks the rights. */
@@ -127,6 +135,7 @@ public final class Survey<T extends Message> {
       if (done != null && answerType.isInstance(message)) {
         T answer = answerType.cast(message);
         answers.put(node, answer);
+        sharedVersions = sharedVersions == null ? null : sharedVersions.sharedWith(link.versions());
         if (conclusive.test(answer)) {
           finish();
         }

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.map;
 
 import io.steadytail.protocol.proto.MapProto;
+import java.util.Arrays;
 
 /**
  * What a map says of the cluster as a whole. It wraps its Protobuf message, so that the fields of a
@@ -42,5 +43,11 @@ public record MapHeader(MapProto.MapHeader fields) {
   public MapHeader withMargin(int margin) {
     var next = fields.toBuilder();
     return new MapHeader((margin == SETTLED ? next.clearMargin() : next.setMargin(margin)).build());
+  }
+
+  /** Protobuf's own differs between processes, which would keep a simulation from replaying. */
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(fields.toByteArray());
   }
 }

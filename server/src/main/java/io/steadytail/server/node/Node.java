@@ -279,6 +279,11 @@ public final class Node {
     }
 
     @Override
+    public void onClusterVersion(int version) {
+      shards.forEach(shard -> shard.loop().execute(() -> shard.onClusterVersion(version)));
+    }
+
+    @Override
     public void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
       gatherOpen(
           (open, answer) -> {

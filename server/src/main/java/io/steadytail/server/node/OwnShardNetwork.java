@@ -1,6 +1,7 @@
 package io.steadytail.server.node;
 
 import io.steadytail.core.Loop;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -114,6 +115,11 @@ final class OwnShardNetwork implements Network {
       @Override
       public Rights rights() {
         return Rights.NODE;
+      }
+
+      @Override
+      public VersionRange versions() {
+        return others.versions();
       }
 
       @Override

@@ -40,7 +40,7 @@ final class ShardLane {
   private final NodeSettings settings;
   private final Scheduler scheduler;
   private final LocalMap maps = new LocalMap();
-  private final Network network;
+  private final PeersAtVersion peers;
   private final Coordinator coordinator;
   private @Nullable Open open;
   private Lease lease = Lease.NONE;
@@ -55,11 +55,12 @@ final class ShardLane {
     this.settings = settings;
     this.scheduler = scheduler;
     lane.network().answerTo(settings.name());
-    network =
+    Network network =
         new OwnShardNetwork(
             lane.loop(),
             lane.network(),
             new Endpoint(settings.host(), settings.port(), index, settings.name()));
+    peers = new PeersAtVersion(network);
     coordinator =
         new Coordinator(lane.loop(), network, maps, settings.coordinator()).sharingArrays();
   }
@@ -118,7 +119,7 @@ final class ShardLane {
                     self.disk(),
                     index,
                     loop(),
-                    network,
+                    peers,
                     store,
                     pacer,
                     settings.replica(),
@@ -141,6 +142,11 @@ final class ShardLane {
         };
     LsmStore.open(
         loop(), scheduler.metered(loop(), lane.disk()), pacer, engine, map.clusterId(), serve);
+  }
+
+  /** The folder has saved it, so this is where a version's formats and rules are turned on. */
+  void onClusterVersion(int version) {
+    peers.onClusterVersion(version);
   }
 
   void leave(Runnable done) {

@@ -55,6 +55,7 @@ class ObserverTest {
           false,
           "id",
           9,
+          1,
           8,
           5,
           0,

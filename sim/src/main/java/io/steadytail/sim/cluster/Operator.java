@@ -2,6 +2,7 @@ package io.steadytail.sim.cluster;
 
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
@@ -39,6 +40,9 @@ public final class Operator {
   Operator(SimCluster cluster) {
     this.cluster = cluster;
     loop = cluster.world().newLoop();
+    cluster
+        .network()
+        .setVersions(HOST, new VersionRange(Releases.PRESENT.oldest(), Releases.NEXT.newest()));
     network = cluster.network().attach(loop, HOST);
   }
 
@@ -192,6 +196,20 @@ public final class Operator {
               public void onMessage(Link from, Message answer) {}
             });
     loop.schedule(RETRY_NANOS, link::close);
+  }
+
+  /** Asks once. It is refused unless every node answers on the next release. */
+  public void tryToFinishUpgrade() {
+    var _ =
+        admin()
+            .finishUpgrade()
+            .whenComplete(
+                (done, failure) ->
+                    cluster
+                        .history()
+                        .note(
+                            "upgrade finish: "
+                                + (failure == null ? done : AdminClient.reason(failure))));
   }
 
   boolean hasCondemned(SimNode node) {

@@ -45,6 +45,7 @@ public final class SimCluster {
   private final Coverage coverage = new Coverage();
   private final Wiretap wiretap = new Wiretap(coverage);
   private final MissingDisks missingDisks = new MissingDisks(this);
+  private final Releases releases = new Releases(this);
   private final List<SimNode> nodes = new ArrayList<>();
   private final NavigableMap<Long, ClusterMap> maps = new TreeMap<>();
 
@@ -105,6 +106,7 @@ public final class SimCluster {
    */
   public void finish(boolean mayNeedOperator) {
     new Aftermath(this, wiretap).run(mayNeedOperator);
+    releases.checkAtRest();
     nodes.forEach(SimNode::tally);
     for (Result result : Result.values()) {
       coverage.count("client: operations " + result, history.count(result));
@@ -114,6 +116,10 @@ public final class SimCluster {
         Generation.of(map().version()) - Generation.of(maps.firstKey()));
     coverage.count("run: events", world.eventsRun());
     coverage.count("run: virtual milliseconds", world.nowNanos() / 1_000_000);
+  }
+
+  public Releases releases() {
+    return releases;
   }
 
   public MissingDisks missingDisks() {
@@ -217,6 +223,7 @@ public final class SimCluster {
 
   /** Hears every map that any node follows. */
   void observe(ClusterMap map) {
+    releases.observe(map);
     ClusterMap known = maps.put(map.version(), map);
     if (!map.equals(known)) {
       List<String> members =

@@ -449,6 +449,7 @@ public final class SimNode {
         return;
       }
       cluster.history().note(name + " stops itself: " + reason);
+      cluster.releases().onFailure(SimNode.this, reason);
       crash();
       // The map may forget the removal, but the node won't.
       destroyed |= reason.equals(Doorman.removedMessage(name));

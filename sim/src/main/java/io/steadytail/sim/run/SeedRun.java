@@ -86,6 +86,7 @@ public record SeedRun(
       if (membership) {
         MembershipFaults.start(chaos, losses, replacesSilentNodes);
       }
+      RollingUpgrades.offer(chaos);
       chaos.start();
       cluster.world().runFor(dice.millis(2000, 4000));
       workload.stop();
