@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
       LifecycleCommand.class,
       UpgradeCommand.class,
       RecordCommand.class,
+      ApplicationCommand.class,
       CheckCommand.class,
       PurgeCommand.class,
       SyncsCommand.class

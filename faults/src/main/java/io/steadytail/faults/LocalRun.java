@@ -21,10 +21,16 @@ abstract class LocalRun {
   abstract void disturb(LocalCluster cluster, Recorder recorder, Load load)
       throws IOException, InterruptedException;
 
+  /** Creates the cluster, and returns the addresses of its gateways. */
+  List<String> found(LocalCluster cluster) throws IOException, InterruptedException {
+    cluster.found(3);
+    return List.of(cluster.gateway().address());
+  }
+
   final int run(Path build, Set<Need> needs) throws IOException, InterruptedException {
     try (LocalCluster cluster = where.create(build, needs);
         var recorder = new Recorder(where.record())) {
-      cluster.found(3);
+      List<String> gateways = found(cluster);
       var operator = new Operator(cluster, recorder);
       operator.awaitHealthy();
       try (var load =
@@ -32,7 +38,7 @@ abstract class LocalRun {
               recorder,
               new Routes(
                   cluster::addresses,
-                  List.of(cluster.gateway().address()),
+                  gateways,
                   cluster.shardPortStep(),
                   cluster.signIn(),
                   cluster::hasSameWire),

@@ -21,6 +21,7 @@ public final class Routes implements AutoCloseable {
   private final SignIn signIn;
 
   private final BooleanSupplier sameWire;
+  private boolean javaOnly;
   private volatile List<SteadytailClient> clients = List.of();
 
   /**
@@ -38,6 +39,13 @@ public final class Routes implements AutoCloseable {
     this.nodes = nodes;
     this.gateways = gateways;
     this.signIn = signIn;
+  }
+
+  /** Java clients stand in for the Redis ones. */
+  public static Routes ofJavaClients(List<String> seeds) {
+    var routes = new Routes(() -> seeds, List.of(), 0, SignIn.NONE, () -> true);
+    routes.javaOnly = true;
+    return routes;
   }
 
   private synchronized SteadytailClient client(int number) {
@@ -122,7 +130,7 @@ public final class Routes implements AutoCloseable {
   }
 
   private Route node() {
-    return new RedisRoute("node", nodes, signIn);
+    return javaOnly ? java(0) : new RedisRoute("node", nodes, signIn);
   }
 
   /** As {@link #any}, but all share one Java client and one node. */

@@ -19,6 +19,13 @@ public final class Launcher {
     return Stream.concat(Stream.of(launcher), arguments.stream()).toList();
   }
 
+  /** Wraps a command of the launcher, and keeps the options that this process was given. */
+  static List<String> withJavaOption(String option, List<String> command) {
+    String options = System.getenv().getOrDefault("STEADYTAIL_JAVA_OPTS", "") + " " + option;
+    return Stream.concat(Stream.of("env", "STEADYTAIL_JAVA_OPTS=" + options), command.stream())
+        .toList();
+  }
+
   /** Wraps a command so that its mounts are its own, and its network has nothing but loopback. */
   public static List<String> inNamespaces(List<String> command) {
     return Stream.concat(

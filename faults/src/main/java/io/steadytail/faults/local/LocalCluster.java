@@ -20,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LocalCluster implements AutoCloseable {
   static final int ZONES = 3;
   private static final int GATEWAY_OFFSET = 299;
+  private static final int NO_ZONE = -1;
   private static final String SHARD_PORT_STEP = "shard-port-step";
   static final String USER = "ops";
 
@@ -35,6 +36,7 @@ public final class LocalCluster implements AutoCloseable {
   private volatile Path build;
   private volatile boolean sameWire;
   private int nodesMade;
+  private int claimedVersion;
 
   public LocalCluster(
       Path dir,
@@ -48,12 +50,10 @@ public final class LocalCluster implements AutoCloseable {
     this.dir = dir;
     this.firstPort = firstPort;
     this.settings = new LinkedHashMap<>(settings);
-    if (build.equals(Shell.HOME)) { // An older build may not know the setting.
-      this.settings.putIfAbsent(SHARD_PORT_STEP, "100");
-    }
+    this.settings.putIfAbsent(SHARD_PORT_STEP, "100");
     this.needs = needs;
     sameWire = build.equals(Shell.HOME);
-    gateway = new Server("gateway", -1, firstPort + GATEWAY_OFFSET, dir, build);
+    gateway = new Server("gateway", NO_ZONE, firstPort + GATEWAY_OFFSET, dir, build);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
@@ -119,11 +119,15 @@ public final class LocalCluster implements AutoCloseable {
   /** With further settings, which last until its next start. */
   void start(Server server, Map<String, String> further) throws IOException {
     List<String> arguments =
-        server == gateway
-            ? gatewayArguments()
+        server.zone() == NO_ZONE
+            ? gatewayArguments(server)
             : List.of("server", "--config", configure(server, further).toString());
     List<String> command = Launcher.steadytail(server.build(), arguments);
     everStarted.add(server);
+    if (claimedVersion > 0 && server.build().equals(Shell.HOME)) {
+      command =
+          Launcher.withJavaOption("-Dsteadytail.test.newestVersion=" + claimedVersion, command);
+    }
     if (needs.contains(Need.CLOCKS) && server != gateway) {
       command = WrongClocks.withOwnClock(server, command);
     }
@@ -136,7 +140,20 @@ public final class LocalCluster implements AutoCloseable {
     everStarted.forEach(server -> server.useBuild(next));
   }
 
-  void noteSameWire() {
+  /** Has this build's servers stand in for a release with that cluster version. */
+  void claimVersion(int version) {
+    claimedVersion = version;
+  }
+
+  /** Starts a second gateway, of this build. */
+  public Server addGatewayOfThisBuild() throws IOException {
+    var second = new Server("new-gateway", NO_ZONE, gateway.port() - 1, dir, Shell.HOME);
+    start(second);
+    return second;
+  }
+
+  /** This build's Java client can use the nodes from now on. */
+  public void noteSameWire() {
     sameWire = true;
   }
 
@@ -150,9 +167,9 @@ public final class LocalCluster implements AutoCloseable {
     return members.stream().filter(node -> node.port() < firstPort + ZONES).count() == ZONES;
   }
 
-  private List<String> gatewayArguments() {
-    var words = new ArrayList<>(connecting("gateway", "--port=" + gateway.port(), "--threads=2"));
-    if (tls && gateway.build().equals(Shell.HOME)) { // An older build asks for no sign-in.
+  private List<String> gatewayArguments(Server server) {
+    var words = new ArrayList<>(connecting("gateway", "--port=" + server.port(), "--threads=2"));
+    if (tls) {
       words.add("--allow-anonymous");
     }
     return words;

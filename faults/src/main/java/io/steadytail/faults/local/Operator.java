@@ -100,6 +100,12 @@ public final class Operator {
   }
 
   void awaitQuiet(String since) throws IOException, InterruptedException {
+    awaitQuiet(recorder, since);
+  }
+
+  /** Waits for a second in which requests succeed and none fails. */
+  public static void awaitQuiet(Recorder recorder, String since)
+      throws IOException, InterruptedException {
     for (int i = 0; i < QUIET_TRIES; i++) {
       long failed = recorder.failed();
       long succeeded = recorder.succeeded();

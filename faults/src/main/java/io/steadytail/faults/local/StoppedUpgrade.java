@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Takes a cluster from an older build to this one as the changelog says: all nodes at once, and
- * then the gateway. But one node is upgraded too early, and the gateway too late.
+ * Takes a cluster from 0.3.0 to this build as the runbook says: all nodes at once, and then the
+ * gateway. But one node is upgraded too early, and the gateway too late.
  */
-public record Upgrade(
+public record StoppedUpgrade(
     LocalCluster cluster, Recorder recorder, Load load, Set<Fault> faults, long seed) {
   private static final int SEALING_MILLIS = 10_000;
 
@@ -33,7 +33,8 @@ public record Upgrade(
     cluster.start(early);
     Thread.sleep(SEALING_MILLIS);
     operator.awaitQuiet(early + " was upgraded alone");
-    awaitRefusalByName();
+    awaitRefusal("speaks format version 3, not 4");
+    awaitRefusal("can't work with 0.3.0 or earlier");
 
     recorder.note(Note.Kind.FAULT, "UPGRADE");
     operator.stop(cluster.members(), false);
@@ -49,16 +50,16 @@ public record Upgrade(
     new Nemesis(cluster, recorder, load, faults, seed).run(Duration.ZERO);
   }
 
-  /** Whichever side dials logs it. */
-  private void awaitRefusalByName() throws IOException, InterruptedException {
+  /** Each side is refused when it dials, and logs the other's words. */
+  private void awaitRefusal(String words) throws IOException, InterruptedException {
     for (int seconds = 0; seconds < 60; seconds++) {
       for (Server node : cluster.members()) {
-        if (Files.readString(node.file("log")).contains("speaks format version")) {
+        if (Files.readString(node.file("log")).contains(words)) {
           return;
         }
       }
       Thread.sleep(1_000);
     }
-    recorder.note(Note.Kind.BROKEN, "no node says that the releases can't talk");
+    recorder.note(Note.Kind.BROKEN, "no node says: " + words);
   }
 }
