@@ -20,7 +20,7 @@ and a forked map repeats a number only by a chance of one in four billion.
 | Founders, and folders of older formats | They have number 0, which is what a missing field reads as. Their bids from the clock go on as counts |
 | The map forgets a number | The node asks for the same one again. A rebuild keeps the highest that any map has |
 | The map has forgotten it, and an empty disk gets a lower one | Peers show the higher one. The process saves that, ends, and asks for one above it |
-| The control folder alone is lost or old | A new number. The shards are judged by their fences, as before |
+| The control folder alone is lost or old | A new number. The shards are judged by their fences, as before. If the map has forgotten too, they go on under the higher number of their own saved bids |
 | One shard's folder alone is lost | The number stays. Its bids start from 1, and outbid what peers remember of that disk after one more greeting |
 | The map has no quorum | The waiting node takes part in rebuilding the map, and starts that itself after 5 s |
 | An earlier disk is put back | A new number, if it answers at the node's address |
@@ -41,6 +41,7 @@ and a forked map repeats a number only by a chance of one in four billion.
 - **That `AddressCheck` and `SuccessorCheck` could go.** Copies of one folder have one number, and only those two keep a clone from ending its running original. Only `startedLater` went.
 - **That the seat's token could name the process.** It is spent when the node takes a seat, so a node could have taken itself for another. There is a `life` for that now.
 - **That any seed could brief a starting node.** One that is itself starting doesn't answer, which held a restart of all nodes up by 0.7 s.
+- **That the control folder could keep the number alone.** With it lost and the map forked, sound shards got a lower number than their own, and took themselves for replaced. `ForkedMapTest` showed it once the numbers fell that way.
 - **That the old scenarios still tested the bids.** The map now ends a replaced process first. `ClonedTwinScenariosTest` runs them again with one number.
 
 ## Cost

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What this process bids for its node's id, in each of a shard's partitions (R10). */
 public final class Birth {
-  private final long disk;
   private final long life;
+  private long disk;
 
   /**
    * Shared by the partitions. One that comes back to this node has forgotten its earlier bids, and
@@ -30,6 +30,14 @@ public final class Birth {
   /** Above every bid that it knows to have been made on its disk. */
   long number() {
     return number;
+  }
+
+  /**
+   * A replica saves no bid of its own node from a later disk than it runs on. So one that its files
+   * hold is theirs, though the control folder and the map may both have forgotten the number.
+   */
+  void rememberDisk(long saved) {
+    disk = Math.max(disk, saved);
   }
 
   void rememberBid(@Nullable Incarnation earlier) {

@@ -39,7 +39,8 @@ public final class OwnIncarnation {
 
   /** Outbids every process that this replica knows to have had its id, but on no later disk. */
   public void bid() {
-    if (leads() && partition.state.incarnations().diskOf(self()) == birth().disk()) {
+    long disk = disk();
+    if (leads() && partition.state.incarnations().diskOf(self()) == disk) {
       return;
     }
     PartitionState state = partition.state;
@@ -53,7 +54,7 @@ public final class OwnIncarnation {
       birth().rememberBid(last);
       number = birth().number();
     }
-    state.record(self(), new Incarnation(birth().disk(), number, life(), FenceCount.NONE));
+    state.record(self(), new Incarnation(disk, number, life(), FenceCount.NONE));
     partition.save();
   }
 
@@ -111,7 +112,7 @@ public final class OwnIncarnation {
     if (shown == null || shown.life() == life()) {
       return false;
     }
-    return shown.disk() > birth().disk() || (established && own != null && shown.outranks(own));
+    return shown.disk() > disk() || (established && own != null && shown.outranks(own));
   }
 
   Presence presenceFor(int receiver) {
@@ -132,6 +133,11 @@ public final class OwnIncarnation {
 
   private int self() {
     return partition.shard.self();
+  }
+
+  private long disk() {
+    birth().rememberDisk(partition.state.incarnations().diskOf(self()));
+    return birth().disk();
   }
 
   private long life() {

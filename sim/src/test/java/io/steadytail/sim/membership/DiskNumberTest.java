@@ -166,12 +166,35 @@ class DiskNumberTest {
 
   @Test
   void aMapThatHasForgottenANumberIsToldItAgain() {
+    long number = stopNodeAndMakeTheMapForgetItsNumber();
+
+    node.start();
+    centre.awaitHealthy();
+    centre.runFor(5);
+
+    assertThat(listed().disk()).isEqualTo(number);
+  }
+
+  @Test
+  void aShardRemembersANumberThatTheMapAndTheControlFolderHaveForgotten() {
+    stopNodeAndMakeTheMapForgetItsNumber();
+    node.controlDisk.wipe();
+
+    node.start();
+    centre.runFor(20);
+
+    assertThat(node.failure).isNull();
+    centre.awaitHealthy();
+  }
+
+  private long stopNodeAndMakeTheMapForgetItsNumber() {
     List<Machine> others = centre.allBut(node);
     others.forEach(Machine::kill);
     var old = others.stream().map(other -> other.controlDisk.snapshot()).toList();
     others.forEach(Machine::start);
     centre.awaitHealthy();
     centre.mayFork = true;
+    replaceDisk();
     replaceDisk();
     long number = listed().disk();
     centre.machines.forEach(Machine::kill);
@@ -184,12 +207,7 @@ class DiskNumberTest {
     centre.tellAll(forkOf(others.getFirst()));
     centre.runFor(40);
     assertThat(listed().disk()).isEqualTo(DiskNumber.FIRST);
-
-    node.start();
-    centre.awaitHealthy();
-    centre.runFor(5);
-
-    assertThat(listed().disk()).isEqualTo(number);
+    return number;
   }
 
   private static Control.Charter forkOf(Machine holder) {
