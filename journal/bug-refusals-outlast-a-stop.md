@@ -1,5 +1,7 @@
 # Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)
 
+*What was still open here is [now closed, as far as any store can](redis-limits.md).*
+
 **Found by** an independent tester (a model) of the clients.
 
 **How it showed.** 100 connections on one loop each streamed 100,000 `INCR`s and read all the time. On SIGTERM the gateway or node ended after its 7 s. Up to 43 clients were left with a counter up to 512 above the number of their replies.

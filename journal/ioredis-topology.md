@@ -29,9 +29,19 @@ but many behind one address share one, unless each sets its own `connectionName`
 
 It does not help a client that is already on a node which is cut off. That needs a reply which makes clients reload, and each such reply also makes them send a command again.
 
+## Results
+
+The client's node was stopped and started again, while one client sent an unawaited `INCR` each millisecond. An idle client then sent 900 unawaited pairs of `SET` and `DEL`.
+
+| ioredis | Places where the order broke, after SIGTERM | After SIGKILL | Keys left by the idle client |
+|---|---|---|---|
+| 6.1.0 | 0 | 0 | 0 |
+| 6.0.0 | 2 | 1 | 0 |
+| 5.11.1 | 4 | 1 | 0 |
+
 ## What is left
 
 A refresh that names another master, as when the first has come back, moves new commands to a new connection while older ones are unanswered on the old. The server sees two unrelated connections,
-so it can't order them. Every cluster client does that against Redis whenever a slot moves. Before 6.1, the commands that were in flight at a crash are also sent again behind newer ones.
+so it can't order them. Every cluster client does that against Redis whenever a slot moves. Before 6.1, the commands that were in flight when the node went away are also sent again behind newer ones. That was not compared with Redis.
 
 **Tests.** `IoredisRestartTest`, with a busy and an idle client, failed before the change. `StockClientsTest` and `ClusterModeTest` cover the rest.
