@@ -32,6 +32,7 @@ abstract class BehindScene extends Scene {
     put(KEY);
     putMany("between", 8, 20);
     String last = put(LAST);
+    putMany("after", 8, 20); // So that no page has both it and a later tombstone.
     pass(200);
     return last;
   }

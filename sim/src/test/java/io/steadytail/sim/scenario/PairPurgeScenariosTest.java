@@ -144,6 +144,7 @@ class PairPurgeScenariosTest extends Scene {
     for (int waits = 0; waits < 300 && entryOn(a, KEY) != null; waits++) {
       pass(10);
     }
+    assertThat(entryOn(a, KEY)).as("the tombstone").isNotNull();
     assertThat(valueOn(b, KEY)).isNotNull();
     Snapshot withTheValue = dataOf(b).snapshot();
     wipe(b);

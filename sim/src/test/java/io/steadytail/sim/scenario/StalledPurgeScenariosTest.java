@@ -81,6 +81,23 @@ class StalledPurgeScenariosTest extends BehindScene {
   }
 
   @Scenario
+  void whileThereIsRoomItWaitsForASlowNewcomerWhichThenNeedsNoSift() {
+    SimNode n = addSpare();
+    fill();
+    Gate stall = stallMove(n);
+    Gate slow = stop(TOMBSTONE_LISTING).from(n);
+    stop(Gate.exchange(call -> call.standing().eras().missedPurge())).from(n);
+    delete(KEY);
+
+    assertTombstoneStays(a, KEY);
+    slow.lift();
+    awaitPurgeOn(KEY, a, b, c);
+    stall.lift();
+    awaitPromotion(n);
+    assertEveryPairReads(KEY, null);
+  }
+
+  @Scenario
   void itGoesWhileADeadNodeIsReplaced() {
     SimNode n = addSpare();
     String last = fill();
