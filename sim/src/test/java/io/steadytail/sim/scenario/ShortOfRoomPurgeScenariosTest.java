@@ -2,7 +2,9 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Expiry;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement.Phase;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
@@ -100,6 +102,16 @@ class ShortOfRoomPurgeScenariosTest extends BehindScene {
     awaitWhole(c);
 
     assertThat(entryOn(c, KEY)).as("a write below the settled floor").isNull();
+  }
+
+  /** It has its value's counter, so the floor does not tell that it is new. */
+  @Scenario
+  void anExpiryTombstoneThatIsYoungerThanTheProofStays() {
+    saved(client.put(KEY, 20, new Expiry.After(400), PATIENT, NOTHING));
+    delete("older");
+    awaitPurgeOn("older", a);
+
+    assertThat(entryOn(a, KEY)).isNotNull().matches(Entry::isTombstone);
   }
 
   private void awaitShown(Predicate<Message> byC) {
