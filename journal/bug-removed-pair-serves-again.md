@@ -1,5 +1,7 @@
 # Two removed nodes that start again or thaw serve old values (open if no member reaches them)
 
+Superseded by [the lease](lease.md), which closes the open cases wherever the pair is not most of the cluster.
+
 **Found by** an independent tester (a model) of the operator's tools. Another, of the core, found the thawed pair.
 
 **How it showed.** A and B sealed out C, and then died together. They were removed, D and E joined, and the loss was accepted. While C was stopped, A and B started again.
