@@ -54,10 +54,12 @@ final class UpgradeCommand extends LocalRun implements Callable<Integer> {
 
   @Override
   List<String> found(LocalCluster cluster) throws IOException, InterruptedException {
-    cluster.found(nodes);
     if (stopsTheStore) {
+      cluster.found(nodes);
       return List.of(cluster.gateway().address());
     }
+    cluster.useShardPorts();
+    cluster.found(nodes);
     cluster.noteSameWire();
     return List.of(cluster.gateway().address(), cluster.addGatewayOfThisBuild().address());
   }

@@ -50,11 +50,18 @@ public final class LocalCluster implements AutoCloseable {
     this.dir = dir;
     this.firstPort = firstPort;
     this.settings = new LinkedHashMap<>(settings);
-    this.settings.putIfAbsent(SHARD_PORT_STEP, "100");
+    if (build.equals(Shell.HOME)) { // An older build may not know the setting.
+      useShardPorts();
+    }
     this.needs = needs;
     sameWire = build.equals(Shell.HOME);
     gateway = new Server("gateway", NO_ZONE, firstPort + GATEWAY_OFFSET, dir, build);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Call it before the nodes start. */
+  public void useShardPorts() {
+    settings.putIfAbsent(SHARD_PORT_STEP, "100");
   }
 
   public void found(int nodes) throws IOException, InterruptedException {
@@ -169,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<String> gatewayArguments(Server server) {
     var words = new ArrayList<>(connecting("gateway", "--port=" + server.port(), "--threads=2"));
-    if (tls) {
+    if (tls && server.build().equals(Shell.HOME)) { // An older build asks for no sign-in.
       words.add("--allow-anonymous");
     }
     return words;

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Takes a cluster from 0.3.0 to this build as the runbook says: all nodes at once, and then the
- * gateway. But one node is upgraded too early, and the gateway too late.
+ * Takes a cluster from 0.3.0 or earlier to this build as the runbook says: all nodes at once, and
+ * then the gateway. But one node is upgraded too early, and the gateway too late.
  */
 public record StoppedUpgrade(
     LocalCluster cluster, Recorder recorder, Load load, Set<Fault> faults, long seed) {
@@ -33,7 +33,7 @@ public record StoppedUpgrade(
     cluster.start(early);
     Thread.sleep(SEALING_MILLIS);
     operator.awaitQuiet(early + " was upgraded alone");
-    awaitRefusal("speaks format version 3, not 4");
+    awaitRefusal("speaks format version");
     awaitRefusal("can't work with 0.3.0 or earlier");
 
     recorder.note(Note.Kind.FAULT, "UPGRADE");
