@@ -58,3 +58,8 @@ or write the same bytes by hand, which needs no new version.
 There is no version 2 yet, and no feature was invented for it. The simulator hands nodes a range, and real processes take one from `steadytail.test.newestVersion`.
 So the tests cross a real rise of the number, with its pledges and refusals, but convert no data. The first release with a new format must add that.
 A fifth of all seeds upgrade, go back and try to finish at random, amid their other faults. `sim/teeth/upgrades.txt` has the breaks.
+
+The rolling test on real processes has failed once. Two of an older client's 7,954 conditional writes were refused at their 1 s deadline, on one contended key, a second after a node had started.
+No answer was wrong. The test had four cores of a machine whose load was 130 on 32. Plain reads took up to 465 ms in that second, and a conditional write makes six round trips.
+So I take a starved, cold process for the cause, but I have not shown it. The test's limits were left as they are.
+If it recurs on a quiet machine, look first at a node that has just started being the first choice to propose.
