@@ -258,6 +258,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
       Placement mapped = map.placements().get(partition);
       if (saved != null) {
         PartitionState state = PartitionState.decode(saved);
+        state.markRestarted();
         if (damaged) {
           state.markLostKeys();
         }

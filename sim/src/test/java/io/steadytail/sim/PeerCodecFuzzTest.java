@@ -74,7 +74,8 @@ class PeerCodecFuzzTest {
             Cursor.START,
             Incarnations.NONE.with(1, new Incarnation(7, 8, new FenceCount(9, 10))),
             new Presence(8, true, true, false, true, 11),
-            new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5));
+            new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5),
+            new Fence(1, 0, 3));
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),

@@ -59,9 +59,8 @@ final class Advice {
     } else if (looksEmpty && census.holdsMoreThanMapped()) {
       return ClusterStatus.Problem.BY_ITSELF;
     }
-    String giveUp =
-        "go on without the writes that only they held: steadytail accept-loss "
-            + census.names(lost, " ");
+    String acceptLoss = "steadytail accept-loss " + census.names(lost, " ");
+    String giveUp = "go on without the writes that only they held: " + acceptLoss;
     List<Integer> copies =
         waiting.stream()
             .filter(this::wouldEndByVouching)
@@ -70,12 +69,36 @@ final class Advice {
             .sorted()
             .toList();
     if (copies.isEmpty()) {
-      return giveUp;
+      List<Integer> restarted = restartedInPair(waiting);
+      return restarted.isEmpty()
+          ? giveUp
+          : ("%s restarted while a third node was left out, and the only disk that could confirm its"
+                  + " writes is lost. Unless it was put back to a snapshot, this loses nothing: %s")
+              .formatted(census.names(restarted, ", "), acceptLoss);
     }
     return ("the folders of %s are copies, which may be old. If each was copied after its node had stopped,"
-            + " and the original has not run since, stop those nodes, delete shard-*/origin in their"
+            + " and the original has not run since, stop those nodes, run `steadytail node adopt --force` on their"
             + " folders, and start them again, which loses nothing. Otherwise %s")
         .formatted(census.names(copies, ", "), giveUp);
+  }
+
+  /** The nodes that are doubted only as possible snapshots, if every wait is for such a one. */
+  private List<Integer> restartedInPair(List<Behind> waiting) {
+    List<List<Integer>> doubted = waiting.stream().map(this::soundDisksIn).toList();
+    return doubted.stream().anyMatch(List::isEmpty)
+        ? List.of()
+        : doubted.stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+
+  private List<Integer> soundDisksIn(Behind wait) {
+    return wait.nodes().stream()
+        .filter(node -> wait.nodes().size() == 2 && isSoundButWaits(node, wait.partition()))
+        .toList();
+  }
+
+  private boolean isSoundButWaits(int node, int partition) {
+    Behind copy = census.behind(node, partition);
+    return copy != null && !copy.knownBad() && !copy.voting() && copy.missingKeys() == 0;
   }
 
   private boolean wouldEndByVouching(Behind wait) {

@@ -4,6 +4,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.catchup.Decision.Wait;
 import io.steadytail.replica.catchup.Situation.Age;
+import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.Map;
@@ -217,9 +218,27 @@ record Recovery(Situation own) {
         && lostDisks(answered).size() >= 2;
   }
 
-  /** The members whose disks are known bad or gone, given those that answered. */
+  /** The members whose disks don't count, given those that answered. */
   List<Integer> lostDisks(Map<Integer, Standing> answered) {
-    return own.placement().members().stream().filter(node -> isLost(node, answered)).toList();
+    return own.placement().members().stream()
+        .filter(node -> isLost(node, answered) || mayBeSnapshot(node, answered))
+        .toList();
+  }
+
+  /**
+   * While a member is left out, only the two others see the writes. If one of them is lost, nobody
+   * can tell whether the other has restarted from an old snapshot, so an operator must vouch for
+   * it. A replica that is whole in a later term has all of those writes, and settles the doubt.
+   */
+  private boolean mayBeSnapshot(int member, Map<Integer, Standing> answered) {
+    Standing shown = answered.get(member);
+    Fence found =
+        member == own.self() ? own.unconfirmed() : shown == null ? null : shown.unconfirmed();
+    return found != null
+        && !isAccepted(member)
+        && own.placement().members().stream()
+            .anyMatch(node -> node != found.out() && isLost(node, answered))
+        && showing(answered, peer -> peer.whole() && peer.fence().term() > found.term()).isEmpty();
   }
 
   private boolean isLost(int member, Map<Integer, Standing> answered) {
@@ -252,6 +271,7 @@ record Recovery(Situation own) {
         && peer.sealed()
         && !own.isNewcomer()
         && !missedPurge(peer)
+        && !mayBeSnapshot(node, answered)
         && isOfOurTerm(peer)
         && own.isSource(node)
         && own.isSource(peer.fence().out());

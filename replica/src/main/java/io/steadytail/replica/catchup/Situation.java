@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that {@link Recovery} may know of a replica at one moment, apart from its peers' answers.
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  * @param reserved the highest term that a holder may be about to open
  * @param purged the era of the last purge that it knows of
  * @param bad its disk is known bad
+ * @param unconfirmed as in a standing
  * @param well it has room, and can store
  * @param links to everyone whom a new term must reach. Removed nodes are not among them
  * @param accepted the nodes whose loss an operator has accepted
@@ -28,6 +30,7 @@ record Situation(
     int reserved,
     int purged,
     boolean bad,
+    @Nullable Fence unconfirmed,
     Age age,
     boolean well,
     Members members,
@@ -68,6 +71,7 @@ record Situation(
         state.reserved(),
         state.eras().purged(),
         state.isBad(),
+        state.unconfirmed(),
         ageOf(partition),
         partition.shard.peers().ownFitness() == Fitness.WELL,
         new Members(

@@ -325,7 +325,8 @@ public final class Partition {
         state.cursorInto(to),
         state.incarnations(),
         incarnation.presenceFor(to),
-        barrier.shown());
+        barrier.shown(),
+        state.unconfirmed());
   }
 
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */

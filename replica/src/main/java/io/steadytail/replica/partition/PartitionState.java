@@ -44,6 +44,7 @@ public final class PartitionState {
   /** Never stale or rolled back, which the eras record. {@link #trust()} puts the two together. */
   private DiskTrust trust;
 
+  private @Nullable Fence unconfirmed;
   private Eras eras = Eras.FIRST;
   private @Nullable PurgeMark purgeMark;
   private long completeUpTo = Stability.COMPLETE;
@@ -134,6 +135,18 @@ public final class PartitionState {
     return trust == DiskTrust.SET_ASIDE;
   }
 
+  /** As {@link Standing} describes it. */
+  public @Nullable Fence unconfirmed() {
+    return unconfirmed;
+  }
+
+  /** The state has just been read from a disk, which may have been put back to a snapshot. */
+  public void markRestarted() {
+    if (fence.excludesSomeone()) {
+      unconfirmed = fence;
+    }
+  }
+
   public void markBad() {
     if (trust != DiskTrust.SET_ASIDE) {
       trust = DiskTrust.INCOMPLETE;
@@ -208,6 +221,7 @@ public final class PartitionState {
       seal();
     }
     caughtUpRank = fenceRank;
+    unconfirmed = null;
     foundedUnder = null;
     eras = eras.withClean(eras.admission());
   }
@@ -498,6 +512,9 @@ public final class PartitionState {
         (peer, cursor) ->
             out.addCursors(
                 SavedState.PeerCursor.newBuilder().setPeer(peer).setCursor(Protos.write(cursor))));
+    if (unconfirmed != null) {
+      out.setUnconfirmed(Protos.write(unconfirmed));
+    }
     if (completeUpTo != Stability.COMPLETE) {
       out.setCompleteUpTo(completeUpTo);
     }
@@ -528,6 +545,7 @@ public final class PartitionState {
       state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));
     }
     state.stranded = Protos.read(in.getStranded());
+    state.unconfirmed = in.hasUnconfirmed() ? Protos.read(in.getUnconfirmed()) : null;
     state.completeUpTo = in.hasCompleteUpTo() ? in.getCompleteUpTo() : Stability.COMPLETE;
     if (in.hasPurgeMark()) {
       SavedState.PurgeMark mark = in.getPurgeMark();

@@ -51,6 +51,10 @@ final class ExchangeCodec {
     if (escrow != null) {
       out.setEscrow(Protos.write(escrow));
     }
+    Fence unconfirmed = standing.unconfirmed();
+    if (unconfirmed != null) {
+      out.setUnconfirmed(Protos.write(unconfirmed));
+    }
     return out.build();
   }
 
@@ -69,7 +73,8 @@ final class ExchangeCodec {
         Protos.read(standing.getCursor()),
         Protos.readIncarnations(standing.getIncarnationsList()),
         read(standing.getPresence()),
-        read(standing.getStability()));
+        read(standing.getStability()),
+        standing.hasUnconfirmed() ? Protos.read(standing.getUnconfirmed()) : null);
   }
 
   private static PurgeProto.Stability write(Stability stability) {

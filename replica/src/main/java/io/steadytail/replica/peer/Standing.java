@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param escrow its seal, while that needs a witness
  * @param cursor into the receiver's history
  * @param incarnations which process counts as each holder
+ * @param unconfirmed the fence, leaving a member out, that it found on its disk at a start and has
+ *     not caught up since. The disk may be a snapshot, which only its partner could tell
  */
 public record Standing(
     Placement placement,
@@ -30,7 +32,8 @@ public record Standing(
     Cursor cursor,
     Incarnations incarnations,
     Presence presence,
-    Stability stability) {
+    Stability stability,
+    @Nullable Fence unconfirmed) {
   /** By a plain seal, or by one in escrow. */
   public boolean holdsEveryWrite() {
     return sealed || (escrow != null && escrow.pulled());

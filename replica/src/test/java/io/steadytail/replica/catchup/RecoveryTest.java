@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -79,6 +80,10 @@ final class RecoveryTest {
       return is == Is.RESTARTED || is == Is.WHOLE;
     }
 
+    @Nullable Fence unconfirmed() {
+      return is != Is.WHOLE && fence.excludesSomeone() ? fence : null;
+    }
+
     Standing show(Placement placement, long life) {
       return new Standing(
           placement,
@@ -94,7 +99,8 @@ final class RecoveryTest {
           Cursor.START,
           Incarnations.NONE,
           new Presence(life, true, true, false, false, 0),
-          new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE));
+          new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE),
+          unconfirmed());
     }
   }
 
@@ -123,6 +129,24 @@ final class RecoveryTest {
       return node == own.self() ? !own.bad() : peer(node).hasGoodDisk();
     }
 
+    /** Whether it restarted with one member out, and the only other to see its writes is lost. */
+    boolean isUncheckable(int node) {
+      Fence found = node == own.self() ? own.unconfirmed() : peer(node).unconfirmed();
+      if (found == null || own.accepted().contains(node)) {
+        return false;
+      }
+      int partner = A + B + C - node - found.out();
+      boolean isSilent = partner != own.self() && peer(partner).is == Is.SILENT;
+      return !hasGoodDisk(partner)
+          && !isSilent
+          && peers.values().stream()
+              .noneMatch(p -> p.is == Is.WHOLE && p.fence.term() > found.term());
+    }
+
+    boolean counts(int node) {
+      return hasGoodDisk(node) && !isUncheckable(node);
+    }
+
     boolean hearsEveryone() {
       return peers.values().stream().noneMatch(peer -> peer.is == Is.SILENT);
     }
@@ -130,7 +154,7 @@ final class RecoveryTest {
     /** A seal proves something only while no later term may have opened. */
     boolean hasLiveSeal(int node) {
       Peer peer = peer(node);
-      return peer.hasGoodDisk() && peer.seal != Seal.NONE && peer.fence.term() == own.reserved();
+      return counts(node) && peer.seal != Seal.NONE && peer.fence.term() == own.reserved();
     }
 
     /** Whether these, with the replica's own disk, hold each write that was not given up. */
@@ -141,7 +165,7 @@ final class RecoveryTest {
 
     private boolean meets(List<Integer> quorum, List<Integer> sources) {
       return quorum.stream()
-          .anyMatch(node -> hasGoodDisk(node) && (node == own.self() || sources.contains(node)));
+          .anyMatch(node -> counts(node) && (node == own.self() || sources.contains(node)));
     }
 
     private boolean isGivenUp(List<Integer> quorum) {
@@ -245,7 +269,7 @@ final class RecoveryTest {
   private static void checkWait(Case each, Decision.Wait wait) {
     if (wait.stage() == Stage.WAITING_FOR_OPERATOR) {
       each.require(
-          wait.nodes().size() >= 2 && wait.nodes().stream().noneMatch(each::hasGoodDisk),
+          wait.nodes().size() >= 2 && wait.nodes().stream().noneMatch(each::counts),
           "an operator is asked only about two lost disks");
       each.require(
           wait.nodes().stream()
@@ -253,7 +277,7 @@ final class RecoveryTest {
           "a silent node is not a lost one");
     }
     boolean isFree = !each.mayHaveBeenGivenUp && each.own.members().known() && each.hearsEveryone();
-    long good = MEMBERS.stream().filter(each::hasGoodDisk).count();
+    long good = MEMBERS.stream().filter(each::counts).count();
     each.require(
         !isFree || good < 2 || each.own.isNewcomer(), "one lost disk keeps no member waiting");
   }
@@ -301,6 +325,7 @@ final class RecoveryTest {
                     reserved,
                     PURGED,
                     bad,
+                    out != Member.NONE && v.age == Age.NEW ? new Fence(TERM, 0, out) : null,
                     bad && v.age == Age.FOUNDER ? Age.NEW : v.age,
                     v.well,
                     new Members(v.known, v.canvassed, List.of()),
@@ -351,6 +376,7 @@ final class RecoveryTest {
         TERM,
         PURGED,
         true,
+        null,
         Age.NEW,
         true,
         sure,

@@ -5,6 +5,7 @@ import io.steadytail.client.Expiry;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.History;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Violation;
@@ -53,10 +54,7 @@ final class Aftermath {
           cluster.operator().removeTheDead();
           replenish();
           discardWhatIsSetAside();
-          // A copy that a pair purged without is known bad, so one lost disk may make two. Each of
-          // the pair holds every write, so then nothing may be lost.
-          if (mayNeedOperator
-              || waitingForOperator().allMatch(each -> wiretap.hasPairPurged(each.partition()))) {
+          if (mayNeedOperator || waitingForOperator().allMatch(this::followsFromOneLoss)) {
             acceptAnyLoss(mayNeedOperator);
           }
           return convergence.whatIsNotWhole().or(this::whatIsUnanswered);
@@ -68,6 +66,20 @@ final class Aftermath {
     cluster.awaitNo(cluster::whatSeatIsNotHealed);
     cluster.awaitNo(this::whatLingers);
     returnAMissingDisk();
+  }
+
+  /**
+   * One lost disk makes two beside a copy that a pair purged without, or beside a partner that
+   * restarted with the third left out. That partner holds every write, so nothing may then be lost.
+   */
+  private boolean followsFromOneLoss(ShardStatus.Behind wait) {
+    return wiretap.hasPairPurged(wait.partition())
+        || wait.nodes().stream().filter(node -> !isUnconfirmed(wait.partition(), node)).count() < 2;
+  }
+
+  private boolean isUnconfirmed(int partition, int node) {
+    Standing last = wiretap.lastStandings(partition).get(node);
+    return last != null && last.unconfirmed() != null && !last.bad();
   }
 
   private void returnAMissingDisk() {
@@ -162,7 +174,7 @@ final class Aftermath {
           .count(
               mayLoseWrites
                   ? "operator: losses accepted"
-                  : "operator: needed after a pair's purge");
+                  : "operator: needed after one loss beside a pair");
       cluster.operator().acceptLoss(lost);
     }
   }

@@ -1,12 +1,19 @@
 package io.steadytail.sim.run;
 
+import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimNetwork;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
- * Damages the keys of any number of nodes, up to all at once. It shows when they start, so the
- * cluster must wait for an operator and then keep the best of what remains.
+ * Damages the keys of any number of nodes, up to all at once, or loses both disks of a sealed pair.
+ * It shows when they start, so the cluster must wait for an operator and then keep the best of what
+ * remains.
  */
 final class BeyondTheModel {
   private final Chaos chaos;
@@ -18,9 +25,70 @@ final class BeyondTheModel {
   static void include(Chaos chaos) {
     BeyondTheModel faults = new BeyondTheModel(chaos);
     chaos.includeBlow(faults::damageKeys);
+    chaos.includeBlow(faults::leaveOutForSnapshot);
     // Late in the storm, so that there have been purges.
     chaos.after(
         chaos.dice.millis(1000, 2000), () -> chaos.cluster.members().forEach(faults::damageKeys));
+  }
+
+  /** While this node is left out, one of the others is wiped and one put back to a snapshot. */
+  private void leaveOutForSnapshot(SimNode third) {
+    List<SimNode> pair = chaos.cluster.members().stream().filter(node -> node != third).toList();
+    if (pair.size() != 2) {
+      return;
+    }
+    third.crash();
+    int starts = third.starts();
+    Set<Integer> sealed = new HashSet<>();
+    SimNetwork.Filter watch =
+        (_, _, message, _) -> {
+          if (message instanceof Exchange call
+              && call.from() == pair.getFirst().id()
+              && call.standing().sealed()
+              && call.standing().fence().out() == third.id()) {
+            sealed.add(call.partition());
+          }
+          return true;
+        };
+    chaos.cluster.network().addFilter(watch);
+    BooleanSupplier areSealed =
+        () ->
+            third.starts() == starts
+                && chaos.cluster.members().size() == 3
+                && pair.stream().allMatch(SimNode::isWhole)
+                && sealed.size() == chaos.cluster.map().placements().size();
+    Duration sealing = chaos.dice.millis(100, 600);
+    Duration writing = chaos.dice.millis(20, 300);
+    chaos.undoAfter(sealing.plus(writing.multipliedBy(2)), third::start);
+    chaos.after(
+        sealing,
+        () -> {
+          chaos.cluster.network().removeFilter(watch);
+          if (areSealed.getAsBoolean()) {
+            Runnable putBack = takeSnapshot(pair.getFirst());
+            chaos.after(
+                writing,
+                () -> {
+                  if (areSealed.getAsBoolean()) {
+                    chaos.note("snapshot beside a wiped disk", pair);
+                    pair.forEach(SimNode::crash);
+                    putBack.run();
+                    chaos.cluster.missingDisks().takeFrom(pair.getLast());
+                    pair.forEach(node -> chaos.undoLater(node::start));
+                  }
+                });
+          }
+        });
+  }
+
+  private static Runnable takeSnapshot(SimNode node) {
+    List<SimDisk> shards = node.disks().subList(1, node.disks().size());
+    List<SimDisk.Snapshot> taken = shards.stream().map(SimDisk::snapshot).toList();
+    return () -> {
+      for (int i = 0; i < shards.size(); i++) {
+        shards.get(i).rollBack(taken.get(i));
+      }
+    };
   }
 
   private void damageKeys(SimNode node) {

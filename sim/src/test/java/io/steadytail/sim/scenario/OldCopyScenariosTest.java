@@ -3,8 +3,8 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 
@@ -50,7 +50,7 @@ class OldCopyScenariosTest extends Scene {
     List.of(a, b, c).forEach(SimNode::noteCopiedFiles);
     for (int starts = 0; starts < 2; starts++) {
       restartAll();
-      assertThat(awaitRemedyForLoss()).contains("are copies", "delete shard-*/origin");
+      assertThat(awaitRemedyForLoss()).contains("are copies", "node adopt --force");
       assertRefused(tryRead(a, b, KEY));
     }
 
@@ -73,7 +73,7 @@ class OldCopyScenariosTest extends Scene {
     dataOf(b).rollBack(old);
     List.of(a, b).forEach(SimNode::noteCopiedFiles);
     restartAll();
-    assertThat(awaitRemedyForLoss()).doesNotContain("origin");
+    assertThat(awaitRemedyForLoss()).doesNotContain("adopt");
 
     // B is copied once more, while the peer that could show its age again is down.
     c.crash();
@@ -125,24 +125,131 @@ class OldCopyScenariosTest extends Scene {
     return status().problems().getFirst().remedy();
   }
 
-  /** An open bug: the disks are just as after a power cut at the moment of the snapshot. */
   @Scenario
-  void aSnapshotOfAVolumeBesideAWipedDisk() throws Exception {
+  void aSnapshotOfAVolumeBesideAWipedDisk() {
     loseTheLastWrite();
     List.of(a, b, c).forEach(SimNode::start);
     pass(5000);
 
-    KnownBug.expectFailure(
-        "replicas that serve",
-        () -> assertThat(List.of(a, b, c)).as("replicas that serve").noneMatch(SimNode::isWhole));
+    assertThat(List.of(a, b, c)).as("replicas that serve").noneMatch(SimNode::isWhole);
+    assertRefusedUntilAccepted(b, c);
+    assertThat(awaitRemedyForLoss()).contains("restarted while", "snapshot");
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+  }
+
+  @Scenario
+  void aSnapshotsSealRebuildsNoWipedDiskWhileTheThirdIsAway() {
+    loseTheLastWrite();
+    List.of(a, b).forEach(SimNode::start);
+    pass(10_000);
+
+    assertThat(List.of(a, b)).noneMatch(SimNode::isWhole);
+    assertRefusedUntilAccepted(a, b);
+    c.start();
+    await(c::hasStarted);
+    cluster.operator().acceptLoss(List.of(a, b));
+  }
+
+  @Scenario
+  void aSnapshotBesideARemovedPartnerWaitsForAnOperator() {
+    loseTheLastWrite();
+    List.of(b, c).forEach(SimNode::start);
+    cluster.addNode();
+    cluster.operator().remove(a);
+    await(() -> cluster.map().isRemoved(a.id()));
+    pass(10_000);
+
+    assertThat(b.behind())
+        .singleElement()
+        .matches(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR);
+    assertRefusedUntilAccepted(b, c);
+    cluster.operator().acceptLoss(List.of(a, b));
+  }
+
+  /** The third's fence ends the seal, and the snapshot has heard nothing from its partner. */
+  @Scenario
+  void aSnapshotStaysInDoubtThroughANewTermAndARestart() {
+    Snapshot old = snapshotOfSealedB();
+    put(KEY);
+    b.crash();
+    dataOf(b).rollBack(old);
+    List<Gate> apart =
+        List.of(
+            stop(Gate.exchange(_ -> true)).from(a).to(b),
+            stop(Gate.exchange(_ -> true)).from(b).to(a));
+    Gate pulls = stop(Gate.body(Body.Listing.class)).from(a).to(c);
+    List.of(b, c).forEach(SimNode::start);
+    await(() -> b.hasStarted() && !a.isSealed());
+    pass(300);
+    List.of(a, b, c).forEach(SimNode::crash);
+    dataOf(a).wipe();
+    cluster.history().excuseLoss(KEY);
+    apart.forEach(Gate::lift);
+    pulls.lift();
+    List.of(a, b, c).forEach(SimNode::start);
+    pass(10_000);
+
+    assertThat(List.of(a, b, c)).noneMatch(SimNode::isWhole);
+    cluster.operator().acceptLoss(List.of(a, b));
+  }
+
+  @Scenario
+  void aSealedNodeThatOnlyRestartedLosesNothingOnceVouchedFor() {
+    snapshotOfSealedB();
+    String value = put(KEY);
+    List.of(a, b).forEach(SimNode::cutPower);
+    dataOf(a).wipe();
+    List.of(a, b, c).forEach(SimNode::start);
+    pass(5000);
+    assertThat(awaitRemedyForLoss()).contains("loses nothing");
+
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aSealedPairThatRestartsNeedsNoOperatorThoughTheThirdsDiskIsLost() {
+    snapshotOfSealedB();
+    String value = put(KEY);
+    List.of(a, b).forEach(SimNode::cutPower);
+    dataOf(c).wipe();
+    List.of(a, b, c).forEach(SimNode::start);
+
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
+  }
+
+  @Scenario
+  void aSealedNodeThatHasCaughtUpAgainRebuildsItsPartnerByItself() {
+    snapshotOfSealedB();
+    String value = put(KEY);
+    restart(b);
+    awaitWhole(b);
+    a.crash();
+    dataOf(a).wipe();
+    a.start();
+
+    awaitWhole(a, b);
+    assertThat(read(a, b, KEY)).isEqualTo(value);
+  }
+
+  private void assertRefusedUntilAccepted(SimNode first, SimNode second) {
+    assertRefused(tryRead(first, second, KEY));
+    cluster.history().excuseLoss(KEY);
+  }
+
+  private Snapshot snapshotOfSealedB() {
+    put(KEY);
+    c.crash();
+    awaitSeal(a, b);
+    return dataOf(b).snapshot();
   }
 
   /** C misses a write. Then A is wiped, and B is put back to before it. All three are down. */
   private void loseTheLastWrite() {
-    put(KEY);
-    c.crash();
-    awaitSeal(a, b);
-    Snapshot old = dataOf(b).snapshot();
+    Snapshot old = snapshotOfSealedB();
     put(KEY);
     List.of(a, b).forEach(SimNode::crash);
     dataOf(a).wipe();

@@ -291,6 +291,7 @@ class OrderlyStopScenariosTest extends Scene {
 
     assertRefused(tryRead(b, forgetful, KEY));
     holder.start();
+    vouchIfAsked(holder, forgetful);
     assertThat(read(b, forgetful, KEY)).isEqualTo(newest);
   }
 

@@ -10,6 +10,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaSettings;
+import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -98,6 +100,24 @@ abstract class Scene {
       cluster.finish();
     } catch (AssertionError failure) {
       throw new AssertionError(failure.getMessage() + "\n" + cluster.history().print(""), failure);
+    }
+  }
+
+  /**
+   * A node that restarts with a member left out may be a snapshot, if its partner's disk is lost.
+   * This gives the operator's word that it is not, if that is needed. No loss is excused.
+   */
+  void vouchIfAsked(SimNode restarted, SimNode... lost) {
+    await(
+        () ->
+            restarted.isWhole()
+                || restarted.behind().stream()
+                    .anyMatch(
+                        copy ->
+                            copy.voting()
+                                || copy.stage() == ShardStatus.Stage.WAITING_FOR_OPERATOR));
+    if (restarted.behind().stream().anyMatch(copy -> !copy.voting())) {
+      cluster.operator().acceptLoss(Stream.concat(Stream.of(restarted), Stream.of(lost)).toList());
     }
   }
 

@@ -6,7 +6,6 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.testkit.SimDisk.Snapshot;
-import java.util.List;
 
 /** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
 class TrusteeScenariosTest extends Scene {
@@ -82,6 +81,7 @@ class TrusteeScenariosTest extends Scene {
     repair.lift();
 
     assertCWaitsForB();
+    vouchIfAsked(b, a);
     pullsOfA.lift();
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
@@ -99,6 +99,7 @@ class TrusteeScenariosTest extends Scene {
     listings.lift();
 
     assertCWaitsForB();
+    vouchIfAsked(b, a);
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
@@ -116,6 +117,7 @@ class TrusteeScenariosTest extends Scene {
     listings.lift();
 
     assertCWaitsForB();
+    vouchIfAsked(b, a);
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
@@ -169,6 +171,7 @@ class TrusteeScenariosTest extends Scene {
     rollBack(a, sealedA);
 
     assertCWaitsForB();
+    vouchIfAsked(b, a);
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
@@ -180,6 +183,8 @@ class TrusteeScenariosTest extends Scene {
     a.crash();
     b.start();
     cluster.operator().remove(a);
+    vouchIfAsked(b, a);
+    awaitWhole(b, c);
 
     assertThat(read(b, c, KEY)).isEqualTo(value);
   }
@@ -193,7 +198,7 @@ class TrusteeScenariosTest extends Scene {
     cluster.operator().remove(a);
 
     await(() -> c.behind().getFirst().stage() == Stage.WAITING_FOR_OPERATOR);
-    cluster.operator().acceptLoss(List.of(a, c));
+    vouchIfAsked(b, a, c);
     awaitWhole(b, c);
   }
 
