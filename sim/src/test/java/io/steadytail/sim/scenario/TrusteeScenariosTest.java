@@ -184,9 +184,8 @@ class TrusteeScenariosTest extends Scene {
     b.start();
     cluster.operator().remove(a);
     vouchIfAsked(b, a);
-    awaitWhole(b, c);
 
-    assertThat(read(b, c, KEY)).isEqualTo(value);
+    assertThat(saved(finish(client.get(KEY, true, PATIENT, NOTHING))).value()).isEqualTo(value);
   }
 
   @Scenario
