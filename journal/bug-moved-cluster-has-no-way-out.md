@@ -1,5 +1,7 @@
 # A cluster that was moved by copying had no plain way out
 
+*[Old copies](old-copies.md) supersedes deleting `origin` by hand, with `node adopt`.*
+
 **Found by** an independent tester (a model) of the fixes to the tools. [Counting copies as lost disks](bug-old-copy-unnoticed.md) had caused it.
 
 **How it showed.** All nodes were stopped, copied and started. They served nothing, and `status` spoke of bad disks and `accept-loss`, which merges them and can bring back deleted keys.

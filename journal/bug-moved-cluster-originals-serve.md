@@ -1,5 +1,7 @@
 # After all nodes moved by copying, the originals start again as a second cluster (open)
 
+*[Old copies](old-copies.md) supersedes this page: a hand-over now marks the originals.*
+
 **Found by** an independent tester (a model) of the operator's tools.
 
 **How it shows.** Every node's folder is copied to a new machine, as the manual says. Later the old machines reboot, and start their nodes. Clients that still use the old addresses read old and deleted values, and their writes never reach the moved cluster.

@@ -1,5 +1,7 @@
 # An old copy beside a wiped disk went unnoticed
 
+*[Old copies](old-copies.md) supersedes what it says of snapshots from under a seal.*
+
 **Found by** the developers, as stated limits. An independent tester (a model) of suspected losses showed the first on real processes.
 
 **How it showed.** With one node down, a second was wiped and the third put back to a copy of its folder. `status` was healthy with no operator. All 200 writes since the copy

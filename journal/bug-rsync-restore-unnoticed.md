@@ -1,5 +1,7 @@
 # A restore with `rsync` passed for the original folder (partly open)
 
+*[Old copies](old-copies.md) supersedes `RestoredFiles`, and what was still open.*
+
 **Found by** an independent tester (a model) of the operators' tools.
 
 **How it showed.** One node was put back with `rsync -a --delete`, and another had lost its disk. `status` was healthy, and all 200 keys changed since the backup had their old values.

@@ -27,7 +27,7 @@ With three members in use, the third's cursor shows a rollback. Only while one i
 | Treat the operator's word as a full loss, and set aside copies that took no part | The usual case is a power cut and a dead disk, in which nothing is lost. So the word only makes the disk count again |
 | Have other nodes remember each log's position | Catches more in a large cluster, and nothing with three nodes. Not built |
 
-**The price.** If one node is away, a second restarts, and the third's disk is lost before the second has caught up, the partition waits for an operator. It used to heal by itself. `status` says that nothing is lost unless a snapshot was put back.
+**The price.** If one node is away, a second restarts, and the third's disk is lost before the second has caught up, the partition waits for an operator. It used to heal by itself. In the simulator's storms, 51 of 600 seeds needed an operator after one lost disk, for this or for a pair's purge, and none of them lost a write. Seven older scenarios now need the operator's word, and still excuse no loss. `status` says that nothing is lost unless a snapshot was put back.
 
 ## Restores, without a clock
 

@@ -113,6 +113,7 @@ class NewAddressesTest {
     assertAllAreWhereTheyRun(centre);
   }
 
+  /** A limit, for folders that were copied without a hand-over: nothing marks the originals. */
   @Test
   void originalsThatStartAgainAfterTheirCopiesHaveTakenOverServeNothing() throws Exception {
     Datacentre centre = Datacentre.of(3);
