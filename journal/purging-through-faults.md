@@ -56,7 +56,21 @@ A tombstone T goes once its mark's era E is purged, and its floor forgotten.
 - The barrier first counted how many members were behind. It need not: one that is behind counts only if both its sources are whole, and none stops being whole within a fence.
 - A mark seemed good for a pair as it is. But the third may have died in the mark's era with a failed write that nobody had pulled, and would then never be sifted.
 - Nothing seemed to rest on a newcomer. But it may hold such a write of a member that is then left out, so any change of fence now makes it an old copy.
+- Six breaks went unnoticed at first. In two, the stalled copy got the tombstone on the same page as the value that it waited for.
 - Members that are short of room first did not wait for a newcomer at all. A cluster that grows because it is full would then have had its newcomers sift after every purge. They wait one era.
+
+## Results
+
+On real processes, with 8 partitions and a 16 MiB index:
+
+| Run | Before | After |
+|---|---|---|
+| A rebuild at 32 KiB/s, with the index full of tombstones | All 7,700 stayed for 331 s, and new keys were refused | All were gone at 240 s, with no partition yet whole |
+| A node killed every 40 s, under 35 deletes a second | None was purged, in the tester's runs | All three purged every two minutes. No request failed, and none of 13,577 deleted keys was read again |
+
+Broken links and moves ran only in the simulator. Of 8,000 new seeds, none failed. They purged across a fence in 7,370, during a move in 1,917, with a replica behind in 408, and through a peer in 303.
+
+One scenario had to change. After an upgrade from format 2, eras used to pass while pulls were held up, and now they wait. A conditional write that is waiting for the first settled floor may then be refused as too old.
 
 ## What it costs
 
