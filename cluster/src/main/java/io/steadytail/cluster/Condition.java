@@ -47,6 +47,7 @@ final class Condition {
   private final LeaseKeeper lease;
   private final SeatHolder seats;
   private final HeldVersion heldVersion;
+  private final long admittedNanos;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private Trouble sickness = Trouble.NONE;
   private boolean started;
@@ -62,7 +63,8 @@ final class Condition {
     this.maps = maps;
     this.lease = lease;
     this.seats = seats;
-    ledAtNanos = site.loop().nowNanos();
+    admittedNanos = site.loop().nowNanos();
+    ledAtNanos = admittedNanos;
     drainEndNanos = ledAtNanos;
   }
 
@@ -142,6 +144,9 @@ final class Condition {
                   Release.VERSION,
                   version,
                   wasStarted,
+                  wasStarted || maps.identity().hasLatestDisk()
+                      ? null
+                      : NANOSECONDS.toMillis(site.loop().nowNanos() - admittedNanos),
                   isDraining(),
                   shards.stream().mapToInt(ShardStatus::whole).sum(),
                   shards.stream().mapToLong(ShardStatus::membersDigest).sum(),

@@ -28,9 +28,12 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The control lane of a node that is in a cluster. */
 final class Participant {
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final long LEAD_NANOS = SECONDS.toNanos(5);
   private static final int NODES_CALLED_PER_TICK = 8;
@@ -80,6 +83,10 @@ final class Participant {
     if (maps.identity().isRemoved()) {
       retire();
       return;
+    }
+    if (site.settings().name().isMissing() && maps.current().name().isEmpty()) {
+      LOG.warn(
+          "This cluster has no name. Set 'cluster = NAME' on every node, so that none can join the wrong one");
     }
     disk.start();
     lease.start(founding);

@@ -28,6 +28,9 @@ final class StatusText {
     lines.addAll(problems(status.problems()));
     lines.addAll(problems(status.warnings()));
     lines.add("");
+    if (status.clusterName() != null) {
+      lines.add("Cluster: " + status.clusterName());
+    }
     lines.addAll(table(status));
     status.nodes().stream().flatMap(StatusText::shedding).forEach(lines::add);
     hottestKey(status).ifPresent(lines::add);

@@ -60,7 +60,7 @@ class RemovalWatchTest {
             figures);
     var status =
         new ClusterStatus(
-            false, false, "c", 1, 1, 8, 8, 0, 1, 1, "n", problems, List.of(), List.of(taker));
+            false, false, "c", null, 1, 1, 8, 8, 0, 1, 1, "n", problems, List.of(), List.of(taker));
     watch.note(100, status, SECONDS.toNanos(second));
     return watch.obstacles(status, SECONDS.toNanos(second));
   }

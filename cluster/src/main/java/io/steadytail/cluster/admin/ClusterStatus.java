@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
  *     room for more, and the map's Raft group has healed
  * @param balanced whether it is healthy, and no copy is still to be moved
  * @param clusterVersion which messages, rules and formats are on
+ * @param clusterName null if it has none
  * @param unavailablePartitions those with fewer than two voters
  * @param movesLeft null while the leader is planning, or there is none
  * @param problems why it is not healthy, worst first
@@ -24,6 +25,7 @@ public record ClusterStatus(
     boolean healthy,
     boolean balanced,
     String clusterId,
+    @Nullable String clusterName,
     long mapVersion,
     int clusterVersion,
     int partitions,

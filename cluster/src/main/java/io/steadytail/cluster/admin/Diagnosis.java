@@ -33,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Works out from a census what is wrong, and what would put it right. */
 final class Diagnosis {
+  /** Time enough to rebuild the map, and then to give a disk its number. */
+  private static final long ADMISSION_MILLIS = 30_000;
 
   /** Puts node-9 before node-10. */
   private static final Comparator<Member> BY_NAME =
@@ -106,6 +108,7 @@ final class Diagnosis {
             && Integer.valueOf(0).equals(movesLeft)
             && census.map.present().stream().allMatch(m -> m.status() == Member.Status.ACTIVE),
         census.map.clusterId().toString(),
+        census.map.name().isEmpty() ? null : census.map.name(),
         census.map.version(),
         census.map.clusterVersion(),
         placements.size(),
@@ -181,6 +184,13 @@ final class Diagnosis {
                   : " doesn't answer");
       (held > 0 ? problems : warnings)
           .add(new Problem(what, held, millis, advice.onSilence(List.of(node.id()))));
+    } else if (report.unnumberedMillis() != null) {
+      String what = node.name() + " has a new or returned disk, which the map has yet to admit";
+      String remedy =
+          "see that most nodes run, and that the map's leader reaches " + node.address();
+      boolean late = report.unnumberedMillis() > ADMISSION_MILLIS;
+      (held > 0 ? problems : warnings)
+          .add(new Problem(what, held, report.unnumberedMillis(), late ? remedy : BY_ITSELF));
     } else if (!report.started()) {
       (held > 0 ? problems : warnings)
           .add(new Problem(node.name() + " is opening its stores", held, null, BY_ITSELF));

@@ -164,6 +164,7 @@ public sealed interface Control extends Message {
    * How a node is doing.
    *
    * @param started whether its stores are open
+   * @param unnumberedMillis how long they have waited for its disk to get a number, if they do
    * @param outlook null if no leader has been heard lately
    * @param unledMillis how long ago one was heard, or else the node started
    * @param membersDigest the sum of its shards'
@@ -179,6 +180,7 @@ public sealed interface Control extends Message {
       String version,
       long mapVersion,
       boolean started,
+      @JsonSetter(nulls = Nulls.SET) @Nullable Long unnumberedMillis,
       boolean draining,
       int whole,
       long membersDigest,

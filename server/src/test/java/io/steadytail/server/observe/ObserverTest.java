@@ -54,6 +54,7 @@ class ObserverTest {
           false,
           false,
           "id",
+          null,
           9,
           1,
           8,

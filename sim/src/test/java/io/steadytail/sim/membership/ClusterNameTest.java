@@ -161,7 +161,7 @@ class ClusterNameTest {
     nodes.get(2).wipe();
     restart(nodes.get(2), LIVE);
     centre.awaitHealthy();
-    assertThat(centre.map().name()).isEqualTo("live");
+    assertThat(centre.status().clusterName()).isEqualTo("live");
   }
 
   private void assertTwoStaleSeedsLeaveAlone(Machine node, ClusterName theirs) {

@@ -48,6 +48,10 @@ class DiskNumberTest {
     node.start();
     centre.runFor(20);
     assertThat(node.started).isFalse();
+    assertThat(centre.status().problems().getFirst().what())
+        .startsWith("node-2 has a new or returned disk");
+    centre.runFor(15);
+    assertThat(centre.status().problems().getFirst().remedy()).endsWith("reaches node-2:7000");
 
     centre.network.removeFilter(unheard);
     centre.awaitHealthy();
