@@ -1,5 +1,7 @@
 # `accept-loss` succeeded before the nodes that needed it had joined (narrowed)
 
+*What it left open is [cured](scope-of-a-loss.md), if a member is left.*
+
 **Found by** an independent tester (a model) of the operator's tools.
 
 **How it showed.** Two of three nodes had died and were removed. `accept-loss --yes` exited with 0, but every partition stayed unavailable. Once nodes were added, `status` asked for the same command again. No data was at risk.

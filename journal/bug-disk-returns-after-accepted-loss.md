@@ -1,5 +1,7 @@
 # A member's disk that returned after `accept-loss` undid later conditional writes
 
+*The time no longer [orders losses](scope-of-a-loss.md).*
+
 **Found by** an independent tester (a model) of the fixes to membership. Release 0.2.0 has it too.
 
 **How it showed.** Two volumes went missing, and the loss was accepted. Clients got acknowledgements for `SET NX` and `INCR`. One volume turned up, and its node was started on it.

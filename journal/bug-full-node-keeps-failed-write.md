@@ -1,5 +1,7 @@
 # A full node that was left out brought a failed write back
 
+*Its two copies of the rule are superseded by [one check](one-way-in.md).*
+
 **Found by** a sweep: conditional seed 28214068 at 2fbeb61 was not linearizable. An independent tester (a model) of the first fix found the same in the healing of damaged values, on real processes.
 
 **How it showed.** C was full and sealed out. A put or delete reached only A, and failed. C copied it, to make room, and went down. A lost its disk and was rebuilt from B, and a conditional write of the key was acknowledged.

@@ -1,5 +1,7 @@
 # An old `accept-loss` set aside a damaged disk that had taken part in it
 
+*What it left open is [cured](scope-of-a-loss.md).*
+
 **Found by** an independent tester (a model) of the operator's tools.
 
 **How it showed.** A partition had a harmless accepted loss in its past. Later, 20,000 keys were written while n2 was down. Then n0 was wiped, and a bit flipped in each of n1's runs.

@@ -2,11 +2,10 @@ package io.steadytail.cluster;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.peer.Lease;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
@@ -27,7 +26,7 @@ public interface LocalNode {
   /** Its replicas may vote until then, under the last map that it was given. */
   void onLease(Lease lease);
 
-  void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
+  void acceptLoss(LossOrder order);
 
   /** Erases the copies that an accepted loss went on without. */
   void discardSetAside();

@@ -22,6 +22,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.peer.Lease;
 import java.util.ArrayList;
 import java.util.List;
@@ -213,8 +214,14 @@ final class Participant {
         site.node().discardSetAside();
         condition.report(false, link::send);
       }
+      case Control.CountLoss _ -> {
+        if (leader != null) {
+          leader.onRequest(message);
+        }
+        condition.report(false, link::send);
+      }
       case Control.AcceptLoss loss -> {
-        site.node().acceptLoss(loss.nodes(), loss.keepers());
+        site.node().acceptLoss(new LossOrder(loss.number(), loss.nodes(), loss.keepers()));
         condition.report(false, link::send);
       }
       default -> {}

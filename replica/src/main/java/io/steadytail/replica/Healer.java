@@ -25,7 +25,7 @@ final class Healer {
     Healing.@Nullable Obstacle obstacle;
 
     /** It ends with the damage, so it covers no later loss. */
-    Healing.Acceptance acceptance = Healing.Acceptance.NONE;
+    Healing.Permission permission = Healing.Permission.NONE;
 
     Patient(long nowNanos) {
       notBeforeNanos = nowNanos;
@@ -52,13 +52,14 @@ final class Healer {
    * Only the partitions whose keepers the order lists were in the cost that the operator saw, and
    * only of those is it known who else has a copy.
    */
-  void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
+  void acceptLoss(LossOrder order) {
+    Set<Integer> nodes = order.nodes();
     List<Integer> removed = nodes.stream().filter(shard.peers()::isRemoved).toList();
     patients.forEach(
         (replica, patient) -> {
-          List<Integer> listed = keepers.get(replica.partition.id);
+          List<Integer> listed = order.keepers().get(replica.partition.id);
           if (listed != null && nodes.contains(shard.self())) {
-            patient.acceptance = new Healing.Acceptance(removed, listed);
+            patient.permission = new Healing.Permission(removed, listed);
           }
         });
   }
@@ -92,7 +93,7 @@ final class Healer {
   private void heal(Replica replica, Patient patient, Runnable release) {
     new Healing(
             replica,
-            patient.acceptance,
+            patient.permission,
             obstacle -> {
               patient.busy = false;
               patient.obstacle = obstacle;

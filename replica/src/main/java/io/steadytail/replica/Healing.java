@@ -53,12 +53,12 @@ final class Healing {
    * @param removed the removed nodes that were named with this one
    * @param keepers the nodes that had a copy of the partition then (R11)
    */
-  record Acceptance(List<Integer> removed, List<Integer> keepers) {
-    static final Acceptance NONE = new Acceptance(List.of(), List.of());
+  record Permission(List<Integer> removed, List<Integer> keepers) {
+    static final Permission NONE = new Permission(List.of(), List.of());
   }
 
   private final Replica replica;
-  private final Acceptance acceptance;
+  private final Permission permission;
   private final Partition partition;
   private final ShardContext shard;
   private final Store store;
@@ -93,9 +93,9 @@ final class Healing {
     }
   }
 
-  Healing(Replica replica, Acceptance acceptance, Consumer<@Nullable Obstacle> done) {
+  Healing(Replica replica, Permission permission, Consumer<@Nullable Obstacle> done) {
     this.replica = replica;
-    this.acceptance = acceptance;
+    this.permission = permission;
     this.partition = replica.partition;
     this.shard = partition.shard;
     this.store = shard.store();
@@ -156,7 +156,7 @@ final class Healing {
     if (isAtRecords() || !isAccepted(batch.lostDisks)) {
       return List.of();
     }
-    return acceptance.keepers().stream()
+    return permission.keepers().stream()
         .filter(node -> node != shard.self())
         .filter(node -> !partition.sources().contains(node) || batch.lostDisks.contains(node))
         .toList();
@@ -311,8 +311,7 @@ final class Healing {
     } else if (isAccepted(lostDisks) && batch.keepersAnswered) {
       // A removed peer never catches up, and is not replaced while this replica is damaged.
       forget(lost);
-      lostDisks.add(shard.self());
-      replica.catchUp.acceptLoss(lostDisks);
+      partition.accepted.acceptOwnDisk();
     } else {
       // A peer with a lost disk can't catch up without the value, and the value can't be given up
       // until that peer has. Those two may have acknowledged it, so only an operator can end that.
@@ -322,7 +321,7 @@ final class Healing {
   }
 
   private boolean isAccepted(SortedSet<Integer> lostDisks) {
-    return !lostDisks.isEmpty() && acceptance.removed().containsAll(lostDisks);
+    return !lostDisks.isEmpty() && permission.removed().containsAll(lostDisks);
   }
 
   private void noteUnreadable(Entry entry, SortedSet<Integer> unsure) {

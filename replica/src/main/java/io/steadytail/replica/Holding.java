@@ -36,9 +36,6 @@ final class Holding {
     /** The partition needs ticks, until it is settled again. */
     void watch(int partition);
 
-    /** Whether the node is removed, and an operator has accepted the loss. */
-    boolean isGivenUp(int node);
-
     /** Every node that is not removed. */
     List<Integer> cluster();
   }
@@ -163,6 +160,9 @@ final class Holding {
       save();
       if (replica != null) {
         replica.startOver();
+        // It is empty since the last order, whose loss a peer may only now be about to record.
+        long mark = replica.partition.accepted.held().mark();
+        shard.store().whenDurable(() -> shard.store().replication().raiseLossMark(id, mark));
       }
     }
   }
@@ -201,7 +201,7 @@ final class Holding {
       return null;
     }
     List<Integer> lost = state.placement().members().stream().filter(this::isRemoved).toList();
-    return lost.size() >= 2 && !lost.stream().allMatch(register::isGivenUp)
+    return lost.size() >= 2 && !lost.stream().allMatch(this::isGivenUp)
         ? waits(Stage.WAITING_FOR_OPERATOR, lost)
         : null;
   }
@@ -389,7 +389,7 @@ final class Holding {
   private boolean isPromotionDecided(Succession rules) {
     return rules.pledges() >= 2
         || (state.placement().members().stream()
-                .allMatch(node -> rules.hasPledged(node) || register.isGivenUp(node))
+                .allMatch(node -> rules.hasPledged(node) || isGivenUp(node))
             && state.isPledged());
   }
 
@@ -487,6 +487,11 @@ final class Holding {
 
   private Rivals rivals(Map<Integer, Moved> answers) {
     return new Rivals(shard.self(), tenure(), mapped, answers, this::isRemoved);
+  }
+
+  /** Whether the node is removed, and an operator has accepted the loss. */
+  private boolean isGivenUp(int node) {
+    return replica != null && replica.partition.accepted.held().removed().contains(node);
   }
 
   private boolean isRemoved(int node) {

@@ -11,6 +11,7 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Acceptance;
 import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
@@ -45,7 +46,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
   /** Nearly all are settled nearly always, and visiting them would hold up reads. */
   private final Set<Integer> watched = new TreeSet<>();
 
-  private final Set<Integer> acceptedLosses = new TreeSet<>();
+  /** By partition, for the replicas that open later. */
+  private final Map<Integer, Acceptance> accepted = new HashMap<>();
+
   private ClusterMap map;
 
   Holdings(ShardContext shard, int shardIndex, int shardCount, ClusterMap map, Provenance files) {
@@ -114,8 +117,24 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     }
   }
 
-  void acceptLoss(Set<Integer> nodes) {
-    nodes.stream().filter(shard.peers()::isRemoved).forEach(acceptedLosses::add);
+  void acceptLoss(LossOrder order) {
+    long mark = AcceptedLoss.markOf(order.number());
+    boolean namesSelf = order.nodes().contains(shard.self());
+    order
+        .keepers()
+        .forEach(
+            (partition, keepers) -> {
+              Replica replica = of(partition);
+              var word = new Acceptance(mark, namesSelf, removedOf(order), keepers);
+              if (replica != null) {
+                replica.partition.accepted.accept(word, order.nodes());
+              }
+              accepted.put(partition, word);
+            });
+  }
+
+  private List<Integer> removedOf(LossOrder order) {
+    return order.nodes().stream().filter(shard.peers()::isRemoved).sorted().toList();
   }
 
   boolean isSetAside(int partition) {
@@ -200,6 +219,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     byPartition[partition] = replica;
     partitions[partition] = replica.partition;
     all.add(replica);
+    replica.partition.accepted.inherit(accepted.getOrDefault(partition, Acceptance.NONE));
     return replica;
   }
 
@@ -209,11 +229,6 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     partitions[replica.partition.id] = null;
     all.remove(replica);
     replica.close();
-  }
-
-  @Override
-  public boolean isGivenUp(int node) {
-    return acceptedLosses.contains(node);
   }
 
   @Override

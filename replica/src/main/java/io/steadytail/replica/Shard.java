@@ -30,9 +30,7 @@ import io.steadytail.replica.serve.Desk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +48,6 @@ public final class Shard implements ShardReplicas, Receiver {
   private final RebuildForecast forecast;
   private final Healer healer;
   private final OwnFitness fitness;
-
-  /** Accepted losses of removed nodes, which also hold for newcomers that arrive later. */
-  private final Set<Integer> givenUp = new TreeSet<>();
 
   private @Nullable Holdings holdings;
   private int partitionCount;
@@ -122,14 +117,11 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   @Override
-  public void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
-    shard.peers().addKeepers(keepers);
-    nodes.stream().filter(shard.peers()::isRemoved).forEach(givenUp::add);
+  public void acceptLoss(LossOrder order) {
     if (holdings != null) {
-      holdings.acceptLoss(nodes);
+      holdings.acceptLoss(order);
     }
-    replicas().forEach(replica -> replica.catchUp.acceptLoss(nodes));
-    healer.acceptLoss(nodes, keepers);
+    healer.acceptLoss(order);
   }
 
   @Override
@@ -327,9 +319,7 @@ public final class Shard implements ShardReplicas, Receiver {
             ? slicesBefore
             : Math.clamp(replicas.size() / PARTITIONS_PER_TICK, 1, MAX_TICKS_PER_PING);
     for (int i = slice; i < replicas.size(); i += slices) {
-      if (!givenUp.isEmpty()) {
-        replicas.get(i).catchUp.acceptLoss(givenUp);
-      }
+
       replicas.get(i).tick();
       healer.tend(replicas.get(i));
       rounds.tick(replicas.get(i).partition);

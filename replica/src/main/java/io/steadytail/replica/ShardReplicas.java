@@ -2,9 +2,7 @@ package io.steadytail.replica;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Placement;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** What the rest of a node asks of one shard's replicas, on that shard's loop. */
@@ -20,12 +18,8 @@ public interface ShardReplicas {
    */
   void onMap(ClusterMap map);
 
-  /**
-   * Lets the partitions that wait now go on without whatever only these nodes held (R4).
-   *
-   * @param keepers by partition, the nodes whose copies must be used, members or not (R11)
-   */
-  void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers);
+  /** Lets the partitions that it lists go on without whatever only its disks held (R4). */
+  void acceptLoss(LossOrder order);
 
   /** Erases the copies that an accepted loss went on without. */
   void discardSetAside();

@@ -161,7 +161,9 @@ class CatchUpTest {
 
     assertThat(rig.b.behind().stage()).isEqualTo(Stage.WAITING_FOR_OPERATOR);
     assertThat(rig.b.behind().nodes()).containsExactly(rig.a.id, rig.b.id);
-    rig.a.shard.acceptLoss(Set.of(rig.a.id, rig.b.id), Map.of());
+    var order = new LossOrder(1, Set.of(rig.a.id, rig.b.id), Map.of(0, List.of()));
+    rig.a.shard.acceptLoss(order);
+    rig.b.shard.acceptLoss(order);
     rig.awaitWhole(rig.a, rig.b);
     assertThat(rig.b.value("fare")).isEqualTo("12");
   }

@@ -15,6 +15,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
+import io.steadytail.replica.peer.Acceptance;
 import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
@@ -73,7 +74,14 @@ class PeerCodecFuzzTest {
             new Escrow(5, 6, true),
             Cursor.START,
             Incarnations.NONE.with(1, new Incarnation(7, 8, new FenceCount(9, 10))),
-            new Presence(8, true, true, false, true, 11),
+            new Presence(
+                8,
+                true,
+                true,
+                false,
+                true,
+                11,
+                new Acceptance(12, true, List.of(3), List.of(1, 4))),
             new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5),
             new Fence(1, 0, 3));
     Stream<Message> exchanges =

@@ -3,7 +3,6 @@ package io.steadytail.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cli.admin.SimulatedNodes.Machine;
-import io.steadytail.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +30,6 @@ class EarlyAcceptanceTest {
     cluster.runFor(60);
     assertThat(cluster.status().healthy()).isTrue();
 
-    String promise = "one acceptance ends the wait";
-    KnownBug.expectFailure(promise, () -> assertThat(waiting).as(promise).isZero());
+    assertThat(waiting).as("partitions that wait after one acceptance").isZero();
   }
 }

@@ -172,8 +172,17 @@ public final class AdminClient {
   public CompletableFuture<ClusterStatus> acceptLoss(List<String> names) {
     return afterCensus(
             false,
-            now -> new LeaseWait(inquiry, false).await(now).thenCompose(then -> order(then, names)))
+            now ->
+                new LeaseWait(inquiry, false)
+                    .await(now)
+                    .thenCompose(then -> count(then, names))
+                    .thenCompose(then -> order(then, names)))
         .thenCompose(_ -> status());
+  }
+
+  /** A command that is refused, for its names or for want of rights, is not counted. */
+  private CompletableFuture<Census> count(Census now, List<String> names) {
+    return loss(now, names).thenCompose(_ -> LossCount.raise(inquiry, now));
   }
 
   private CompletableFuture<Boolean> order(Census now, List<String> names) {

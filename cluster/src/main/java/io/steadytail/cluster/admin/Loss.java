@@ -47,7 +47,7 @@ final class Loss {
   Control.AcceptLoss order() {
     SortedMap<Integer, List<Integer>> keepers = new TreeMap<>();
     lostDisks.keySet().forEach(partition -> keepers.put(partition, keepers(partition)));
-    return new Control.AcceptLoss(accepted, keepers);
+    return new Control.AcceptLoss(census.map.header().losses(), accepted, keepers);
   }
 
   LossCost cost() {

@@ -28,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,7 @@ public final class Leader {
   private Replacement replacement = Replacement.NONE;
   private long ticks;
   private long rolledVersion;
+  private @Nullable Long lossToCount;
   private int movesLeft = -1;
   private boolean retired;
 
@@ -104,6 +106,7 @@ public final class Leader {
       case Control.AskNumber ask -> disks.onRequest(ask, log.map());
       case Control.ProposeName proposal -> naming.onProposal(proposal, log.map());
       case Control.Raise raise -> raising.onRequest(raise);
+      case Control.CountLoss loss -> lossToCount = loss.token();
       case Control.Remove remove -> roster.onRemove(remove);
       case Control.Description description -> seats.onDescription(description);
       default -> {}
@@ -200,6 +203,14 @@ public final class Leader {
     if (rise != null) {
       LOG.info("The cluster version rises to {}", rise.header().clusterVersion());
       log.propose(rise);
+      return;
+    }
+    Long token = lossToCount;
+    lossToCount = null;
+    if (token != null && token != map.header().lastLossToken()) {
+      LOG.warn("An operator is accepting a loss");
+      MapDelta delta = MapDelta.next(map, List.of(), new TreeMap<>());
+      log.propose(delta.withHeader(map.header().countingLoss(token)));
       return;
     }
     String name = naming.decide(map);

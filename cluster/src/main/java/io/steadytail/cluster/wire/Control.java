@@ -30,6 +30,7 @@ public sealed interface Control extends Message {
           Charter _,
           Remove _,
           Drain _,
+          CountLoss _,
           AcceptLoss _,
           Discard _,
           AskCopies _,
@@ -212,12 +213,17 @@ public sealed interface Control extends Message {
    */
   record Drain(boolean on, boolean renewal) implements Control {}
 
+  /** Asks the leader to raise the map's count of accepted losses. Answered by {@link Report}. */
+  record CountLoss(long token) implements Control {}
+
   /**
    * Answered by {@link Report}.
    *
+   * @param number the map's count, this one included
    * @param keepers for each partition that is to go on, the nodes whose copies it must use
    */
-  record AcceptLoss(NavigableSet<Integer> nodes, SortedMap<Integer, List<Integer>> keepers)
+  record AcceptLoss(
+      int number, NavigableSet<Integer> nodes, SortedMap<Integer, List<Integer>> keepers)
       implements Control {}
 
   /** Erases the copies that a node has set aside. Answered by {@link Report}. */

@@ -39,6 +39,7 @@ public final class ControlCodec implements Codec {
           entry(105, Control.ProposeName.class),
           entry(106, Control.AskLife.class),
           entry(107, Control.Life.class),
+          entry(112, Control.CountLoss.class),
           entry(108, Control.Pledge.class),
           entry(109, Control.Raise.class));
 

@@ -23,6 +23,21 @@ public record MapHeader(MapProto.MapHeader fields) {
     return fields.getName();
   }
 
+  /** How many times an operator has accepted a loss. */
+  public int losses() {
+    return fields.getLosses();
+  }
+
+  /** The random number by which the last such command knows that it has been counted. */
+  public long lastLossToken() {
+    return fields.getLastLossToken();
+  }
+
+  public MapHeader countingLoss(long token) {
+    return new MapHeader(
+        fields.toBuilder().setLosses(losses() + 1).setLastLossToken(token).build());
+  }
+
   public MapHeader withName(String name) {
     return new MapHeader(fields.toBuilder().setName(name).build());
   }

@@ -20,12 +20,11 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.partition.Turns;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Standing;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -44,9 +43,6 @@ public final class CatchUp {
   private final Round round;
   private final Salvage salvage;
   private final Map<Integer, Standing> lastShown;
-
-  /** An acceptance covers one catch-up, not later losses. */
-  private final Set<Integer> acceptedLosses = new TreeSet<>();
 
   private Progress progress;
 
@@ -101,16 +97,11 @@ public final class CatchUp {
     return diskChecked || state.isBad() || state.isSealed();
   }
 
-  public void acceptLoss(Set<Integer> nodes) {
-    if (!partition.isWhole()) {
-      acceptedLosses.addAll(nodes);
-    }
-  }
-
   public void restart() {
     if (progress instanceof Whole) {
       behindSinceNanos = shard.now();
       wasWhole = true;
+      partition.accepted.endForOwnDisk();
     }
     partition.abandonAttempt();
     awaitsRelief = false;
@@ -120,6 +111,7 @@ public final class CatchUp {
   }
 
   public void tick() {
+    partition.accepted.tick(lastShown);
     if (!partition.isWhole()) {
       // A link that closed during a long wait would be too new for the next try, and so for ever.
       partition.sources().forEach(partition::peer);
@@ -166,7 +158,7 @@ public final class CatchUp {
   }
 
   private Recovery rules() {
-    return new Recovery(Situation.of(partition, Set.copyOf(acceptedLosses)));
+    return new Recovery(Situation.of(partition, partition.accepted.nodes()));
   }
 
   private Recovery.Course course(Plan plan) {
@@ -474,7 +466,7 @@ public final class CatchUp {
   private void becomeWhole(Plan plan) {
     boolean rebuilt = state.isBad();
     if (rebuilt && rules().isAccepted(shard.self())) {
-      partition.inherit(state.watermarks().afterLoss(shard.loop().wallMillis()));
+      partition.inherit(AcceptedLoss.ceilingAfter(partition.accepted.held().mark()));
     }
     boolean afterLoss = rules().isAfterLoss(plan, round.pulled());
     state.caughtUp(plan.rank(), plan.throughSeal());
@@ -482,7 +474,7 @@ public final class CatchUp {
       salvage.record(round.heads());
     }
     enter(new Whole(plan));
-    acceptedLosses.clear();
+
     partition.starvedOf.clear();
     partition.save();
     if (rebuilt) {

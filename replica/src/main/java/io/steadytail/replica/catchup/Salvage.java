@@ -66,10 +66,11 @@ final class Salvage {
     List<Position> used = new ArrayList<>(ofSources);
     used.add(partition.shard.store().replication().head());
     used.addAll(heads.values());
-    long now = partition.shard.loop().wallMillis();
+    long mark = partition.accepted.held().mark();
     // The new era is clean here only once a peer knows of it (R8).
-    partition.state.inherit(AcceptedLoss.erasAt(now));
-    partition.inherit(new Watermarks(0, 0, partition.state.watermarks().loss().next(now, used)));
+    partition.state.inherit(AcceptedLoss.erasAfter(mark));
+    // If a peer has recorded this loss already, that record stands.
+    partition.inherit(new Watermarks(0, 0, AcceptedLoss.of(mark, used)));
   }
 
   /** Only an operator may then go on without its copy, by accepting the loss again. */
@@ -107,7 +108,7 @@ final class Salvage {
   private Stream<Integer> keepers() {
     Peers peers = partition.shard.peers();
     return Stream.concat(
-            peers.keepersOf(partition.id).stream(),
+            partition.accepted.held().keepers().stream(),
             Stream.of(partition.state.placement().newcomer())
                 .filter(node -> node != Member.NONE && !peers.isRemoved(node)))
         .distinct();

@@ -123,7 +123,8 @@ public final class OwnIncarnation {
         partition.reaches(receiver),
         partition.state.isSetAside(),
         (!fenced || stalled) && partition.sources().stream().anyMatch(this::isLongSilent),
-        partition.reservations.proven());
+        partition.reservations.proven(),
+        partition.accepted.held());
   }
 
   public boolean isLongSilent(int node) {

@@ -52,6 +52,7 @@ public final class Partition {
   public final Reservations reservations;
   public final Barrier barrier;
   public final Ingest ingest;
+  public final AcceptedDisks accepted = new AcceptedDisks(this);
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
   public final Set<Integer> starvedOf = new TreeSet<>();
@@ -350,13 +351,15 @@ public final class Partition {
                 if (answer != null) {
                   onAnswer.accept(answer);
                 }
-                done.accept(
-                    !closed
-                            && answer instanceof Exchange exchange
-                            && !contradicts(exchange.standing().placement())
-                            && !state.incarnations().supersede(node, exchange.standing())
-                        ? exchange
-                        : null);
+                if (!closed
+                    && answer instanceof Exchange exchange
+                    && !contradicts(exchange.standing().placement())
+                    && !state.incarnations().supersede(node, exchange.standing())) {
+                  accepted.learn(node, exchange.standing());
+                  done.accept(exchange);
+                } else {
+                  done.accept(null);
+                }
               });
         });
   }

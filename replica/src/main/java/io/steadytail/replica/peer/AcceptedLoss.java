@@ -8,8 +8,8 @@ import java.util.List;
  * The last time that a partition went on without some of its writes (R11). From then on, whole
  * members no longer hold all that an older copy may.
  *
- * @param mark higher with each loss. It starts from the time, since every disk that knew of the
- *     last one may be gone
+ * @param mark higher with each loss. It starts from the map's count of them, since every disk that
+ *     knew of the last one may be gone
  * @param used how far each copy that was taken in had got. A node's id would not do, since the node
  *     may get back a disk that it did not have then
  */
@@ -19,21 +19,50 @@ public record AcceptedLoss(long mark, List<Position> used) {
   /** It must fit in a partition's state. A node that is left off only keeps its copy longer. */
   private static final int MAX_USED = 16;
 
+  /** Marks from before the map counted losses were times, in milliseconds. */
+  private static final long ABOVE_TIMED_MARKS = 1L << 43;
+
+  /** A replica goes above any mark that it knows, and must still stay below the next order's. */
+  private static final long MARKS_PER_LOSS = 1 << 16;
+
+  private static final int ABOVE_TIMED_ERAS = 1 << 28;
+  private static final long ABOVE_TIMED_CEILINGS = 3L << 46;
+
+  /** Eight years' worth, at one a minute. */
+  private static final int ERAS_PER_LOSS = 1 << 22;
+
+  private static final long COUNTERS_PER_LOSS = 1L << 38;
+
+  /** Past this many, eras would run out. Later losses are still ordered. */
+  private static final int MOST_LEAPS = 400;
+
   /**
    * @param copies the members' first
    */
-  public AcceptedLoss next(long unixMillis, List<Position> copies) {
-    return new AcceptedLoss(
-        Math.max(mark + 1, unixMillis), copies.stream().limit(MAX_USED).toList());
+  public static AcceptedLoss of(long mark, List<Position> copies) {
+    return new AcceptedLoss(mark, copies.stream().limit(MAX_USED).toList());
+  }
+
+  /** The least mark of a loss that the map counted as this one. */
+  public static long markOf(int number) {
+    return ABOVE_TIMED_MARKS + number * MARKS_PER_LOSS;
   }
 
   /**
-   * The era that a partition moves on to. Purges may have been forgotten with the disks, and if one
-   * of those returns, the copies that went on must not seem to have missed them. Only the time is
-   * left to go by, and a step every 8 s outruns eras.
+   * The era that a partition leaps to. Purges may have been forgotten with the disks, and if one of
+   * those returns, the copies that went on must not seem to have missed them.
    */
-  public static Eras erasAt(long unixMillis) {
-    return new Eras((int) (Math.clamp(unixMillis, 0, 1L << 42) >> 13), 0, 0, 0, 0, 0);
+  public static Eras erasAfter(long mark) {
+    return new Eras(ABOVE_TIMED_ERAS + leaps(mark) * ERAS_PER_LOSS, 0, 0, 0, 0, 0);
+  }
+
+  /** The ceiling may have gone with the disks too, and later writes must outrank theirs. */
+  public static Watermarks ceilingAfter(long mark) {
+    return new Watermarks(ABOVE_TIMED_CEILINGS + leaps(mark) * COUNTERS_PER_LOSS, 0);
+  }
+
+  private static int leaps(long mark) {
+    return Math.clamp((mark - ABOVE_TIMED_MARKS) / MARKS_PER_LOSS, 0, MOST_LEAPS);
   }
 
   /** Whether this loss went on without a store's copy, which last knew of {@code known}. */

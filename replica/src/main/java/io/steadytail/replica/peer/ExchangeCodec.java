@@ -108,14 +108,32 @@ final class ExchangeCodec {
   }
 
   private static PeerProto.Presence write(Presence presence) {
-    return PeerProto.Presence.newBuilder()
-        .setLife(presence.life())
-        .setFenced(presence.fenced())
-        .setReachesReceiver(presence.reachesReceiver())
-        .setSetAside(presence.setAside())
-        .setUnheard(presence.unheard())
-        .setProven(presence.proven())
-        .build();
+    var out =
+        PeerProto.Presence.newBuilder()
+            .setLife(presence.life())
+            .setFenced(presence.fenced())
+            .setReachesReceiver(presence.reachesReceiver())
+            .setSetAside(presence.setAside())
+            .setUnheard(presence.unheard())
+            .setProven(presence.proven());
+    Acceptance acceptance = presence.acceptance();
+    if (acceptance.mark() > 0) {
+      out.setAcceptance(
+          PeerProto.Acceptance.newBuilder()
+              .setMark(acceptance.mark())
+              .setOwnDisk(acceptance.ownDisk())
+              .addAllRemoved(acceptance.removed())
+              .addAllKeepers(acceptance.keepers()));
+    }
+    return out.build();
+  }
+
+  private static Acceptance read(PeerProto.Acceptance acceptance) {
+    return new Acceptance(
+        acceptance.getMark(),
+        acceptance.getOwnDisk(),
+        acceptance.getRemovedList(),
+        acceptance.getKeepersList());
   }
 
   private static Presence read(PeerProto.Presence presence) {
@@ -125,6 +143,7 @@ final class ExchangeCodec {
         presence.getReachesReceiver(),
         presence.getSetAside(),
         presence.getUnheard(),
-        presence.getProven());
+        presence.getProven(),
+        presence.hasAcceptance() ? read(presence.getAcceptance()) : Acceptance.NONE);
   }
 }

@@ -6,7 +6,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.replica.peer.PeerMessage.Pong;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -33,7 +32,6 @@ public final class Peers {
   /** The same, for the lookups that every write makes. */
   private final Int2ObjectHashMap<Member> byId = new Int2ObjectHashMap<>();
 
-  private final Map<Integer, List<Integer>> keepers = new TreeMap<>();
   private List<Integer> silentNodes = List.of();
   private Fitness ownFitness = Fitness.WELL;
   private long storedNanos;
@@ -96,15 +94,6 @@ public final class Peers {
   public @Nullable Peer keeper(int node, int partition) {
     Member member = byId.get(node);
     return member == null ? null : linkTo(member, partition);
-  }
-
-  /** The nodes that had a copy of a partition when an operator last accepted its loss. */
-  public List<Integer> keepersOf(int partition) {
-    return keepers.getOrDefault(partition, List.of());
-  }
-
-  public void addKeepers(Map<Integer, List<Integer>> byPartition) {
-    keepers.putAll(byPartition);
   }
 
   private Peer linkTo(Member member, int partition) {

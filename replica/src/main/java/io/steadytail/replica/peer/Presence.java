@@ -10,6 +10,7 @@ package io.steadytail.replica.peer;
  * @param unheard it has yet to fence or waits for a trustee, and its calls have long failed to get
  *     through to a member
  * @param proven it holds each version up to this counter that any member has or can yet be sent
+ * @param acceptance the loss that it may go on after, or {@link Acceptance#NONE}
  */
 public record Presence(
     long life,
@@ -17,7 +18,8 @@ public record Presence(
     boolean reachesReceiver,
     boolean setAside,
     boolean unheard,
-    long proven) {
+    long proven,
+    Acceptance acceptance) {
   /** Whether it can't come back for now. */
   public boolean mute() {
     return setAside || unheard;

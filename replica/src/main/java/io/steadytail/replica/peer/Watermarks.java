@@ -17,16 +17,6 @@ public record Watermarks(long ceiling, long lapsed, AcceptedLoss loss) {
     this(ceiling, lapsed, AcceptedLoss.NONE);
   }
 
-  /**
-   * The ceiling may have gone with the disks, and a copy that returns must not outrank later
-   * writes. Only the time is left to go by. It gives more counters than a partition takes, until
-   * 2109.
-   */
-  public Watermarks afterLoss(long unixMillis) {
-    long timed = ABOVE_TIMED_COUNTERS.ceiling + 32 * Math.clamp(unixMillis, 0, 1L << 42);
-    return inheriting(new Watermarks(timed, 0));
-  }
-
   public Watermarks inheriting(Watermarks peer) {
     return new Watermarks(
         Math.max(ceiling, peer.ceiling), Math.max(lapsed, peer.lapsed), loss.orLater(peer.loss));

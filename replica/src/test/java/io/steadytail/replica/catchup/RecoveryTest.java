@@ -9,6 +9,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.catchup.Situation.Age;
 import io.steadytail.replica.catchup.Situation.Link;
 import io.steadytail.replica.catchup.Situation.Members;
+import io.steadytail.replica.peer.Acceptance;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -98,7 +99,7 @@ final class RecoveryTest {
           seal == Seal.IN_ESCROW ? new Escrow(D, 1, true) : null,
           Cursor.START,
           Incarnations.NONE,
-          new Presence(life, true, true, false, false, 0),
+          new Presence(life, true, true, false, false, 0, Acceptance.NONE),
           new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE),
           unconfirmed());
     }

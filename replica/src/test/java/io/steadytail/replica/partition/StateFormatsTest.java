@@ -64,7 +64,7 @@ final class StateFormatsTest {
     long large = 1L << 55;
     Position far = new Position(-1, large);
     state.inherit(new Eras(1 << 29, 0, 0, large, large, large));
-    AcceptedLoss loss = new AcceptedLoss(large, List.of()).next(0, Collections.nCopies(99, far));
+    AcceptedLoss loss = AcceptedLoss.of(large, Collections.nCopies(99, far));
     state.inherit(new Watermarks(large, large, loss));
     PLACEMENT
         .holders()

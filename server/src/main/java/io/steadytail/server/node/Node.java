@@ -17,6 +17,7 @@ import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.quorum.QuorumCodec;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
@@ -27,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -284,10 +284,10 @@ public final class Node {
     }
 
     @Override
-    public void acceptLoss(Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
+    public void acceptLoss(LossOrder order) {
       gatherOpen(
           (open, answer) -> {
-            open.replicas().acceptLoss(nodes, keepers);
+            open.replicas().acceptLoss(order);
             answer.accept(true);
           },
           _ -> {});

@@ -7,6 +7,7 @@ import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What an operator is told before a loss is accepted. */
@@ -54,6 +55,32 @@ class AcceptLossTest {
     centre.runFor(10);
     assertThat(centre.status().unavailablePartitions()).isZero();
     centre.command(admin -> admin.acceptLoss(lost));
+  }
+
+  @Test
+  void aNewcomerThatMissesTheOrderLearnsOfItFromTheMemberThatIsLeft() {
+    centre.grow(3);
+    List<Machine> members = centre.membersOf(0);
+    List<Machine> dead = members.subList(0, 2);
+    List<String> names = dead.stream().map(machine -> machine.name).toList();
+    List<String> survivors =
+        IntStream.range(0, centre.map().placements().size())
+            .mapToObj(centre::membersOf)
+            .filter(three -> three.containsAll(dead))
+            .flatMap(List::stream)
+            .map(machine -> machine.name)
+            .toList();
+    dead.forEach(Machine::kill);
+    centre.command(admin -> admin.remove(names));
+    centre.runFor(30);
+    centre.network.addFilter(
+        (_, to, message, _) ->
+            !(message instanceof Control.AcceptLoss) || survivors.contains(to.host()));
+
+    assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(names)))
+        .hasMessageContaining("may not have heard");
+
+    assertThat(centre.awaitBalanced().unavailablePartitions()).isZero();
   }
 
   @Test

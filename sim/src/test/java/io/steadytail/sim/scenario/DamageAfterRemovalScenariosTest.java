@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -51,7 +52,8 @@ class DamageAfterRemovalScenariosTest extends Scene {
   void anOrderThatDidNotCountThePartitionGivesNothingUp() {
     loseBothCopies();
     startAAgain();
-    b.tellReplicas(replicas -> replicas.acceptLoss(Set.of(a.id(), b.id()), Map.of()));
+    b.tellReplicas(
+        replicas -> replicas.acceptLoss(new LossOrder(1, Set.of(a.id(), b.id()), Map.of())));
     pass(3000);
 
     assertStillWaits();

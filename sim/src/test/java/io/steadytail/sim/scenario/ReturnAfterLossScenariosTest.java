@@ -7,7 +7,6 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -237,9 +236,8 @@ class ReturnAfterLossScenariosTest extends Scene {
     awaitWhole(b);
   }
 
-  /** An open bug: the second loss is recorded without the copy that has been fetched since. */
   @Scenario
-  void oneDiscardSufficesThoughASecondLossIsStillBeingRebuilt() throws Exception {
+  void oneDiscardSufficesThoughASecondLossIsStillBeingRebuilt() {
     put("kept");
     loseWhatAAndBWrote();
     rollBack(a, missing);
@@ -257,7 +255,27 @@ class ReturnAfterLossScenariosTest extends Scene {
     boolean asideAgain = isAt(a, Stage.SET_ASIDE);
     discardCopyOfA();
 
-    KnownBug.expectFailure("aside again", () -> assertThat(asideAgain).as("aside again").isFalse());
+    assertThat(asideAgain).as("aside again").isFalse();
+  }
+
+  @Scenario
+  void aDiskFromBetweenTwoLossesOfAllThreeIsSetAsideThoughEveryClockWentBack() {
+    acceptLossOf(a, b, c);
+    put(KEY);
+    put(KEY);
+    pass(500);
+    missing = dataOf(a).snapshot();
+    List.of(a, b, c).forEach(node -> node.setClockErrorMillis(-Duration.ofDays(1).toMillis()));
+    acceptLossOf(a, b, c);
+    append(KEY);
+    String since = valueOn(c, KEY);
+
+    rollBack(a, missing);
+    pass(2000);
+
+    assertThat(isAt(a, Stage.SET_ASIDE)).isTrue();
+    assertThat(read(b, c, KEY)).isEqualTo(since);
+    discardCopyOfA();
   }
 
   @Scenario

@@ -6,6 +6,7 @@ import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
@@ -248,7 +249,10 @@ class RivalMembersScenariosTest extends Scene {
     Set<Integer> ids = Stream.of(lost).map(SimNode::id).collect(Collectors.toSet());
     cluster
         .members()
-        .forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(ids, Map.of())));
+        .forEach(
+            node ->
+                node.tellReplicas(
+                    replicas -> replicas.acceptLoss(new LossOrder(1, ids, Map.of(0, List.of())))));
     pass(3000);
   }
 
