@@ -62,4 +62,5 @@ A fifth of all seeds upgrade, go back and try to finish at random, amid their ot
 The rolling test on real processes has failed once. Two of an older client's 7,954 conditional writes were refused at their 1 s deadline, on one contended key, a second after a node had started.
 No answer was wrong. The test had four cores of a machine whose load was 130 on 32. Plain reads took up to 465 ms in that second, and a conditional write makes six round trips.
 So I take a starved, cold process for the cause, but I have not shown it. The test's limits were left as they are.
+It passed before and after that, on other commits. In the later run, the processes waited two to three times as long for a core as they ran.
 If it recurs on a quiet machine, look first at a node that has just started being the first choice to propose.
