@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.change.Command;
+import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -256,6 +257,33 @@ class ReturnAfterLossScenariosTest extends Scene {
     discardCopyOfA();
 
     assertThat(asideAgain).as("aside again").isFalse();
+  }
+
+  @Scenario
+  void evenIfThatRebuildEndsBeforeItsOwn() {
+    put("kept");
+    loseWhatAAndBWrote();
+    rollBack(a, missing);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    b.crash();
+    dataOf(b).wipe();
+    b.start();
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+    Gate listingOfC = stop(Gate.body(Body.Listing.class)).from(c).to(b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    listingOfC.awaitCatch();
+    pass(1000);
+
+    Gate listingOfB = stop(Gate.body(Body.Listing.class)).from(b).to(a);
+    a.tellReplicas(ShardReplicas::discardSetAside);
+    await(() -> valueOn(a, KEY) == null);
+    await(() -> valueOn(a, "kept") != null);
+    listingOfC.lift();
+    awaitWhole(b);
+    listingOfB.lift();
+    pass(1000);
+
+    assertThat(isAt(a, Stage.SET_ASIDE)).as("aside again").isFalse();
   }
 
   @Scenario
