@@ -113,7 +113,7 @@ class PeerCodecFuzzTest {
     Stream<Message> others =
         Stream.of(
             new PeerMessage.Ping(1, 2),
-            new PeerMessage.Pong(2, 5, List.of(3, 4), Fitness.FULL, 6, true, 7),
+            new PeerMessage.Pong(2, 5, List.of(3, 4), Fitness.FULL, 6),
             new PeerMessage.Claim(1, 7, 8, 6, 2),
             new PeerMessage.Verdict(8, true),
             new PeerMessage.Displaced(6, "host:7000"),

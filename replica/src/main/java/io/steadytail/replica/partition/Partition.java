@@ -146,7 +146,7 @@ public final class Partition {
   }
 
   public boolean votes() {
-    return voter && knowsEveryVersion && !shard.peers().isUnsureAfterPause();
+    return voter && knowsEveryVersion && shard.peers().lease().holds();
   }
 
   /** Whether a peer may hold something newer than the local entry that we must not vote without. */

@@ -87,8 +87,6 @@ public final class PeerCodec implements Codec {
         .addAllSilentNodes(pong.silentNodes())
         .setFitness(twin(pong.fitness(), PeerProto.Fitness::valueOf))
         .setLife(pong.life())
-        .setAssured(pong.assured())
-        .setMapVersion(pong.mapVersion())
         .build();
   }
 
@@ -98,9 +96,7 @@ public final class PeerCodec implements Codec {
         pong.getWallMillis(),
         List.copyOf(pong.getSilentNodesList()),
         twin(pong.getFitness(), Fitness::valueOf),
-        pong.getLife(),
-        pong.getAssured(),
-        pong.getMapVersion());
+        pong.getLife());
   }
 
   private static PeerProto.Claim write(Claim claim) {

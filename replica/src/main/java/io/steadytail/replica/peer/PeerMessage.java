@@ -14,16 +14,9 @@ public sealed interface PeerMessage extends Message {
    * @param pingSentNanos repeats the ping's, which bounds how old the clock reading is
    * @param silentNodes whom it would go on without: they step aside, or have long been silent
    * @param life new at each start, and the same as in its bids
-   * @param assured it has run for long enough to hear of a removal, or has the word of one that has
    */
   record Pong(
-      long pingSentNanos,
-      long wallMillis,
-      List<Integer> silentNodes,
-      Fitness fitness,
-      long life,
-      boolean assured,
-      long mapVersion)
+      long pingSentNanos, long wallMillis, List<Integer> silentNodes, Fitness fitness, long life)
       implements PeerMessage {}
 
   /**

@@ -126,10 +126,6 @@ public final class Peers {
     return lease;
   }
 
-  public boolean isUnsureAfterPause() {
-    return !lease.holds();
-  }
-
   /** False unless a node is removed, or at the last tick stepped aside or had long been silent. */
   public boolean isMissed(int node) {
     return silentNodes.contains(node) || isRemoved(node);
@@ -144,7 +140,7 @@ public final class Peers {
   }
 
   public Pong pong(PeerMessage.Ping ping) {
-    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life(), true, 0);
+    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life());
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {
