@@ -46,6 +46,9 @@ A write used to cost a system call, and now costs a reading of the clock. The ke
 
 Netty closes a socket when a write fails, and with it the commands that are still unread. That is now off for Redis connections. After a reset, reads are skipped and writes run.
 
+An independent tester (a model) found that TLS clients still lost writes with no fault: 16 of 1,000 were applied. After a close alert, Netty's `SslHandler` takes a reset as its cue to close the channel.
+It now passes the reset on (`ClientSocketTest`). The same tester showed the last row of the table above: a pause of 1 s, 400 KB of `SET`s and a close undid 400 later deletes. The manual had not said so, and now does.
+
 ## Network cuts
 
 A command that a cut held up arrives looking new. Keepalives narrow that: after 10 s without an answer the server drops the connection, and the command meets a reset. That also frees the places of clients

@@ -2,6 +2,7 @@ package io.steadytail.transport;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -107,7 +108,13 @@ public final class Tls {
     if (accepting == null) {
       throw new IllegalStateException("listening needs a certificate and a key");
     }
-    return accepting.newHandler(allocator);
+    return new SslHandler(accepting.newEngine(allocator)) {
+      // After a close alert, Netty would close at a reset, though commands may yet have to run.
+      @Override
+      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.fireExceptionCaught(cause);
+      }
+    };
   }
 
   /**

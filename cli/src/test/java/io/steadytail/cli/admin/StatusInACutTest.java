@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cli.admin.SimulatedNodes.Machine;
 import io.steadytail.cluster.admin.ClusterStatus;
-import io.steadytail.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +11,7 @@ class StatusInACutTest {
   private final SimulatedNodes cluster = new SimulatedNodes();
 
   @Test
-  void nodesThatAllRestartedAndWaitAcrossACutBlameTheNetwork() throws Exception {
+  void nodesThatAllRestartedAndWaitAcrossACutBlameTheNetwork() {
     for (String peer : List.of("b", "c")) {
       cluster.network.cut("a", peer);
       cluster.network.cut(peer, "a");
@@ -27,12 +26,6 @@ class StatusInACutTest {
     cluster.runFor(60);
     assertThat(cluster.status().healthy()).isTrue();
 
-    String promise = "status names the remedy";
-    KnownBug.expectFailure(
-        promise,
-        () ->
-            assertThat(inTheCut.problems())
-                .as(promise)
-                .anyMatch(problem -> problem.remedy().contains("network")));
+    assertThat(inTheCut.problems()).anyMatch(problem -> problem.remedy().contains("network"));
   }
 }
