@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -33,8 +34,11 @@ class LeaseIT {
       cluster.awaitHealthy();
 
       cluster.kill(2, 3, 4);
-      cluster.start(0);
-      cluster.start(1);
+      for (int node = 0; node < 2; node++) {
+        // Commands don't ask a node that their folder marks as removed.
+        Files.deleteIfExists(cluster.file(node, ".removed"));
+        cluster.start(node);
+      }
       Shell.eventually(
           () -> assertThat(cluster.run("status").output()).contains("no lease on node-0, node-1"));
       // Longer than nodes wait for the cluster's calls.
