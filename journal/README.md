@@ -18,6 +18,13 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Two sets of members for one partition](rival-members.md)
 - [A node that can't store](sick-node.md)
 - [A disk that can't store](full-disk.md)
+- [One state machine for a replica](replica-state-machine.md)
+- [One check for every item that a replica takes](one-way-in.md)
+- [What a replica does when reservations pile up](room-for-reservations.md)
+- [Purging through broken links, starts, rebuilds and moves](purging-through-faults.md)
+- [Proving that a value's time has come](proven-time.md)
+- [Old copies: snapshots, restores and moved folders](old-copies.md)
+- [What an accepted loss covers, and how losses are ordered](scope-of-a-loss.md)
 
 ## Conditional writes
 
@@ -78,6 +85,15 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Planning the placement](placement.md)
 - [Raft for the map, on disks that may lie](map-raft.md)
 - [Finding failures and spreading the map](roll-call.md)
+- [A lease that most nodes grant, and a lineage for force](lease.md)
+- [Ordering a node's disks](disk-numbers.md)
+- [A cluster's name](cluster-name.md)
+
+## Running it
+
+- [Rolling upgrades](rolling-upgrades.md)
+- [Behaving on real hosts](hosts.md)
+- [Latency histograms](latency-histograms.md)
 
 ## The Redis protocol
 
@@ -87,6 +103,9 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What limits the Redis port](redis-capacity.md)
 - [Where a Redis command's microseconds go](redis-cost.md)
 - [The gateway's tail](gateway.md)
+- [What a closed Redis connection means](closed-connections.md)
+- [One master for ioredis](ioredis-topology.md)
+- [Limits that come with the Redis protocol](redis-limits.md)
 
 ## Measurements
 
@@ -106,7 +125,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 
 ## Bugs
 
-Who found each, its cause, its fix, its test and its cost. The README lists [what is still open](../README.md#known-issues).
+Who found each, its cause, its fix, its test and its cost. The manual lists [what is still open](../docs/known-issues.md).
 
 - [Abandoned scrapes of the HTTP port piled up](bug-abandoned-scrapes-pile-up.md)
 - [A write from a closed connection undid a later one](bug-abandoned-write.md)
@@ -119,9 +138,9 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
-- [A close that was queued behind a long pipeline came too late (partly open)](bug-close-queued-behind-pipeline.md)
+- [A close that was queued behind a long pipeline came too late](bug-close-queued-behind-pipeline.md)
 - [`close` left futures open while a callback waited](bug-close-strands-futures.md)
-- [A closed connection's writes started long after the close (open behind a proxy, and while the close is lost)](bug-closed-connection-writes-on.md)
+- [A closed connection's writes started long after the close](bug-closed-connection-writes-on.md)
 - [One scan of keys that share a hash ended two nodes](bug-colliding-keys-end-nodes.md)
 - [Crafted keys hid a missed write from routine repair](bug-crafted-keys-fool-repair.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bug-crash-loop-looks-like-rollback.md)
@@ -145,10 +164,11 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A failed write undid a later one when clocks differed](bug-failed-write-outranks-later.md)
 - [One clock that ran fast deleted live keys on all three nodes](bug-fast-running-clock-expires-keys.md)
 - [After a first `up` that failed late, no later one founded the cluster](bug-first-up-never-founds.md)
+- [`FLUSHDB` missed writes that had failed before it (partly open)](bug-flush-misses-failed-writes.md)
 - [A client kept a partition's old voters after a fork of the map](bug-forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
 - [A founder that died during `init` blocked its partitions](bug-founder-dies-during-init.md)
-- [Spring, Django and Express hide refusals (open)](bug-frameworks-hide-refusals.md)
+- [Spring, Django and Express hide refusals (a stated limit)](bug-frameworks-hide-refusals.md)
 - [An application that froze while it uploaded stopped a node's large writes](bug-frozen-uploader-blocks-large-writes.md)
 - [Adding nodes to a full cluster moved nothing](bug-full-cluster-ignores-new-nodes.md)
 - [More ways in which a full disk jammed](bug-full-disk-jams-again.md)
@@ -161,8 +181,8 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A power cut that garbled the end of the log counted as damage](bug-garbled-tail-counts-as-damage.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bug-gateway-flushes-without-admin-rights.md)
 - [Wrong passwords kept right ones out](bug-guesses-keep-right-passwords-out.md)
-- [A client that only ended its output had its writes refused (open for `SET NX` and the like)](bug-half-closed-client-refused.md)
-- [A node that keeps restarting, or one broken link, stops purging (open)](bug-half-present-node-stalls-purge.md)
+- [A client that only ended its output had its writes refused](bug-half-closed-client-refused.md)
+- [A node that keeps restarting, or one broken link, stops purging](bug-half-present-node-stalls-purge.md)
 - [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
 - [A flood takes a node past its stated memory (narrowed)](bug-heap-passes-its-allowance.md)
@@ -176,7 +196,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`import` missed the keys of a slot that was being moved](bug-import-misses-open-slot.md)
 - [`import` from a replica that lagged reported success](bug-import-reads-lagging-replica.md)
 - [Keys imported from a stalling Redis expired early](bug-import-shortens-lives.md)
-- [ioredis's cluster mode loses the order of commands after a node restarts (open)](bug-ioredis-forgets-a-restarted-node.md)
+- [ioredis's cluster mode loses the order of commands after a node restarts](bug-ioredis-forgets-a-restarted-node.md)
 - [On a slow link, a failed write held its key's conditional writes for half a minute](bug-lapse-waits-for-routine-repair.md)
 - [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
 - [A large put was acknowledged though no node had stored it](bug-large-put-falsely-acknowledged.md)
@@ -187,14 +207,14 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [A failed conditional write was applied after later writes](bug-late-conditional-write.md)
 - [Three limits that were known by reading or by simulation](bug-leads-in-repair-and-the-map.md)
 - [The simulator's checker overlooked the leap of a clock that was behind](bug-leap-of-a-slow-clock-in-simulator.md)
-- [Lettuce's cluster client loses the order of commands when a node dies (open)](bug-lettuce-reorders-at-failover.md)
+- [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bug-lettuce-reorders-at-failover.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bug-locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bug-lock-file-shuts-out-owner.md)
 - [Behind a link of 280 ms, an idle cluster saved no write](bug-long-link-saves-no-write.md)
 - [Over 15 native links with the largest value at once got one closed](bug-many-large-values-close-a-link.md)
 - [A comment or a variable became part of the data folder's name](bug-mistyped-data-folder.md)
 - [A cluster that was moved by copying had no plain way out](bug-moved-cluster-has-no-way-out.md)
-- [After all nodes moved by copying, the originals start again as a second cluster (open)](bug-moved-cluster-originals-serve.md)
+- [After all nodes moved by copying, the originals start again as a second cluster](bug-moved-cluster-originals-serve.md)
 - [With CPU short, growing the cluster fails conditional writes](bug-moves-starve-conditional-writes.md)
 - [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bug-noexec-tmp.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
@@ -221,25 +241,25 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
 - [`node remove` reported success while no key was served](bug-remove-hides-an-outage.md)
 - [`node remove` fails late and vaguely if the node returns meanwhile (open)](bug-remove-misses-a-return.md)
-- [Two removed nodes that start again or thaw serve old values (open if no member reaches them)](bug-removed-pair-serves-again.md)
+- [Two removed nodes that start again or thaw serve old values](bug-removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
 - [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
 - [Two intact disks that were brought back counted as lost](bug-returned-disks.md)
 - [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bug-rival-hearsay-never-ends.md)
-- [A restore with `rsync` passed for the original folder (partly open)](bug-rsync-restore-unnoticed.md)
+- [A restore with `rsync` passed for the original folder](bug-rsync-restore-unnoticed.md)
 - [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bug-scans-contradict-reads.md)
 - [A crowd's scans all started at once, and filled the heap](bug-scans-start-all-at-once.md)
 - [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bug-set-aside-holds-conditional-writes.md)
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)
-- [A simulated cut outlasted the faults (open, in the simulator)](bug-simulated-cut-outlasts-faults.md)
+- [A simulated cut outlasted the faults](bug-simulated-cut-outlasts-faults.md)
 - [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)
 - [A node with slow syncs never rejoined](bug-slow-syncs-never-rejoin.md)
 - [Stale seeds kept a sound member from restarting](bug-stale-seeds-lock-out-a-member.md)
 - [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
-- [After restarts in a network cut, `status` says that the wait ends by itself (open)](bug-status-misses-a-cut-after-restarts.md)
+- [After restarts in a network cut, `status` says that the wait ends by itself (partly open)](bug-status-misses-a-cut-after-restarts.md)
 - [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
 - [A stop reset clients that had ended their output, and lost their replies](bug-stop-resets-half-closed-clients.md)
@@ -247,7 +267,7 @@ Who found each, its cause, its fix, its test and its cost. The README lists [wha
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bug-stranded-writes-hold-every-key.md)
 - [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
 - [The systemd unit restarted removed and replaced nodes for ever](bug-systemd-restarts-removed-nodes.md)
-- [A newcomer that thawed outbid its successor (open if a clock is wrong)](bug-thawed-newcomer-outbids-successor.md)
+- [A newcomer that thawed outbid its successor](bug-thawed-newcomer-outbids-successor.md)
 - [A replaced node that thawed ended its successor, and itself](bug-thawed-node-ends-successor.md)
 - [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
