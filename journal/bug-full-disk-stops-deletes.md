@@ -17,7 +17,7 @@ A lead from reading also proved true: tiny values were cleaned for ever on a nea
 
 The reserve was a number, which another program could take. It is now files, made ahead of need, with one rule: they can always take an image of every entry.
 An image may span any number of them, and may stand in for a flush. It frees every older run and every log file without a live value, so what deletes use up
-always comes back. [formats.md](../docs/formats.md) lists who may take what.
+always comes back. [formats.md](../docs/internals/formats.md) lists who may take what.
 
 A file that is deleted when room is needed would have been simpler, but whatever filled the disk may take that room first.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Without an atomic step on one key, a ride-matching example assigned 27 of 100 drivers twice, and django-redis counted 800 increments as 204.
-Rules C1 to C10 ([the page](../docs/conditional-writes.md)) were checked in a one-key model. This entry is about what the product has and the model lacks.
+Rules C1 to C10 ([the page](../docs/internals/conditional-writes.md)) were checked in a one-key model. This entry is about what the product has and the model lacks.
 
 ## Where a record lives
 

@@ -88,7 +88,7 @@ Separate runs had suggested a tenth at 200 µs, and a better tail. That was nois
 
 ## The design
 
-[The manual](../docs/network.md) says what it does. These were the choices.
+[The manual](../docs/internals/network.md) says what it does. These were the choices.
 
 - **Large replies.** A shard can't dial a client. It could hold the reply and ask the client to open a stream, but then a rare large value waits for a TLS handshake, and without UDP every shard needs its connection again.
   So the trunk carries any shard's messages, across loops. That hop is why trunks alone lose.

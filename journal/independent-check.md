@@ -5,7 +5,7 @@
 The simulator and its checker were written with the protocol in view, and leave out Netty, real files and Redis. A
 promise can also be broken by being documented more strongly than it was built. So `faults/` was written from the brief and
 the user docs, without reading the store's code, and drives the product only through its command line, its Java client and the
-Redis protocol. Current results are in docs/fault-tests.md.
+Redis protocol. Current results are in docs/internals/fault-tests.md.
 
 ## Choices
 
@@ -102,7 +102,7 @@ before the next put. `lag` arranges that. A wrong third copy is still the fault 
 
 ### What ran on which commit
 
-The store changed twice during the check, so its runs span three states of it. Their table is in docs/fault-tests.md at fa83151. The last state, 6818a7c, had ten
+The store changed twice during the check, so its runs span three states of it. Their table is in docs/internals/fault-tests.md at fa83151. The last state, 6818a7c, had ten
 minutes of every fault, the power cuts, the upgrade, the overloads, `syncs` and `purge`. It did not have the 27-minute run, wrong clocks,
 `lifecycle` or TLS. A TLS run at 5ea0429 was stopped in its first minute to make room, without a verdict.
 
@@ -366,7 +366,7 @@ member standing for election was dropped, since nothing reaches it.
 
 ### What ran on which commit
 
-docs/fault-tests.md has the runs at bf9a1a7. At a782a6e, with the same seed, `lifecycle` and `tls` failed as told above, and these held, with their operations:
+docs/internals/fault-tests.md has the runs at bf9a1a7. At a782a6e, with the same seed, `lifecycle` and `tls` failed as told above, and these held, with their operations:
 `crashes` 511,617; `disks` 363,843; `sick` 563,509; `members` 760,243; `stops` 411,199; `network` 719,638; `traffic` 1,263,012; `pressure` 1,919,113; `clocks` 642,294;
 `pair` 331,368; the upgrades 435,071 and 458,723; `purge`; `syncs`. A first `tls` run at bf9a1a7 was stopped in its first minute, to take the corrected check.
 
@@ -422,7 +422,7 @@ The first full run, at 2fe1da8, shared 32 cores with a build and simulator sweep
 | `rotation` | A node stopped at its start | The check's fault: see below |
 | `network` | No verdict | The first search did not end, with up to 35 overlapping writes of one key. Without the 244 keys that had 14 or more, the record holds |
 
-A fix for full disks then landed, so all sets ran again, with the same seed and limits but with cores of their own. docs/fault-tests.md has that run. It does not show that the product copes with such starvation.
+A fix for full disks then landed, so all sets ran again, with the same seed and limits but with cores of their own. docs/internals/fault-tests.md has that run. It does not show that the product copes with such starvation.
 Shorter runs on the same busy machine had failed `lifecycle` twice and `rotation` twice, by timeouts and by the lost answer above. `crashes`, `disks`, `members`, `contention`, `power`, `clocks`, `network` and `upgrade-2` held in theirs.
 
 ### Where the check was wrong

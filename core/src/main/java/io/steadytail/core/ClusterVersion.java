@@ -5,7 +5,8 @@ package io.steadytail.core;
  *
  * <p>To add one, give it a constant here and raise {@link #NEWEST}. Whatever it brings stays off
  * until a node runs at that version, and is never sent on a link of a lower one. A release keeps
- * the version of the release before it, so that the two work together. See docs/contributing.md.
+ * the version of the release before it, so that the two work together. See
+ * docs/internals/contributing.md.
  */
 public final class ClusterVersion {
   /**

@@ -41,7 +41,7 @@ final class RunCommand extends LocalRun implements Callable<Integer> {
       names = "--faults",
       split = ",",
       description =
-          "Some of ${COMPLETION-CANDIDATES} (default: all but CLOCKS and FULL_PAIR). docs/fault-tests.md says what each needs.")
+          "Some of ${COMPLETION-CANDIDATES} (default: all but CLOCKS and FULL_PAIR). docs/internals/fault-tests.md says what each needs.")
   Set<Fault> faults = EnumSet.complementOf(EnumSet.of(Fault.CLOCKS, Fault.FULL_PAIR));
 
   @Spec @Nullable CommandSpec spec;

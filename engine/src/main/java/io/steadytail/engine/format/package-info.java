@@ -1,4 +1,4 @@
-/** The byte layouts of docs/formats.md. */
+/** The byte layouts of docs/internals/formats.md. */
 @NullMarked
 package io.steadytail.engine.format;
 

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Where a segment's next batch would start, found as docs/formats.md describes. */
+/** Where a segment's next batch would start, found as docs/internals/formats.md describes. */
 record LogTail(Path file, long lastBatch, int offset) {
   private static final int SECTOR_BYTES = 512;
   private static final int PAYLOAD_BYTES = 500;

@@ -14,7 +14,7 @@ import java.util.Objects;
 
 /**
  * What a key's replicas run Paxos on (C1). It is stored and sent as an item, whose version is its
- * {@link Ballot#rank}. See {@code docs/formats.md}.
+ * {@link Ballot#rank}. See {@code docs/internals/formats.md}.
  *
  * @param item what is proposed. It has no value once the record is spent
  * @param pin the highest version whose expiry a round has ruled out, or {@link Version#ABSENT}

@@ -132,7 +132,7 @@ final class Remains {
     }
   }
 
-  /** By the layout in {@code docs/conditional-writes.md}. */
+  /** By the layout in {@code docs/internals/conditional-writes.md}. */
   private static Entry proposedBy(byte[] key, byte[] record) {
     ByteBuf in = Unpooled.wrappedBuffer(record).skipBytes(1);
     Version proposed = Wire.readVersion(in);
