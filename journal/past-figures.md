@@ -295,7 +295,7 @@ after a run that held, and fell after a miss. Such short runs don't show that de
 |---|---|---|---|---|---|
 | Java | 616,000 | | 3.5 / 5.3 | 15 + 6 | 560, (616), 560, 616, (678), 616 |
 | Nodes' ports, `MGET`s of 30 | 315,000 | 0.51 | lookups 9.1 | 34 + 5 | 260, (286), 260, 286, 315, (346) |
-| [Shards' ports](../docs/commands.md#a-port-for-each-shard), pipelined | 253,000 | **0.41** | 4.6 / 7.6 | 41 + 9 | 230, (253), 230, 253, (278), 253 |
+| [Shards' ports](../docs/reference/redis-port.md#a-port-for-each-shard), pipelined | 253,000 | **0.41** | 4.6 / 7.6 | 41 + 9 | 230, (253), 230, 253, (278), 253 |
 
 ```sh
 load="bin/steadytail bench load --threads 4 --warmup 12 --seconds 20"     # shards = 4, shard-port-step = 2
