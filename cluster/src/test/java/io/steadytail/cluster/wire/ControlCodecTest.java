@@ -24,7 +24,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ControlCodecTest {
   private final ControlCodec codec = new ControlCodec();
@@ -73,21 +73,23 @@ class ControlCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "",
-        "null",
-        "{}",
-        "{\"self\":null,\"token\":1,\"relayed\":false}",
-        "{\"token\":1,\"relayed\":false,\"self\":{\"id\":0,\"name\":\"n\",\"zone\":\"z\","
-            + "\"host\":\"h\",\"port\":1,\"shards\":0,\"status\":\"ACTIVE\",\"traits\":\"\"}}",
-        "{\"token\":1,\"relayed\":false,\"self\":{\"id\":0,\"name\":\"n\",\"zone\":\"z\","
-            + "\"host\":\"h\",\"port\":70000,\"shards\":1,\"status\":\"ACTIVE\",\"traits\":\"\"}}"
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(?s).*|''",
+        "(?s).+|null",
+        "(?s).+|{}",
+        "\"self\":\\{[^}]*}|\"self\":null",
+        "\"shards\":\\d+|\"shards\":0",
+        "\"port\":\\d+|\"port\":70000"
       })
-  void aMalformedHelloIsRefused(String json) {
-    int type =
-        encoded(new Control.Hello(members.getFirst(), ClusterName.NONE, 1, false))
-            .readUnsignedByte();
+  void aMalformedHelloIsRefused(String part, String replacement) {
+    var hello = new Control.Hello(members.getFirst(), ClusterName.NONE, 1, false);
+    ByteBuf sound = encoded(hello);
+    int type = sound.readUnsignedByte();
+    String json = sound.toString(UTF_8).replaceFirst(part, replacement);
+
+    assertThat(codec.decode(type, sound)).isEqualTo(hello);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> codec.decode(type, Unpooled.copiedBuffer(json, UTF_8)));
   }
