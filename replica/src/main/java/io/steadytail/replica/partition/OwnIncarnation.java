@@ -3,6 +3,7 @@ package io.steadytail.replica.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.core.Invariant;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.FenceCount;
 import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Peer;
@@ -76,10 +77,18 @@ public final class OwnIncarnation {
     return peer.incarnations().name(self(), life());
   }
 
-  /** Call it before a fence is chosen, from answers that all name this process. */
+  /**
+   * Call it before a fence is chosen, from answers that all name this process. After a loss, its
+   * bid then rises above those that only the lost disks knew.
+   */
   public void establish() {
     Invariant.check(leads(), "only the highest bidder fences");
     established = true;
+    PartitionState state = partition.state;
+    long lossMark = Math.max(state.watermarks().loss().mark(), partition.accepted.held().mark());
+    var least =
+        new Incarnation(disk(), AcceptedLoss.leastBidAfter(lossMark), life(), FenceCount.NONE);
+    state.record(self(), least);
   }
 
   public boolean isEstablished() {

@@ -33,6 +33,9 @@ public record AcceptedLoss(long mark, List<Position> used) {
 
   private static final long COUNTERS_PER_LOSS = 1L << 38;
 
+  /** More than the bids that older releases took from the clock. */
+  private static final long BIDS_PER_LOSS = 1L << 52;
+
   /** Past this many, eras would run out. Later losses are still ordered. */
   private static final int MOST_LEAPS = 400;
 
@@ -59,6 +62,11 @@ public record AcceptedLoss(long mark, List<Position> used) {
   /** The ceiling may have gone with the disks too, and later writes must outrank theirs. */
   public static Watermarks ceilingAfter(long mark) {
     return new Watermarks(ABOVE_TIMED_CEILINGS + leaps(mark) * COUNTERS_PER_LOSS, 0);
+  }
+
+  /** So may the count of each node's starts, and a disk that returns must not outbid it (R10). */
+  public static long leastBidAfter(long mark) {
+    return leaps(mark) * BIDS_PER_LOSS;
   }
 
   private static int leaps(long mark) {

@@ -109,6 +109,29 @@ class ReturnAfterLossScenariosTest extends Scene {
     assertThat(read(b, c, "since")).isEqualTo(since);
   }
 
+  /** Three new disks count their starts from one again. */
+  @Scenario
+  void itDoesNotTakeTheOthersForProcessesThatHaveBeenReplaced() {
+    for (int i = 0; i < 6; i++) {
+      for (SimNode node : List.of(b, c)) {
+        restart(node);
+        awaitWhole(a, b, c);
+      }
+    }
+    pass(2000);
+    missing = dataOf(a).snapshot();
+    acceptLossOf(a, b, c);
+    String since = put("since");
+    restart(a);
+    awaitWhole(a, b, c);
+    rollBack(a, missing);
+    pass(2000);
+
+    assertThat(List.of(b, c)).allMatch(SimNode::isRunning);
+    awaitWhole(a, b, c);
+    assertEveryPairReads("since", since);
+  }
+
   @Scenario
   void norDoTheCursorsOfOneThatHoldsNoKey() {
     for (int i = 0; i < 5; i++) {
