@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FormatTest {
 
   private static final int WRITES = 130;
+  private static final long LOSS_MARK = (1L << 43) + 5;
 
   /** The first is in a run and the second in the log. */
   private static final List<Item> RECORDS =
@@ -80,6 +81,7 @@ class FormatTest {
     assertThat(rig.scanAll(2, 10)).as("dropped").isEmpty();
     assertThat(rig.store.replication().recoveredStates()).containsOnlyKeys(700);
     assertThat(rig.store.replication().recoveredStates().get(700)).isEqualTo(bytes("state"));
+    assertThat(rig.store.replication().lossMark(700)).isEqualTo(format < 5 ? 0 : LOSS_MARK);
     assertThat(KeyOrder.hash(bytes("rider:1")))
         .as("moves name keys by hash")
         .isEqualTo(8373650942914476953L);
@@ -146,6 +148,7 @@ class FormatTest {
     rig.store.put(Records.of(700), RECORDS.getLast(), Work.FOREGROUND);
     rig.store.replication().putState(2, null);
     rig.store.replication().putState(700, bytes("state"));
+    rig.store.replication().raiseLossMark(700, LOSS_MARK);
     rig.sync();
     for (var file : rig.disk.snapshot().files().entrySet()) {
       Files.write(
