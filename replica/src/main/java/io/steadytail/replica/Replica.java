@@ -235,8 +235,9 @@ final class Replica {
       state.markOldCopy();
       partition.save();
       startOver();
-    } else if (sourcesChanged && peer.fence().excludesSomeone()) {
-      startOver(); // Its first items may be on their way from the member that is out.
+    } else if (sourcesChanged && (state.eras().isOldCopy() || peer.fence().excludesSomeone())) {
+      // Its sift may have gone by that source's word, or its first items be on their way from it.
+      startOver();
     }
   }
 

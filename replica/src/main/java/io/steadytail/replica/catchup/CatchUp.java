@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Brings a replica from a start to whole (R4): it fences, lists the versions that it lacks, votes
@@ -344,25 +345,34 @@ public final class CatchUp {
     // One that is sealed out may be in no state to list. The swap's fence brings it in.
     List<Integer> voting = sources.stream().filter(node -> node != state.fence().out()).toList();
     if (state.eras().missedPurge()) {
-      new Sift(
-              partition,
-              voting,
-              answered ->
-                  answered.isEmpty() || answered.values().stream().anyMatch(partition::isGood),
-              answered -> rules().areTwoGood(answered),
-              false,
-              thisAttempt(),
-              clean -> {
-                if (!clean) {
-                  backOff();
-                }
-                over.run();
-              })
-          .start();
+      siftBeforeCopying(voting, over);
     } else {
       Work work = sources.size() < partition.sources().size() ? Work.REPAIR : Work.REBALANCE;
       pullNext(new Round.Order(voting, work, null, 0), () -> enter(new Copied()), over);
     }
+  }
+
+  /** On less than two good disks' word it would keep failed writes, and pass for clean (R1). */
+  private void siftBeforeCopying(List<Integer> voting, Runnable over) {
+    BooleanSupplier wanted = thisAttempt();
+    Predicate<Map<Integer, Standing>> twoGood = answered -> rules().areTwoGood(answered);
+    new Sift(
+            partition,
+            voting,
+            twoGood,
+            twoGood,
+            false,
+            wanted,
+            clean -> {
+              if (!clean && wanted.getAsBoolean() && voting.size() < 2) {
+                // Only the swap's fence can bring a second, or the operator's word in its place.
+                enter(new Copied());
+              } else if (!clean) {
+                backOff();
+              }
+              over.run();
+            })
+        .start();
   }
 
   private void pull(UnderFence step, Runnable over) {

@@ -13,9 +13,11 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Standing;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,10 +27,13 @@ import java.util.stream.Stream;
 /**
  * Makes a copy that missed a purge clean, by dropping the keys whose tombstones may be gone (R8).
  *
- * <p>It drops nothing on an assumption (R11). An entry that is newer than every purged tombstone
- * stays. So does one that a clean peer holds in the same or an older version, since that peer would
- * have had the tombstone. The rest go only on the word of a good copy. With none left, which an
- * operator must have accepted, everything stays.
+ * <p>Being clean covers the whole era, in which more tombstones may yet go, above any floor known
+ * so far. A good copy holds each of those already, so every entry is asked about.
+ *
+ * <p>It drops nothing on an assumption (R11). An entry that a clean peer holds in the same or an
+ * older version stays, since that peer would have had the tombstone. So does one that is newer than
+ * every purged tombstone, unless a peer shows a later one. The rest go only on the word of a good
+ * copy. With none left, which an operator must have accepted, everything stays.
  *
  * <p>An old copy may also hold a failed write that no voter had left, and that conditional writes
  * have since gone on without (R1). So it drops every version that its peers have not reached, if
@@ -49,11 +54,13 @@ final class Sift {
    * The entries of one page that no peer has vouched for yet, and the peers that have answered.
    *
    * @param doubtful those that may be deleted
+   * @param deleted the keys for which a peer has shown a tombstone
    * @param unshared those that may be failed writes
    * @param rest what the store gave beyond one message's worth, and where it goes on
    */
   private record Page(
       Map<ByteBuffer, Entry> doubtful,
+      Set<ByteBuffer> deleted,
       Map<ByteBuffer, Entry> unshared,
       Map<Integer, Standing> answered,
       Store.Page rest) {
@@ -119,11 +126,11 @@ final class Sift {
     List<Entry> entries = found.entries();
     int cut = Math.min(most, entries.size());
     var left = new Store.Page(entries.subList(cut, entries.size()), found.nextPlace());
-    Page page = new Page(new LinkedHashMap<>(), new LinkedHashMap<>(), new TreeMap<>(), left);
+    Page page =
+        new Page(
+            new LinkedHashMap<>(), new HashSet<>(), new LinkedHashMap<>(), new TreeMap<>(), left);
     for (Entry entry : entries.subList(0, cut)) {
-      if (entry.version().counter() <= doubtfulUpTo(missed)) {
-        page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
-      }
+      page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
       if (missed.isOldCopy()) {
         page.unshared().put(ByteBuffer.wrap(entry.key()), entry);
       }
@@ -132,8 +139,8 @@ final class Sift {
   }
 
   /**
-   * Otherwise it also drops failed writes, which a settled floor has ruled out (C9). An old copy
-   * drops those on a better word, and may have missed no purge.
+   * Up to here, a key that a good copy lacks may have been purged. As a rule it also drops failed
+   * writes, which a settled floor has ruled out (C9). An old copy drops those on a better word.
    */
   private long doubtfulUpTo(Eras eras) {
     return lossAccepted || eras.isOldCopy() ? eras.forgotten() : eras.purgedUpTo();
@@ -165,11 +172,14 @@ final class Sift {
     }
   }
 
-  private static void vouch(Page page, Entry theirs) {
+  private void vouch(Page page, Entry theirs) {
     ByteBuffer key = ByteBuffer.wrap(theirs.key());
     Version held = theirs.version();
     page.doubtful()
         .computeIfPresent(key, (_, ours) -> ours.version().isAtLeast(held) ? null : ours);
+    if (theirs.isTombstone()) {
+      page.deleted().add(key);
+    }
     page.unshared()
         .computeIfPresent(key, (_, ours) -> held.isAtLeast(ours.version()) ? null : ours);
   }
@@ -182,7 +192,10 @@ final class Sift {
     boolean isComplete = complete.test(page.answered());
     long vouched = vouchedUpTo(partition, page.answered());
     for (Entry entry : page.doubtful().values()) {
-      if (vouched >= 0 && (isComplete || entry.version().counter() <= vouched)) {
+      boolean wasPurged =
+          entry.version().counter() <= doubtfulUpTo(missed)
+              && (isComplete || entry.version().counter() <= vouched);
+      if (vouched >= 0 && (wasPurged || page.deleted().contains(ByteBuffer.wrap(entry.key())))) {
         drop(entry);
       }
     }

@@ -5,8 +5,12 @@ import io.steadytail.protocol.quorum.Stamp;
 /**
  * What a replica knows of purging (R7, R8).
  *
+ * <p>Invariant: a copy that is clean in an era holds no version whose tombstone may go in that era
+ * or an earlier one, whether or not it has gone yet. Unless it is an old copy, each failed write
+ * that it holds is one that the members still hold or wait for.
+ *
  * @param admission stores based on replies more than one era before it are refused
- * @param clean the last era that the replica entered while it was whole, and not left out
+ * @param clean the last era that it entered while it took part in purging, or was sifted in
  * @param purged the era of the last purge that it knows of
  * @param floor every new write must exceed it. It is at least {@code settled}
  * @param settled the floor of the last purge, which every write in flight exceeds (C9), or zero

@@ -18,9 +18,13 @@ import java.util.function.Predicate;
 
 /** Members that are short of room leave a third or a newcomer behind, which then sifts (R7, R8). */
 class ShortOfRoomPurgeScenariosTest extends BehindScene {
-  /** Eras are long enough for a script to act within one. */
   @Override
   Blueprint blueprint() {
+    return withLongEras();
+  }
+
+  /** Eras are long enough for a script to act within one. */
+  static Blueprint withLongEras() {
     Blueprint usual = Blueprint.onePartition();
     ReplicaSettings pace = usual.replica();
     return new Blueprint(
