@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** An open bug. See journal/bug-heap-passes-its-allowance.md. */
 class HeapLimitIT {
-  /** All that docs/configuration.md lets a flood add to a node of one shard. */
+  /** All that docs/reference/resources.md lets a flood add to a node of one shard. */
   private static final long ALLOWANCE_MIB = 100 + 96 + 160;
 
   @Test

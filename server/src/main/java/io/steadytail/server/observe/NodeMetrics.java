@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
-/** A node's report as Prometheus metrics. docs/operations.md lists them. */
+/** A node's report as Prometheus metrics. docs/reference/metrics.md lists them. */
 final class NodeMetrics {
   private final NodeView node;
   private final Snapshots all = new Snapshots();
