@@ -4,6 +4,7 @@ import static io.steadytail.protocol.quorum.Time.TOLERANCE_MILLIS;
 
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.peer.Peer;
+import io.steadytail.replica.peer.ProvenTime;
 import io.steadytail.replica.peer.WatchedClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class AgreedTime {
 
   /** What was proven with the peers that were last heard. It stands still without one. */
   private long provenMillis = Long.MIN_VALUE;
+
+  /** For when the own clock is slow, and the peers can't hear each other. */
+  private @Nullable ProvenTime ofPeers;
 
   /** The bounds that the last pairs gave, and when. */
   private long earliestMillis = Long.MIN_VALUE;
@@ -58,7 +62,7 @@ public final class AgreedTime {
   public long agreedMillis() {
     long proven = Math.max(provenWith(first), Math.max(provenWith(second), provenWith(third)));
     provenMillis = proven == Long.MIN_VALUE ? provenMillis : proven;
-    return Math.min(provenMillis, partition.shard.loop().wallMillis());
+    return Math.max(Math.min(provenMillis, partition.shard.loop().wallMillis()), provenByPeers());
   }
 
   /** For a request that waits for an expiry, which the next routine ping would prove too late. */
@@ -151,6 +155,26 @@ public final class AgreedTime {
     }
     Peer peer = partition.peer(node);
     return peer == null ? null : peer.clock();
+  }
+
+  private long provenByPeers() {
+    int self = partition.shard.self();
+    WatchedClock one = freshClockOf(first == self ? third : first);
+    WatchedClock other = freshClockOf(second == self ? third : second);
+    if (one == null || other == null) {
+      return Long.MIN_VALUE;
+    }
+    if (ofPeers == null || !ofPeers.isOf(one, other)) {
+      ofPeers = new ProvenTime(one, other);
+    }
+    ofPeers.advance();
+    ofPeers.begin();
+    return Math.min(ofPeers.millis(), Math.min(one.readMillis(), other.readMillis()));
+  }
+
+  private @Nullable WatchedClock freshClockOf(int node) {
+    Peer peer = peer(node);
+    return peer == null || !peer.clock().isFresh(partition.shard.now()) ? null : peer.clock();
   }
 
   private long provenWith(int node) {

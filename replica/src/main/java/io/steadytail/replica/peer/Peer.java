@@ -34,6 +34,7 @@ public final class Peer implements Receiver {
   private final long patienceNanos;
   private final Link link;
   private final WatchedClock clock;
+  private final WatchedClock ownClock;
   private final ProvenTime provenTime;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
 
@@ -80,7 +81,8 @@ public final class Peer implements Receiver {
     this.tickedNanos = heardNanos;
     this.wellNanos = heardNanos;
     this.clock = new WatchedClock(patienceNanos);
-    this.provenTime = new ProvenTime(ownClock);
+    this.provenTime = new ProvenTime(ownClock, clock);
+    this.ownClock = ownClock;
     this.link = network.connect(endpoint, this);
   }
 
@@ -146,7 +148,7 @@ public final class Peer implements Receiver {
 
   /** Reads its clock now, unless a reading is on its way. */
   public void askTheTime() {
-    if (!provenTime.awaitsAnswer()) {
+    if (!provenTime.isUnderWay()) {
       ping();
     }
   }
@@ -185,8 +187,8 @@ public final class Peer implements Receiver {
         pong = fresh;
         pongIsCurrent = true;
         clock.record(fresh.wallMillis(), fresh.pingSentNanos(), heardNanos);
-        provenTime.answered(
-            fresh.pingSentNanos(), fresh.wallMillis(), loop.wallMillis(), heardNanos);
+        ownClock.record(loop.wallMillis(), heardNanos, heardNanos);
+        provenTime.advance();
       }
       case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
       case PeerMessage.Verdict verdict -> answer(verdict.call(), verdict);
@@ -242,9 +244,9 @@ public final class Peer implements Receiver {
 
   private void ping(Link through) {
     long now = loop.nowNanos();
-    long ownMillis = loop.wallMillis();
+    ownClock.record(loop.wallMillis(), now, now);
     if (through.send(new Ping(self, now))) {
-      provenTime.asked(ownMillis, now);
+      provenTime.begin();
     }
   }
 

@@ -1,49 +1,70 @@
 package io.steadytail.replica.peer;
 
 /**
- * The time that this node's clock and one peer's prove to have come (R7).
+ * The time that two clocks prove to have come (R7).
  *
- * <p>The own clock is read before a ping and after its answer, and the peer's in between. Only one
- * clock is wrong at a time, so the least of the three readings has been reached. No reading is
- * counted on from: the monotonic clock that would do so may leap.
+ * <p>One is read twice, and the other in between. Only one clock is wrong at a time, so the least
+ * of the three readings has been reached. No reading is counted on from: the monotonic clock that
+ * would do so may leap.
  */
-final class ProvenTime {
-  private final WatchedClock own;
-  private long millis = Long.MIN_VALUE;
-  private boolean asking;
-  private long askedNanos;
-  private long askedMillis;
-
-  ProvenTime(WatchedClock own) {
-    this.own = own;
+public final class ProvenTime {
+  private enum Awaited {
+    FIRST,
+    BETWEEN,
+    LAST
   }
 
-  long millis() {
+  private final WatchedClock outer;
+  private final WatchedClock inner;
+  private long millis = Long.MIN_VALUE;
+
+  private Awaited awaited = Awaited.FIRST;
+  private long firstNanos;
+  private long latestNanos;
+  private long leastMillis;
+
+  public ProvenTime(WatchedClock outer, WatchedClock inner) {
+    this.outer = outer;
+    this.inner = inner;
+  }
+
+  public long millis() {
     return millis;
   }
 
-  boolean awaitsAnswer() {
-    return asking;
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isOf(WatchedClock one, WatchedClock other) {
+    return outer == one && inner == other;
   }
 
-  /** With several pings on their way, the first one's reading holds for them all. */
-  void asked(long ownMillis, long nowNanos) {
-    own.record(ownMillis, nowNanos, nowNanos);
-    if (!asking) {
-      asking = true;
-      askedNanos = nowNanos;
-      askedMillis = ownMillis;
+  boolean isUnderWay() {
+    return awaited != Awaited.FIRST;
+  }
+
+  /** Begins with the outer clock's last reading, unless a proof is under way. */
+  public void begin() {
+    if (awaited == Awaited.FIRST) {
+      leastMillis = Long.MAX_VALUE;
+      take(outer, Awaited.BETWEEN);
+      firstNanos = latestNanos;
     }
   }
 
-  void answered(long pingNanos, long peerMillis, long ownMillis, long nowNanos) {
-    own.record(ownMillis, nowNanos, nowNanos);
-    if (asking && pingNanos - askedNanos >= 0) {
-      asking = false;
-      // A clock that has jumped meanwhile may have been right just when the peer's was wrong.
-      if (own.hasRunSince(askedNanos)) {
-        millis = Math.min(peerMillis, Math.min(askedMillis, ownMillis));
-      }
+  /** Goes on with whichever readings have come in turn. */
+  public void advance() {
+    if (awaited == Awaited.BETWEEN && inner.wasAskedSince(latestNanos)) {
+      take(inner, Awaited.LAST);
     }
+    if (awaited == Awaited.LAST && outer.wasAskedSince(latestNanos)) {
+      take(outer, Awaited.FIRST);
+      // A clock that has jumped meanwhile may have been right just when the other was wrong.
+      millis = outer.hasRunSince(firstNanos) ? leastMillis : millis;
+    }
+  }
+
+  private void take(WatchedClock clock, Awaited next) {
+    leastMillis = Math.min(leastMillis, clock.readMillis());
+    latestNanos = clock.answeredNanos();
+    awaited = next;
   }
 }

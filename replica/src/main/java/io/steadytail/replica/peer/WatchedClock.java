@@ -84,6 +84,20 @@ public final class WatchedClock {
     return last.latest(nowNanos);
   }
 
+  /** What it showed when it was last read. */
+  public long readMillis() {
+    return last.wallMillis;
+  }
+
+  long answeredNanos() {
+    return last.answeredNanos;
+  }
+
+  /** Whether its last reading was surely taken at that moment or later. */
+  boolean wasAskedSince(long nanos) {
+    return known && last.askedNanos - nanos >= 0;
+  }
+
   /** Whether no jump was seen after that moment. */
   boolean hasRunSince(long nanos) {
     return first.answeredNanos - nanos <= 0;

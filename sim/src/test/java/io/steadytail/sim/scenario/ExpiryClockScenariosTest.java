@@ -112,6 +112,16 @@ class ExpiryClockScenariosTest extends Scene {
   }
 
   @Scenario
+  void aSlowClockBetweenTwoThatCannotHearEachOtherKeepsNoValueAlive() {
+    putFor(new Expiry.After(500));
+    a.setClockErrorMillis(-DAY_MILLIS);
+    separate(b, c);
+    pass(1000);
+
+    assertThat(read(a, b, KEY)).isNull();
+  }
+
+  @Scenario
   void aNodeWhoseClocksGainWhileItIsCutOffExpiresNothing() {
     String value = putFor(new Expiry.After(60_000));
     pass(50);
