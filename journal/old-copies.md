@@ -24,7 +24,7 @@ With three members in use, the third's cursor shows a rollback. Only while one i
 | Doubt it beside any lost disk | A pair that loses power after the third has burnt would need an operator, though each checks the other. So only the partner's loss counts |
 | Mark the disk bad on seeing an empty partner | Needs no field in the standing. But a late message, or a volume that was only not mounted, would then cost a sound disk for good |
 | End the doubt at the partner's first answer | Its cursor is some seconds old. Waiting for the catch-up closes that gap, and is seldom longer |
-| Treat the operator's word as a full loss, and set aside copies that took no part | The usual case is a power cut and a dead disk, in which nothing is lost. So the word only makes the disk count again |
+| Treat the operator's word as a full loss, and set aside copies that took no part | At first rejected, since the usual case is a power cut and a dead disk, in which nothing is lost. That left a hole, and it is [now built](accepting-a-snapshot.md) |
 | Have other nodes remember each log's position | Catches more in a large cluster, and nothing with three nodes. Not built |
 
 **The price.** If one node is away, a second restarts, and the third's disk is lost before the second has caught up, the partition waits for an operator. It used to heal by itself. In the simulator's storms, 51 of 600 seeds needed an operator after one lost disk, for this or for a pair's purge, and none of them lost a write. Seven older scenarios now need the operator's word, and still excuse no loss. `status` says that nothing is lost unless a snapshot was put back.
@@ -64,5 +64,6 @@ In each row the nodes have the same disks, clocks and messages in both histories
 | A power cut of all running replicas at t | All of them put back to snapshots from t | Serving after a power cut |
 | A restart of the whole cluster | Originals that were copied without a hand-over, or two adopted copies of each | Serving after a restart |
 
-The first row covers any snapshot that is later than what C last saved of B's log, and earlier than B's leaving C out. By the default intervals that is the seconds around C's departure.
+The first row covers any snapshot that is later than what C last saved of B's log, and earlier than B's leaving C out. On a shard that takes writes, by the default intervals, that is the seconds around C's departure.
+On an idle one it reaches back to the last write, since C's cursor moves only with B's log. That part could be cured, and [is open](accepting-a-snapshot.md#left-open).
 A store with a witness outside these nodes could narrow the first two rows. None can close them, short of a write to that witness in every write, which makes it a replica.

@@ -384,7 +384,7 @@ public final class CatchUp {
       return;
     }
     List<Integer> keepers = salvage.remaining(plan, round.pulled());
-    if (!keepers.isEmpty() && round.remaining(sources).isEmpty()) {
+    if (step instanceof Fetching && !keepers.isEmpty() && round.remaining(sources).isEmpty()) {
       salvageFrom(keepers.getFirst(), over);
       return;
     }
@@ -456,7 +456,8 @@ public final class CatchUp {
       partition.reservations.strandAll();
     }
     if (step instanceof Listing) {
-      enter(new Fetching(plan, true));
+      // After a loss, the members' versions are not all that there are.
+      enter(new Fetching(plan, !rules().isAfterLoss(plan, round.pulled())));
     } else {
       becomeWhole(plan);
     }
@@ -475,10 +476,10 @@ public final class CatchUp {
 
   private void becomeWhole(Plan plan) {
     boolean rebuilt = state.isBad();
-    if (rebuilt && rules().isAccepted(shard.self())) {
+    boolean afterLoss = rules().isAfterLoss(plan, round.pulled());
+    if (afterLoss || (rebuilt && rules().isAccepted(shard.self()))) {
       partition.inherit(AcceptedLoss.ceilingAfter(partition.accepted.held().mark()));
     }
-    boolean afterLoss = rules().isAfterLoss(plan, round.pulled());
     state.caughtUp(plan.rank(), plan.throughSeal());
     if (afterLoss) {
       salvage.record(round.heads());

@@ -210,12 +210,26 @@ record Recovery(Situation own) {
     return showing(answered, this::isGood).size() >= 2;
   }
 
-  /** Whether a rebuild from these goes on without writes that were acknowledged. */
+  /**
+   * Whether a catch-up from these may go on without writes that were acknowledged. It must then
+   * take in every other copy, and record the loss, before it votes. Otherwise a good disk leaves
+   * that to the rebuilds, but beside a possible snapshot two good disks would make a quorum.
+   */
   boolean isAfterLoss(Plan plan, Map<Integer, Standing> answered) {
-    return own.bad()
+    return (own.bad()
+            || own.placement().members().stream().anyMatch(node -> mayBeSnapshot(node, answered)))
         && !plan.throughSeal()
         && !hasTrustee(plan, answered)
         && lostDisks(answered).size() >= 2;
+  }
+
+  /**
+   * Whether a copy may hold some of those writes. Only the holders can have seen any since a
+   * snapshot. An older copy could only add failed ones, and so cost a sound disk its later writes.
+   */
+  boolean isWorthSalvaging(int keeper, Map<Integer, Standing> answered) {
+    return own.placement().holders().contains(keeper)
+        || own.placement().members().stream().filter(node -> isLost(node, answered)).count() >= 2;
   }
 
   /** The members whose disks don't count, given those that answered. */
@@ -227,15 +241,14 @@ record Recovery(Situation own) {
 
   /**
    * While a member is left out, only the two others see the writes. If one of them is lost, nobody
-   * can tell whether the other has restarted from an old snapshot, so an operator must vouch for
-   * it. A replica that is whole in a later term has all of those writes, and settles the doubt.
+   * can tell whether the other has restarted from an old snapshot, so that one counts as lost too.
+   * A replica that is whole in a later term has all of those writes, and settles the doubt.
    */
   private boolean mayBeSnapshot(int member, Map<Integer, Standing> answered) {
     Standing shown = answered.get(member);
     Fence found =
         member == own.self() ? own.unconfirmed() : shown == null ? null : shown.unconfirmed();
     return found != null
-        && !isAccepted(member)
         && own.placement().members().stream()
             .anyMatch(node -> node != found.out() && isLost(node, answered))
         && showing(answered, peer -> peer.whole() && peer.fence().term() > found.term()).isEmpty();

@@ -57,6 +57,7 @@ final class Salvage {
     }
     return keepers()
         .filter(node -> node != partition.shard.self() && !pulled.containsKey(node))
+        .filter(node -> rules.get().isWorthSalvaging(node, pulled))
         .filter(node -> passes.getOrDefault(node, 0) < PASSES)
         .toList();
   }

@@ -71,7 +71,7 @@ public final class AcceptedDisks {
 
   /** Takes an order that it was not there to hear, but for the part that names a running node. */
   public void inherit(Acceptance order) {
-    if (order.mark() > 0 && (partition.state.isBad() || namesAMember(order))) {
+    if (order.mark() > 0 && (!partition.isWhole() || namesAMember(order))) {
       Acceptance later = order.mark() > held.mark() ? order : held;
       held = new Acceptance(later.mark(), held.ownDisk(), removedWith(order), later.keepers());
     }

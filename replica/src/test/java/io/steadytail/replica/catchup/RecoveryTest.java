@@ -133,7 +133,7 @@ final class RecoveryTest {
     /** Whether it restarted with one member out, and the only other to see its writes is lost. */
     boolean isUncheckable(int node) {
       Fence found = node == own.self() ? own.unconfirmed() : peer(node).unconfirmed();
-      if (found == null || own.accepted().contains(node)) {
+      if (found == null) {
         return false;
       }
       int partner = A + B + C - node - found.out();
@@ -224,6 +224,11 @@ final class RecoveryTest {
     each.require(each.reachesEveryWrite(plan.sources()), "the sources hold every write");
     Recovery rules = new Recovery(each.own);
     each.require(rules.areEnough(plan, each.answers()), "unchanged sources are enough");
+    boolean mayUseSnapshot =
+        MEMBERS.stream().anyMatch(node -> each.hasGoodDisk(node) && each.isUncheckable(node));
+    if (mayUseSnapshot && plan.sources().stream().noneMatch(each::hasLiveSeal)) {
+      each.require(rules.isAfterLoss(plan, each.answers()), "a possible snapshot makes a loss");
+    }
     for (int source : plan.sources()) {
       checkLossDuringPull(each, plan, source);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 
@@ -136,6 +137,28 @@ class OldCopyScenariosTest extends Scene {
     assertThat(awaitRemedyForLoss()).contains("restarted while", "snapshot");
     cluster.operator().acceptLoss(List.of(a, b));
     awaitWhole(a, b, c);
+  }
+
+  /** C's cursor moves only with B's log, so it shows nothing of the time since the last write. */
+  @Scenario
+  void aSnapshotFromLongBeforeTheThirdLeftOnAnIdleShard() throws Exception {
+    put(KEY);
+    pass(1000);
+    Snapshot old = dataOf(b).snapshot();
+    pass(10_000);
+    c.crash();
+    awaitSeal(a, b);
+    put(KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    dataOf(a).wipe();
+    dataOf(b).rollBack(old);
+    cluster.history().excuseLoss(KEY);
+    List.of(a, b, c).forEach(SimNode::start);
+    pass(5000);
+
+    String promise = "replicas that serve";
+    KnownBug.expectFailure(
+        promise, () -> assertThat(List.of(a, b, c)).as(promise).noneMatch(SimNode::isWhole));
   }
 
   @Scenario

@@ -1,0 +1,45 @@
+# Going on with a disk that may be a snapshot
+
+C is left out, B restarts, and A's disk is lost. B [may be a snapshot](old-copies.md#a-saved-seal-is-not-trusted-beside-a-lost-disk), so the partition waits for `accept-loss`.
+
+## The problem
+
+Naming B made its disk count again. One lost disk was left, so nobody went the way of an accepted loss. Seed 42010156 with `--membership` showed it at 3f30cb8e, by an uncertain write that only a removed A held.
+Scenarios with a real snapshot then showed more:
+
+| Case | What happened |
+|---|---|
+| A is removed, but runs | The command counted its copy, and nobody took it in. Acknowledged writes were lost |
+| A's disk turns up later | No loss was on record, so it was not set aside. We expected it to undo a later write, but in the scenario it did not |
+| A is removed and gone | The ceiling did not leap, so new versions were below those that clients had seen |
+| A is wiped, and C is away | B's seal let A in, with no canvass and no record |
+
+## The rule
+
+The operator's word no longer ends the doubt. B stays a lost disk, and the word accepts two losses, as it does anywhere else.
+
+One thing differs. Elsewhere a good disk may vote at once, since every quorum includes a rebuilt one, which takes in the other copies and records the loss. Here B and C are both good.
+So each replica that ends its catch-up while the doubt stands does that work itself, before it votes (`Recovery.isAfterLoss`). The first to be whole ends the doubt, and the others pull from it.
+A good replica that missed the order takes it from its peers' standings, as a bad one always did.
+
+| Option | Verdict |
+|---|---|
+| Only salvage from a removed partner | Cures the first case alone. Not built |
+| Mark B bad | Its lack of a key would no longer show a delete, so purged keys could return. Not built |
+| The same loss as any other, with every running copy | Built first, and wrong. With a sound B, a former member's failed write undid an acknowledged conditional write, in 5 of 5 seeds. `status` promises that a sound disk loses nothing |
+| **The same, with only the holders' copies** | Built. A former member has seen no write since B's snapshot. With two disks lost in earnest, every copy is used as before |
+
+The ceiling now leaps after every recorded loss. It used to leap only where a named disk was rebuilt, which left out removed nodes.
+
+## Cost
+
+- If C is away, A and B wait until it runs or is removed. The docs said so already.
+- Nobody votes until the values are fetched, where the listing used to be enough.
+- A former member or a newcomer whose copy took no part is set aside, and needs `node discard`, even if B was sound.
+
+## Left open
+
+- **An idle shard hides a snapshot of any age.** C's cursor moves only with B's log, so a snapshot from after the last write before C left looks like a power cut. `aSnapshotFromLongBeforeTheThirdLeftOnAnIdleShard` is expected to fail.
+  A record in each idle log every few seconds would cure it. It would cost a sync a shard, and a listing and a saved cursor for each partition, which `Repair` now skips when idle.
+- By reading only: if B is a snapshot, and A purged a later delete, the key returns. And if A's disk is an old copy, it is sifted on B's and C's word.
+- By reading only: `node adopt --force` is the operator's word that a copy is not old, and records no loss if that is false.

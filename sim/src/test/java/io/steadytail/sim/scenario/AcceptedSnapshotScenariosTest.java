@@ -1,0 +1,205 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.wire.Control;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
+
+/**
+ * To go on with a disk that may be a snapshot is an accepted loss like any other (R11). In most
+ * scenarios C is left out, B is put back to a snapshot, and only A has the writes since.
+ */
+class AcceptedSnapshotScenariosTest extends Scene {
+  private static final String ADDED = "added";
+
+  private String last;
+  private Snapshot diskOfA;
+
+  @Scenario
+  void aRemovedPartnerThatStillRunsGivesTheWritesSinceTheSnapshot() {
+    startBesideRemovedA();
+    cluster.operator().acceptLoss(List.of(a, b));
+    await(() -> cluster.hasReplaced(a));
+
+    assertEveryPairReads(KEY, last);
+    assertThat(read(b, c, ADDED)).isNotNull();
+    assertEveryPairReads("deleted", null);
+  }
+
+  @Scenario
+  void nobodyVotesBeforeThoseWritesAreIn() {
+    startBesideRemovedA();
+    Gate salvage = stop(PeerMessage.OfKeptCopy.class).to(a);
+    cluster.operator().acceptLoss(List.of(a, b));
+    pass(3000);
+
+    assertRefused(tryRead(b, c, KEY));
+    salvage.lift();
+    assertThat(read(b, c, KEY)).isEqualTo(last);
+  }
+
+  @Scenario
+  void thePartnersDiskIsSetAsideIfItTurnsUp() {
+    startBesideWipedA(a, b, c);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+
+    assertDiskOfAUndoesNothing();
+  }
+
+  /** C learns from the two others that they were named, and is the first to catch up. */
+  @Scenario
+  void soItIsThoughTheThirdMissesTheOrder() {
+    startBesideWipedA(a, b, c);
+    Gate order = stop(Control.AcceptLoss.class).to(c);
+    Gate slow = stop(Gate.body(Body.Listing.class)).to(a, b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(c);
+    slow.lift();
+    awaitWhole(a, b, c);
+    order.lift();
+
+    assertDiskOfAUndoesNothing();
+  }
+
+  /** Nothing would record the loss if the snapshot's seal let A in. */
+  @Scenario
+  void theOrderDoesNotPutTheSnapshotsSealInForce() {
+    startBesideWipedA(a, b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    pass(5000);
+    assertThat(List.of(a, b)).noneMatch(SimNode::isWhole);
+    c.start();
+    awaitWhole(a, b, c);
+
+    assertDiskOfAUndoesNothing();
+  }
+
+  @Scenario
+  void noVersionSinceTheSnapshotIsGivenOutAgain() {
+    Snapshot old = snapshotOfSealedB();
+    for (int i = 0; i < 3; i++) {
+      restart(b);
+      awaitWhole(b);
+      restart(a);
+      awaitWhole(a);
+      put(KEY);
+    }
+    Version lost = entryOn(a, KEY).version();
+    putBBackTo(old);
+    cluster.history().excuseLoss(KEY);
+    List.of(b, c).forEach(SimNode::start);
+    removeA();
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(b, c);
+    put(KEY);
+
+    assertThat(entryOn(b, KEY).version().counter()).isGreaterThan(lost.counter());
+  }
+
+  /** Here B is no snapshot, so nothing may be lost. A former member has seen no later write. */
+  @Scenario
+  void aFormerMembersFailedWriteUndoesNothingIfTheDiskIsSound() {
+    Gate repair = stopRepair();
+    putOnlyOn(c, ADDED);
+    c.pause();
+    SimNode n = cluster.addNode();
+    cluster.operator().remove(c);
+    await(() -> cluster.map().isRemoved(c.id()));
+    repair.lift();
+    await(() -> cluster.hasReplaced(c));
+    String since = create(ADDED);
+    n.crash();
+    awaitSeal(a, b);
+    List.of(a, b).forEach(SimNode::cutPower);
+    dataOf(a).wipe();
+    List.of(a, b, n).forEach(SimNode::start);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+    c.resume();
+    pass(3000);
+    assertThat(c.isRunning()).isTrue();
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, n);
+
+    assertEveryPairReads(ADDED, since);
+  }
+
+  /** By a conditional write, which ranks below any plain one that it did not see. */
+  private String create(String key) {
+    var append = new Command.Append(client.newValue(key, 30));
+    saved(client.change(key, List.of(append), PATIENT, NOTHING));
+    pass(200);
+    return valueOn(b, key);
+  }
+
+  private void assertDiskOfAUndoesNothing() {
+    String since = create(ADDED);
+    rollBack(a, diskOfA);
+    pass(3000);
+
+    assertThat(read(b, c, ADDED)).isEqualTo(since);
+    assertThat(isAt(a, Stage.SET_ASIDE)).as("A is set aside").isTrue();
+    assertThat(valueOn(a, KEY)).isEqualTo(last);
+    var _ = cluster.operator().admin().discardSetAside(a.name());
+    awaitWhole(a, b, c);
+    assertEveryPairReads(ADDED, since);
+  }
+
+  private void startBesideRemovedA() {
+    loseWritesOnB();
+    List.of(b, c).forEach(SimNode::start);
+    removeA();
+    a.start();
+    await(a::hasStarted);
+    pass(1000);
+  }
+
+  private void removeA() {
+    cluster.addNode();
+    cluster.operator().remove(a);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+  }
+
+  private void startBesideWipedA(SimNode... nodes) {
+    loseWritesOnB();
+    List.of(KEY, ADDED, "deleted").forEach(cluster.history()::excuseLoss);
+    diskOfA = dataOf(a).snapshot();
+    dataOf(a).wipe();
+    List.of(nodes).forEach(SimNode::start);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR) && isAt(b, Stage.WAITING_FOR_OPERATOR));
+    pass(1000);
+  }
+
+  private void loseWritesOnB() {
+    put("deleted");
+    Snapshot old = snapshotOfSealedB();
+    put(KEY);
+    last = put(KEY);
+    put(ADDED);
+    delete("deleted");
+    putBBackTo(old);
+  }
+
+  private Snapshot snapshotOfSealedB() {
+    put(KEY);
+    c.crash();
+    awaitSeal(a, b);
+    return dataOf(b).snapshot();
+  }
+
+  private void putBBackTo(Snapshot old) {
+    List.of(a, b).forEach(SimNode::crash);
+    dataOf(b).rollBack(old);
+  }
+
+  private static boolean isAt(SimNode node, Stage stage) {
+    return node.behind().stream().anyMatch(copy -> copy.stage() == stage);
+  }
+}
