@@ -42,12 +42,44 @@ A write used to cost a system call, and now costs a reading of the clock. The ke
 | Each connection renews its own time at every step and wait | Dropped on paper. Every kind of wait would have to renew it, and a forgotten one would cancel healthy writes. So a running loop counts as progress, except between a standstill and the connection's next step |
 | Count a write's 1.5 s from before the standstill | Dropped on paper. After a pause of 1.3 s, writes would end uncertain that now succeed |
 | Give queued writes only 2 s after a reset | Dropped on paper. A client that closes always draws a reset, so a long batch on slow disks would be cut short with no fault present |
-| Remember a standstill, and cancel if a FIN comes later | Dropped on paper. One pause early in a bulk load would cancel its tail. So a close that is still queued behind a long pipeline counts as an open connection, and gets the 2 s |
+| Remember a standstill, and cancel if a FIN comes later | Dropped on paper. One pause early in a bulk load would cancel its tail. |
 
 Netty closes a socket when a write fails, and with it the commands that are still unread. That is now off for Redis connections. After a reset, reads are skipped and writes run.
 
 An independent tester (a model) found that TLS clients still lost writes with no fault: 16 of 1,000 were applied. After a close alert, Netty's `SslHandler` takes a reset as its cue to close the channel.
-It now passes the reset on (`ClientSocketTest`). The same tester showed the last row of the table above: a pause of 1 s, 400 KB of `SET`s and a close undid 400 later deletes. The manual had not said so, and now does.
+It now passes the reset on (`ClientSocketTest`).
+
+## A close behind a long pipeline
+
+The first version took a close to count once its FIN had arrived. The same tester showed what that missed: a pause of 1 s, 400 KB of `SET`s and a close undid 400 later deletes, where 0.3.0 undid none.
+The server's socket was full, so the FIN waited in the client's kernel.
+
+Now a connection whose socket may have been full at a standstill starts no write until its client's system has answered some output (`CloseProbe`). A closed socket answers with a reset, and any other with an acknowledgement.
+The output is the next reply. If that belongs to a write that is held, its first byte goes ahead, as for a long `KEYS`. There is no new timing constant: the wait ends with the answer, or with the 2 s.
+
+| Option | Outcome |
+|---|---|
+| Go on asking for a close until the old input is used up | Dropped on paper. A whole window of writes starts before the first reply draws the reset. And the FIN of `nc -N` arrives in the end, which would cancel its tail |
+| Read on before the first write, as 0.3.0 did | Dropped on paper. It holds megabytes for each client, and can't tell `nc -N` from a close: 0.3.0 served 112 of 100,000 after a stall |
+| Refuse whatever may have filled a socket | Dropped on paper. Every bulk load would fail at a pause of 250 ms |
+| Hold the writes until output is answered (chosen) | No key came back in the tester's six trials of 100 KB to 1 MB. Loaders of 60,000 `SET`s, open or as `nc -N`, lost nothing to a pause of 0.4 s, or of 1.6 s at their start |
+
+What is left:
+
+- Writes that had started before the standstill can't wait for the answer. Refusing them would fail every open loader, so they get the 2 s.
+  They also keep their own deadline of 1.5 s: a pause of 1.6 s in the middle of a load ended 301 and 512 of them in errors, and the rest were served.
+- If the first reply's first byte is not known in advance, as for `SET NX`, `INCR` or `EXEC`, that one command runs, and its reply is the output.
+- If a write fails after its first byte has gone ahead, the reply is left unfinished and the connection ends.
+
+## Connections that are made during a standstill
+
+The first version remembered a standstill for 1 s, for the connections that were still to be accepted. The tester made 4,000 in a pause of 5 s, and then let the server limp for 1.4 s. Up to 3,716 deleted keys came back.
+
+Now `Pulse` keeps its standstills, and a new connection is behind since the first that ended after its first command can have arrived. If that moment is over 2 s ago its writes are cancelled anyway, since the thread that accepts can stand still alone.
+No key came back in six such trials.
+
+The time of the handshake alone would not do. A pool may open a connection hours before its first command, which would then be refused for a standstill long past. So the accepting thread looks at each silent connection twice a second,
+and notes when it last found the socket empty. A late look can only refuse more.
 
 ## Network cuts
 

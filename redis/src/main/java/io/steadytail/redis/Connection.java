@@ -11,6 +11,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.command.Session;
+import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.OutageWatch;
 import io.steadytail.redis.pipeline.Pipeline;
@@ -69,9 +70,13 @@ final class Connection extends ChannelInboundHandlerAdapter
   private final Linger linger;
   private final ClientSocket socket;
   private final LostClientWatch lostClient;
+  private final Pulse pulse;
+  private final Runnable beat;
   private final WriteGuard guard;
   private final Pipeline pipeline;
   private final WalkWatch walks;
+  private final CloseProbe probe;
+  private final EarlyByte early = new EarlyByte();
   private final Intake intake;
   private final Runnable turn = this::turn;
 
@@ -103,7 +108,8 @@ final class Connection extends ChannelInboundHandlerAdapter
       MapSource maps,
       Session session,
       Admission admission,
-      Pulse pulse) {
+      Pulse pulse,
+      Runnable beat) {
     this.channel = channel;
     this.loop = loop;
     this.session = session;
@@ -112,6 +118,8 @@ final class Connection extends ChannelInboundHandlerAdapter
     this.linger = new Linger(channel, loop);
     this.socket = new ClientSocket(channel);
     this.lostClient = new LostClientWatch(loop, socket, this::close);
+    this.pulse = pulse;
+    this.beat = beat;
     this.guard = new WriteGuard(pulse, socket::hasClosed);
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
@@ -125,6 +133,7 @@ final class Connection extends ChannelInboundHandlerAdapter
             session.traffic(),
             slow -> session.logSlow(slow, client));
     this.walks = new WalkWatch(loop, pipeline, this::wake);
+    this.probe = new CloseProbe(loop, socket, guard, pipeline, this::wake);
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
   }
 
@@ -143,14 +152,17 @@ final class Connection extends ChannelInboundHandlerAdapter
   boolean onStandstill(long lengthNanos) {
     if (!intake.isBetweenRequests() || pipeline.hasWrites() || socket.mayHaveUnread()) {
       guard.onStandstill(lengthNanos, intake.queuedBytes());
+      probe.onStandstill(intake.queuedBytes());
       wake();
     }
     return guard.isCancelled();
   }
 
-  /** Call it before its first input, which may have waited for so long. */
-  void onArrivedAfterStandstill(long lengthNanos) {
-    guard.onStandstill(lengthNanos, 0);
+  /** Call it just before its first input. */
+  void onArrival() {
+    if (guard.onArrival(socket::firstInputWaitNanos)) {
+      loop.execute(() -> probe.onStandstill(intake.queuedBytes())); // Before its first turn.
+    }
   }
 
   /**
@@ -340,9 +352,16 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (closed) {
       return;
     }
+    if (pulse.isOverdue()) {
+      beat.run(); // Input can come before the timer, and no write may start unawares.
+    }
+    probe.check();
     boolean wrote = sendReplies();
     try {
       startCommands();
+      if (probe.needsOutput() && !wrote && unsentBytes == 0) {
+        wrote = probeForClose();
+      }
     } catch (RuntimeException bug) {
       closeFor(bug);
     }
@@ -354,6 +373,9 @@ final class Connection extends ChannelInboundHandlerAdapter
     updateGuard(); // Before the client can answer these replies.
     if (wrote) {
       channel.flush();
+    }
+    if (wrote || unsentBytes > 0) {
+      probe.onOutput();
     }
     if (!closed) {
       prepareNextTurn();
@@ -373,7 +395,9 @@ final class Connection extends ChannelInboundHandlerAdapter
 
   /** Whatever is left waits for the client, or behind other commands. */
   private boolean awaitsNoWrite() {
-    return !pipeline.isWriting() && !(channel.config().isAutoRead() && socket.mayHaveUnread());
+    return !pipeline.isWriting()
+        && !(probe.isOn() && pipeline.heldHead() != null && unsentBytes == 0)
+        && !(channel.config().isAutoRead() && socket.mayHaveUnread());
   }
 
   private void startCommands() {
@@ -402,7 +426,7 @@ final class Connection extends ChannelInboundHandlerAdapter
       replies.release();
       ticket.progressed();
       return false;
-    } else if (!walks.trim(replies)) {
+    } else if (!early.trim(replies)) {
       channel.writeAndFlush(replies);
       close();
       return false;
@@ -412,14 +436,27 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private boolean probeForReader() {
-    if (noticeReset()) {
+    return !noticeReset() && unsentBytes == 0 && sendEarly(walks.earlyByte());
+  }
+
+  /** If no reply is due before that of a held write, the output has to come from that write. */
+  private boolean probeForClose() {
+    Call head = pipeline.heldHead();
+    if (head == null) {
       return false;
+    } else if (sendEarly(head.firstByte())) {
+      return true;
     }
-    byte early = unsentBytes == 0 ? walks.takeEarlyByte() : WalkWatch.NO_BYTE;
-    if (early != WalkWatch.NO_BYTE) {
-      send(channel.alloc().ioBuffer(1).writeByte(early));
+    pipeline.startHeld(head);
+    return false;
+  }
+
+  private boolean sendEarly(byte first) {
+    boolean sends = early.promise(first);
+    if (sends) {
+      send(channel.alloc().ioBuffer(1).writeByte(first));
     }
-    return early != WalkWatch.NO_BYTE;
+    return sends;
   }
 
   private boolean noticeReset() {

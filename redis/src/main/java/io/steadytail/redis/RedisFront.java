@@ -16,7 +16,6 @@ import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
 import io.steadytail.transport.Authenticator;
-import io.steadytail.transport.ClientSocket;
 import io.steadytail.transport.NettyLoop;
 import io.steadytail.transport.Visitor;
 import java.net.InetSocketAddress;
@@ -142,11 +141,9 @@ public final class RedisFront {
             (InetSocketAddress) channel.localAddress(),
             Visitor.of(channel));
     var connection =
-        new Connection(channel, loop, operations, host.maps(), session, admission, pulse);
-    long stillNanos = pulse.metByNewcomerNanos(new ClientSocket(channel).ageNanos());
-    if (stillNanos > 0) {
-      connection.onArrivedAfterStandstill(stillNanos);
-    }
+        new Connection(
+            channel, loop, operations, host.maps(), session, admission, pulse, this::beat);
+    connection.onArrival();
     connections.add(connection);
     host.part().add(session, channel, connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));

@@ -193,12 +193,62 @@ class ClosedClientTest {
   @Test
   void soIsThatOfAConnectionWhichWasMadeDuringTheStandstill() throws Exception {
     List<Client> late = new ArrayList<>();
-    server.standStill(2001, () -> late.add(server.connect()));
-    server.runFor(100);
-    Thread.sleep(120); // The connection's age is measured in real time.
-    late.getFirst().send("SET k v\r\n");
+    server.standStill(
+        2001,
+        () -> {
+          late.add(server.connect());
+          late.getFirst().send("SET k v\r\n");
+        });
 
     assertThat(late.getFirst().reply()).isEqualTo(STOOD_STILL);
+  }
+
+  /** The client's close returns at once, and its kernel keeps the FIN behind the commands. */
+  @ParameterizedTest
+  @CsvSource({"'',0", "DEL old,0", "PING,0", "SET a 1 NX,1"})
+  void aCloseThatIsQueuedBehindItsPipelineCountsToo(String first, int applied) throws Exception {
+    Client eager = server.connectWithSmallBuffers();
+    eager.call("PING");
+    server.standStill(251, () -> closeBehindAPipeline(eager, first));
+
+    eventually(() -> assertThat(server.onLoop(server.front::connections)).isOne());
+    assertThat(server.store.values).hasSize(applied);
+  }
+
+  @Test
+  void alsoOnAConnectionThatWasMadeDuringTheStandstill() throws Exception {
+    server.standStill(251, () -> closeBehindAPipeline(server.connect(), ""));
+
+    eventually(() -> assertThat(server.accepted()).isEqualTo(2));
+    eventually(() -> assertThat(server.onLoop(server.front::connections)).isOne());
+    assertThat(server.store.values).isEmpty();
+  }
+
+  /** As {@code nc -N} does. Its FIN is queued likewise, but it acknowledges replies. */
+  @ParameterizedTest
+  @CsvSource({"SET a 1,+OK", "DEL a,:0", "INCR a,:1", "GET a,$-1"})
+  void aLoaderThatHasOnlyEndedItsOutputLosesNothing(String first, String reply) throws Exception {
+    Client loader = server.connectWithSmallBuffers();
+    loader.call("PING");
+    server.standStill(
+        1900,
+        () -> {
+          queueAPipeline(loader, first);
+          loader.socket.shutdownOutput();
+        });
+
+    assertThat(loader.reply()).isEqualTo(reply);
+    assertThat(loader.rest().lines()).hasSize(400).containsOnly("+OK");
+  }
+
+  @Test
+  void aPooledConnectionThatWasUnusedAtAStandstillLosesNothing() throws Exception {
+    Client pooled = server.connect();
+    server.standStill(60_000, () -> {});
+    server.runFor(1500);
+    Thread.sleep(2100); // Its age is measured in real time.
+
+    assertThat(pooled.call("SET", "k", "v")).isEqualTo("+OK");
   }
 
   @Test
@@ -266,6 +316,17 @@ class ClosedClientTest {
   private void send(String commands) throws Exception {
     client.send(commands);
     server.awaitUnread();
+  }
+
+  private static void closeBehindAPipeline(Client sender, String first) throws IOException {
+    queueAPipeline(sender, first);
+    sender.socket.close();
+  }
+
+  /** It is more than the server's socket takes, and less than both take. */
+  private static void queueAPipeline(Client sender, String first) throws IOException {
+    sender.socket.setSendBufferSize(1 << 20);
+    sender.send((first.isEmpty() ? "" : first + "\r\n") + setsOfAKilobyte(400));
   }
 
   private static void sendAndClose(Client sender, String commands) {

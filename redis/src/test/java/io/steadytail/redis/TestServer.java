@@ -120,6 +120,11 @@ final class TestServer implements AutoCloseable {
     front.install(channel);
   }
 
+  /** How many connections have reached the loop. */
+  int accepted() {
+    return channels.size();
+  }
+
   /** While they are cut, the connections so far lose every packet from their clients. */
   void cut(boolean on) {
     channels.stream()

@@ -26,6 +26,7 @@ public final class ClientSocket {
       new IntegerUnixChannelOption("SO_MEMINFO", 1, 55);
 
   private static final AttributeKey<Long> OPENED_NANOS = AttributeKey.valueOf("openedNanos");
+  private static final AttributeKey<Long> EMPTY_NANOS = AttributeKey.valueOf("emptyNanos");
 
   private final Channel channel;
 
@@ -35,9 +36,24 @@ public final class ClientSocket {
 
   /** Until data is sent, the kernel gives the time of the handshake as that of the last send. */
   void onAccepted() {
+    long now = System.nanoTime(); // First, so that a pause here makes it older, not newer.
     EpollTcpInfo info = info();
-    long waitedNanos = info == null ? 0 : MILLISECONDS.toNanos(info.lastDataSent());
-    channel.attr(OPENED_NANOS).set(System.nanoTime() - waitedNanos);
+    long openedNanos = now - (info == null ? 0 : MILLISECONDS.toNanos(info.lastDataSent()));
+    channel.attr(OPENED_NANOS).set(openedNanos);
+    channel.attr(EMPTY_NANOS).set(openedNanos);
+  }
+
+  /** No command has been read yet. If none is unread either, the first will be newer than now. */
+  void lookForFirstInput() {
+    long now = System.nanoTime();
+    if (unreadBytes() == 0) {
+      channel.attr(EMPTY_NANOS).set(now);
+    }
+  }
+
+  /** The longest that its first command can have waited so far. */
+  public long firstInputWaitNanos() {
+    return System.nanoTime() - channel.attr(EMPTY_NANOS).get();
   }
 
   /** It includes the wait to be accepted. */
@@ -71,11 +87,22 @@ public final class ClientSocket {
 
   /** True where the system doesn't say. */
   public boolean mayHaveUnread() {
+    return !(channel instanceof EpollSocketChannel) || unreadBytes() > 0 || !channel.isOpen();
+  }
+
+  /** With the kernel's overhead, which also fills a socket. Zero where the system doesn't say. */
+  public int unreadBytes() {
     try {
-      return !(channel instanceof EpollSocketChannel) || channel.config().getOption(SO_MEMINFO) > 0;
+      return channel instanceof EpollSocketChannel ? channel.config().getOption(SO_MEMINFO) : 0;
     } catch (ChannelException closed) {
-      return true;
+      return 0;
     }
+  }
+
+  /** Whether something is on its way to the client. False where the system doesn't say. */
+  public boolean awaitsAcknowledgement() {
+    EpollTcpInfo info = info();
+    return info != null && info.unacked() > 0;
   }
 
   void discardUnsentOnClose() {

@@ -28,11 +28,15 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   private static final byte TLS_HANDSHAKE = 0x16;
   private static final long HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** How closely the first command of a connection that was opened long before it is dated. */
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Listener listener;
   private final Channel channel;
   private final Supplier<Listener.@Nullable Front> fronts;
   private ByteBuf held = Unpooled.EMPTY_BUFFER;
   private Loop.@Nullable Timer deadline;
+  private Loop.@Nullable Timer nextLook;
   private @Nullable SignIn signIn;
   private boolean encrypted;
   private boolean decided;
@@ -52,6 +56,19 @@ final class Doorway extends ChannelInboundHandlerAdapter {
     // Pools open Redis connections long before they use them. With TLS, even those say hello.
     if (listener.tls() != null) {
       startDeadline();
+    }
+    nextLook = listener.loop().schedule(LOOK_NANOS, this::lookForInput);
+  }
+
+  private void lookForInput() {
+    new ClientSocket(channel).lookForFirstInput();
+    nextLook = listener.loop().schedule(LOOK_NANOS, this::lookForInput);
+  }
+
+  private void stopLooking() {
+    if (nextLook != null) {
+      nextLook.cancel();
+      nextLook = null;
     }
   }
 
@@ -237,6 +254,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
 
   private void stopReading() {
     decided = true;
+    stopLooking();
     channel.config().setAutoRead(false);
   }
 
@@ -270,6 +288,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     stopDeadline();
+    stopLooking();
     takeHeld().release();
   }
 

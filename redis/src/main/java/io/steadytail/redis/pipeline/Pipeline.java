@@ -60,6 +60,7 @@ public final class Pipeline {
   private final Consumer<SlowLog.Command> onSlow;
   private final ArrayDeque<Call> window = new ArrayDeque<>();
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
+  private final ArrayDeque<Call> heldWrites = new ArrayDeque<>(0);
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
   private final WriteWindow writes = new WriteWindow(MAX_KEYS);
@@ -69,6 +70,7 @@ public final class Pipeline {
   private int recentValueBytes;
   private int aloneCalls;
   private @Nullable String whyStopping;
+  private boolean holdsWrites;
   private boolean unheard;
   private boolean abandoned;
 
@@ -272,27 +274,58 @@ public final class Pipeline {
   /** Starts every command that waits for nothing. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
-      call.hadTurn = true;
-      call.startedNanos = loop.nowNanos();
-      call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
-      if (call.foregone != null) {
-        if (call instanceof ReadCall && !(call.foregone instanceof Resp.Problem)) {
-          traffic.count(Traffic.Event.HITS); // It read what a SET before it wrote.
-        }
-        finish(call, call.foregone);
-      } else if (unheard && call.needsReplicas() && !call.changesKeys()) {
-        finish(call, Resp.OK);
-      } else if (isStopping() && call.needsReplicas()) {
-        finish(call, Failures.of(Failure.REFUSED, whyStopping()));
-      } else if (call.changesKeys() && guard.isCancelled()) {
-        finish(call, Failures.of(Failure.REFUSED, Failures.STOOD_STILL));
-      } else if (call.followsFailure && call.startedNanos - call.addedNanos > FOLLOWING_NANOS) {
-        finish(call, BEHIND_FAILURE);
+      if (holdsWrites && call.changesKeys() && call.foregone == null) {
+        heldWrites.add(call);
       } else {
-        call.mayWrite = mayWrite;
-        call.start(this);
+        giveTurn(call);
       }
     }
+  }
+
+  private void giveTurn(Call call) {
+    call.hadTurn = true;
+    call.startedNanos = loop.nowNanos();
+    call.aheadOfReads = call.startedNanos - mixedUntilNanos < 0;
+    if (call.foregone != null) {
+      if (call instanceof ReadCall && !(call.foregone instanceof Resp.Problem)) {
+        traffic.count(Traffic.Event.HITS); // It read what a SET before it wrote.
+      }
+      finish(call, call.foregone);
+    } else if (unheard && call.needsReplicas() && !call.changesKeys()) {
+      finish(call, Resp.OK);
+    } else if (isStopping() && call.needsReplicas()) {
+      finish(call, Failures.of(Failure.REFUSED, whyStopping()));
+    } else if (call.changesKeys() && guard.isCancelled()) {
+      finish(call, Failures.of(Failure.REFUSED, Failures.STOOD_STILL));
+    } else if (call.followsFailure && call.startedNanos - call.addedNanos > FOLLOWING_NANOS) {
+      finish(call, BEHIND_FAILURE);
+    } else {
+      call.mayWrite = mayWrite;
+      call.start(this);
+    }
+  }
+
+  /** No more writes start until {@link #releaseWrites}. */
+  public void holdWrites() {
+    holdsWrites = true;
+  }
+
+  public void releaseWrites() {
+    holdsWrites = false;
+    ready.addAll(heldWrites);
+    heldWrites.clear();
+  }
+
+  /** The write that is held, and whose reply is the next. */
+  public @Nullable Call heldHead() {
+    Call head = window.peek();
+    return head != null && heldWrites.contains(head) ? head : null;
+  }
+
+  /** Starts one of the writes that are held. */
+  public void startHeld(Call call) {
+    heldWrites.remove(call);
+    giveTurn(call);
   }
 
   /** Encodes the replies that are next in line, stopping once they pass {@code roomBytes}. */
@@ -427,6 +460,7 @@ public final class Pipeline {
     abandoned = true;
     guard.cancel();
     window.clear();
+    releaseWrites();
     ready.forEach(this::endWork);
     ready.clear();
   }

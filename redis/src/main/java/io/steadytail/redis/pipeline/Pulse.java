@@ -2,6 +2,8 @@ package io.steadytail.redis.pipeline;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -16,41 +18,53 @@ public final class Pulse {
   /** A longer gap between two beats is a standstill. */
   static final long STANDSTILL_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Time for the connections that were made during a standstill to be accepted. */
-  private static final long ACCEPT_NANOS = MILLISECONDS.toNanos(1000);
+  /** Beyond this, the oldest two count as one, which can only cancel more. */
+  private static final int MOST_REMEMBERED = 64;
+
+  private record Standstill(long startNanos, long endNanos) {}
 
   private final LongSupplier clock;
+  private final ArrayDeque<Standstill> past = new ArrayDeque<>();
   private volatile long beatNanos;
-
-  // The longest standstill that connections may still be arriving from.
-  private long stillNanos;
-  private long resumedNanos;
 
   /** Any thread may read the clock. */
   public Pulse(LongSupplier clock) {
     this.clock = clock;
     beatNanos = clock.getAsLong();
-    resumedNanos = beatNanos;
   }
 
   /** {@code onStandstill} hears the length of one, before other threads can see that it is over. */
   public void beat(LongConsumer onStandstill) {
     long now = nowNanos();
     long gapNanos = now - beatNanos;
-    if (now - resumedNanos > ACCEPT_NANOS + gapNanos) {
-      stillNanos = 0;
-    }
     if (gapNanos > STANDSTILL_NANOS) {
-      stillNanos = Math.max(stillNanos, gapNanos);
-      resumedNanos = now;
+      remember(new Standstill(beatNanos, now));
       onStandstill.accept(gapNanos);
     }
     beatNanos = now;
   }
 
-  /** The length of the standstill that a connection may have met on its way here, or zero. */
-  public long metByNewcomerNanos(long ageNanos) {
-    return ageNanos > nowNanos() - resumedNanos ? stillNanos : 0;
+  private void remember(Standstill latest) {
+    past.add(latest);
+    if (past.size() > MOST_REMEMBERED) {
+      Standstill oldest = past.remove();
+      past.addFirst(new Standstill(oldest.startNanos(), past.remove().endNanos()));
+    }
+  }
+
+  /** Whether the loop stands still, or has done so and has yet to notice. Any thread may ask. */
+  public boolean isOverdue() {
+    return nowNanos() - beatNanos > STANDSTILL_NANOS;
+  }
+
+  /** The start of the first standstill that ended after a moment. */
+  OptionalLong firstStandstillSince(long momentNanos) {
+    for (Standstill each : past) {
+      if (each.endNanos() - momentNanos > 0) {
+        return OptionalLong.of(each.startNanos());
+      }
+    }
+    return OptionalLong.empty();
   }
 
   long nowNanos() {

@@ -69,7 +69,7 @@ public final class WalkCall extends Call {
     return purpose == Purpose.DELETE;
   }
 
-  /** How its reply begins if it succeeds. */
+  @Override
   public byte firstByte() {
     return switch (purpose) {
       case LIST -> '*';

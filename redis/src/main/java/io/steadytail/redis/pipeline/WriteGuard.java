@@ -2,7 +2,9 @@ package io.steadytail.redis.pipeline;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Cancels a connection's writes if its server has stood still while they waited. Their client may
@@ -57,8 +59,27 @@ public final class WriteGuard {
   /** The loop has just stood still, and this connection has a write or some input waiting. */
   public void onStandstill(long lengthNanos, long queuedBytes) {
     suspectBytes += queuedBytes;
+    fallBehind(pulse.nowNanos() - lengthNanos);
+  }
+
+  /**
+   * The connection has reached its loop, and its first input may have waited for so long. There has
+   * been no progress on it meanwhile. Returns whether a standstill fell into that wait.
+   */
+  public boolean onArrival(LongSupplier waitedNanos) {
+    long now = pulse.nowNanos(); // First, so that a pause here makes the input older, not newer.
+    long sinceNanos = now - waitedNanos.getAsLong();
+    OptionalLong standstill = pulse.firstStandstillSince(sinceNanos);
+    standstill.ifPresent(this::fallBehind);
+    if (now - sinceNanos > BOUND_NANOS) {
+      cancel(); // The thread that accepts connections can stand still by itself.
+    }
+    return standstill.isPresent();
+  }
+
+  private void fallBehind(long sinceNanos) {
     if (!behind) {
-      behindSinceNanos = pulse.nowNanos() - lengthNanos;
+      behindSinceNanos = sinceNanos;
       behind = true;
     }
     if (!allowsWrites() || clientHasClosed.getAsBoolean()) {
@@ -76,7 +97,7 @@ public final class WriteGuard {
 
   /** Input may be read before the loop has noticed a standstill. */
   public void onInput(int bytes) {
-    if (behind || cancelled || pulse.nowNanos() - pulse.beatNanos() > Pulse.STANDSTILL_NANOS) {
+    if (behind || cancelled || pulse.isOverdue()) {
       suspectBytes += bytes;
     }
   }
@@ -91,7 +112,11 @@ public final class WriteGuard {
   }
 
   public boolean isCancelledForGood() {
-    return cancelled && suspectBytes > FEW_BYTES;
+    return cancelled && mayFillASocket(suspectBytes);
+  }
+
+  public static boolean mayFillASocket(long bytes) {
+    return bytes > FEW_BYTES;
   }
 
   public boolean isBehind() {

@@ -94,18 +94,49 @@ class WriteGuardTest {
     assertThat(guard.allowsWrites()).isEqualTo(allowed);
   }
 
-  @Test
-  void aConnectionFromBeforeTheEndOfAStandstillIsTakenToHaveMetIt() {
+  @ParameterizedTest
+  @CsvSource({"100,101,false", "100,99,true", "1500,1501,false", "1500,1499,true"})
+  void aNewcomerHasMetEveryStandstillThatEndedWhileItWaited(
+      long sinceMillis, long waitedMillis, boolean allowed) {
     standStill(3000);
-    run(100);
-    assertThat(pulse.metByNewcomerNanos(101 * MILLI)).isEqualTo(3000 * MILLI);
-    assertThat(pulse.metByNewcomerNanos(99 * MILLI)).isZero();
+    run(sinceMillis);
 
-    standStill(300);
-    assertThat(pulse.metByNewcomerNanos(5000 * MILLI)).isEqualTo(3000 * MILLI);
+    assertThat(newcomer(waitedMillis).allowsWrites()).isEqualTo(allowed);
+  }
 
-    run(1100);
-    assertThat(pulse.metByNewcomerNanos(5000 * MILLI)).isZero();
+  @Test
+  void howeverLongItsLoopHasRunSince() {
+    closed = true;
+    standStill(251);
+    run(1500);
+
+    assertThat(newcomer(1501).allowsWrites()).isFalse();
+    assertThat(newcomer(1499).allowsWrites()).isTrue();
+  }
+
+  @Test
+  void itsTwoSecondsCountFromTheFirstThatItMet() {
+    for (int i = 0; i < 100; i++) {
+      standStill(1100);
+      run(10);
+    }
+
+    assertThat(newcomer(1119).allowsWrites()).isTrue();
+    assertThat(newcomer(1121).allowsWrites()).isFalse();
+  }
+
+  @Test
+  void aLongWaitToBeAcceptedCountsEvenIfItsLoopRan() {
+    run(5000);
+
+    assertThat(newcomer(2000).allowsWrites()).isTrue();
+    assertThat(newcomer(2001).allowsWrites()).isFalse();
+  }
+
+  private WriteGuard newcomer(long waitedMillis) {
+    var newcomer = new WriteGuard(pulse, () -> closed);
+    newcomer.onArrival(() -> waitedMillis * MILLI);
+    return newcomer;
   }
 
   private void standStill(long millis) {
