@@ -62,6 +62,40 @@ The leader clears it when few enough nodes have yet to save the members. Drained
 When disks got numbers, a newcomer's first number looked like a replacement, and planned growth asked for force. So the map lists a newcomer with no disk until it has one.
 `SplitChaosTest` checks the margin against random splits, removals, joins and restarts.
 
+## Disks that forget
+
+The proof takes it that a node which has saved a removal keeps it. An empty folder takes its map from whoever answers first. Two of five nodes were removed and their loss accepted, without force.
+After a power cut they started beside a member that had lost its disk, and it was their third grant: 7 stale reads of 50 on real processes. They also rebuilt the map, and that map won when the others came back.
+
+**The rule** (`Electorate.mayAdmitDisks`). A disk without a number grants nothing. It gets a number, and counts in a rebuild, only in one of three cases.
+
+| Case | Why |
+|---|---|
+| A majority of the listed disks answers | One of them would know of any change that was settled |
+| Every node answers | Else nothing could start after most disks are lost. To fool it, every node that saved the removal must have lost its control folder. It is also the operator's way out: remove the silent nodes |
+| There are three or four nodes, a majority answers, and their lease has not ended | One dead and one wiped is otherwise a stop, which it was not in 0.3.0. An accepted loss comes only after the lease has ended |
+
+| Option | Verdict |
+|---|---|
+| Only the first two cases | Safest. Twelve scenarios failed with a version that was nearly so, all of a sealed survivor that refills a wiped disk |
+| A lone survivor of three always counts the empty disk | Wrong. We took it that one node of three can be given up only by force. But the other two can remove it while it is cut off and sealed. It then refills the first of them that is wiped, and both serve its old values (`aRemovedSurvivorDoesNotFillAnEmptyDisk`) |
+| The third case at any size | Not built. Five nodes don't need it for one dead node, and a removed pair could use it to renew for ever |
+| The third case only when the number is given | Built first. The rebuild takes 6 s, and a lease that ended meanwhile stopped the cluster. So the disk grants as soon as it has been passed a lease |
+| Keep the old electorate in the map until its majority has saved the new | Exact, but a new field and a second count in every tally. Not built |
+
+**Newcomers** did the same with no disk lost. Four nodes split in half as a fifth started. The leader listed it on answers from before the split, and its side was three of five, while the other half gave that pair up within its margin.
+So a newcomer has no vote until it has a number, and the answers that allow a number must be to a roll from after the request, from nodes that have saved the map.
+A node whose control disk refuses writes need only hold the map, or a full cluster could not grow. A change of zone can also move weight, so the leader takes one only while most nodes answer.
+
+**A plain majority always counts.** Five nodes in one zone stopped when two empty nodes in two other zones died, since those outweighed them. We had taken it that majorities must meet.
+The proof needs only that no majority can be given up within the margin, and the heaviest nodes reach a majority of the weight no later than any reach one of the nodes. So both kinds count, and the margin is as it was.
+
+**Still open.**
+
+- The third case leaves two minutes, in which the removed survivor's history can be run through: cut, removal, refill, wipe (`norWhileItStillHasItsLease`). To close it, either drop that case, or let a removal that ends a seal wait out the lease.
+- An old copy of a control folder has its number, so it still counts (`norDoesAnOldCopyOfAControlFolder`). The shards could keep the version of the last change of members, and a node with an older map would then count as a new disk.
+- By reading only: a split in the moment between the answers and the commit of a replaced disk's number or of a zone, and a newcomer that most nodes could not save before they restarted.
+
 ## Lineage
 
 It is the top of the map's version, so every comparison of versions already prefers it. Only two places could go down: a client that goes back to an older map after 10 s, and a rebuild that merges the members of all maps. Both now check.

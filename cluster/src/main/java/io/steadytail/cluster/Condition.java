@@ -203,6 +203,8 @@ final class Condition {
         emptied,
         untold,
         lacksMap,
+        outlook != null && maps.failsToSave(outlook.mapVersion()),
+        !maps.identity().hasLatestDisk(),
         newerMap());
   }
 

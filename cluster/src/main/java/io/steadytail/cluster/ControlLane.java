@@ -231,7 +231,8 @@ public final class ControlLane implements Receiver {
             admission.self().withDisk(identity.disk()),
             identity.map(),
             seats.token(),
-            participant != null && participant.isLed());
+            participant != null && participant.isLed(),
+            participant != null && participant.lease().isInForce());
   }
 
   private void describe(Link link) {

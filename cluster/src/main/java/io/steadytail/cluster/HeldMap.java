@@ -120,6 +120,11 @@ final class HeldMap {
     return current().version() >= version && saved.members().equals(current().members());
   }
 
+  /** Whether it has that version or a later one, and its disk refuses to take it. */
+  boolean failsToSave(long version) {
+    return current().version() >= version && file.isFailing();
+  }
+
   void whenSaved(Runnable task) {
     save();
     file.whenSaved(task);

@@ -158,6 +158,7 @@ final class Participant {
             log,
             site.settings(),
             condition.silentMillis(),
+            lease::isInForce,
             this::send,
             this::onRoll);
   }
@@ -429,6 +430,11 @@ final class Participant {
     @Override
     public Message position() {
       return maps.position();
+    }
+
+    @Override
+    public boolean isDiskListed() {
+      return maps.identity().hasLatestDisk();
     }
 
     @Override

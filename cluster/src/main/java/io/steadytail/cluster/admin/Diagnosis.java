@@ -1,6 +1,7 @@
 package io.steadytail.cluster.admin;
 
 import static io.steadytail.cluster.admin.ClusterStatus.Problem.BY_ITSELF;
+import static java.util.Objects.requireNonNull;
 
 import io.steadytail.cluster.admin.ClusterStatus.NodeStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -137,7 +139,10 @@ final class Diagnosis {
   }
 
   private String remedyForNoLease() {
-    if (new Electorate(census.map).isMajority(census.reports::containsKey)) {
+    IntPredicate runs = census.reports::containsKey;
+    IntPredicate numbered =
+        node -> requireNonNull(census.reports.get(node)).unnumberedMillis() == null;
+    if (new Electorate(census.map).mayAdmitDisks(runs, numbered, false)) {
       return "most nodes run, so this ends within seconds unless the network between them is cut";
     }
     List<Integer> silent = census.silent().stream().map(Member::id).toList();
@@ -187,7 +192,8 @@ final class Diagnosis {
     } else if (report.unnumberedMillis() != null) {
       String what = node.name() + " has a new or returned disk, which the map has yet to admit";
       String remedy =
-          "see that most nodes run, and that the map's leader reaches " + node.address();
+          "see that most nodes run, not counting new disks, and that the map's leader reaches "
+              + node.address();
       boolean late = report.unnumberedMillis() > ADMISSION_MILLIS;
       (held > 0 ? problems : warnings)
           .add(new Problem(what, held, report.unnumberedMillis(), late ? remedy : BY_ITSELF));

@@ -2,6 +2,7 @@ package io.steadytail.cluster.admin;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.lease.Electorate;
@@ -168,12 +169,7 @@ public final class MapRebuild {
     members.replaceAll((_, member) -> whereItIs(member));
     List<Member> running = remaining().stream().filter(this::hasAnswered).toList();
     if (2 * running.size() <= remaining().size()) {
-      throw new IllegalStateException(
-          "the map has no leader, and rebuilding it needs most of the remaining nodes: no answer from "
-              + remaining().stream()
-                  .filter(node -> !hasAnswered(node))
-                  .map(Member::name)
-                  .collect(joining(", ")));
+      throw tooFew("");
     }
     ClusterMap rebuilt =
         new ClusterMap(
@@ -184,6 +180,9 @@ public final class MapRebuild {
             Collections.unmodifiableSortedMap(members),
             newest.placements(),
             newest.header().withClusterVersion(clusterVersion));
+    if (!newLineage && !mayAdmitDisks(rebuilt, running)) {
+      throw tooFew(", not counting new disks");
+    }
     int margin =
         newLineage
             ? MapHeader.SETTLED
@@ -191,17 +190,44 @@ public final class MapRebuild {
     ClusterMap map = rebuilt.withHeader(rebuilt.header().withMargin(margin));
     List<Seat> seats =
         Seating.first(running).stream()
-            .map(node -> new Seat(node.id(), requireNonNull(answers.get(node.id())).token()))
+            .map(node -> new Seat(node.id(), answerOf(node).token()))
             .toList();
     return inquiry
         .ask(running, new Charter(map, new TreeSet<>(), seats), Description.class)
         .thenApply(_ -> map);
   }
 
+  /** A new generation outranks the maps of the silent nodes, which may have given these up. */
+  private boolean mayAdmitDisks(ClusterMap map, List<Member> running) {
+    Set<Integer> heard = running.stream().map(Member::id).collect(toSet());
+    Set<Integer> listed =
+        running.stream()
+            .filter(node -> answerOf(node).self().disk() >= node.disk())
+            .map(Member::id)
+            .collect(toSet());
+    boolean leased = running.stream().anyMatch(node -> answerOf(node).leased());
+    return new Electorate(map).mayAdmitDisks(heard::contains, listed::contains, leased);
+  }
+
+  private IllegalStateException tooFew(String proviso) {
+    return new IllegalStateException(
+        "the map has no leader, and rebuilding it needs most of the remaining nodes%s: no answer from %s"
+            .formatted(
+                proviso,
+                remaining().stream()
+                    .filter(node -> !hasAnswered(node))
+                    .map(Member::name)
+                    .collect(joining(", "))));
+  }
+
+  private Recalled answerOf(Member node) {
+    return requireNonNull(answers.get(node.id()));
+  }
+
   private Member whereItIs(Member member) {
     Member listed = newest.named(member.name());
     return hasAnswered(member)
-        ? member.placedLike(requireNonNull(answers.get(member.id())).self())
+        ? member.placedLike(answerOf(member).self())
         : listed == null ? member : member.placedLike(listed);
   }
 

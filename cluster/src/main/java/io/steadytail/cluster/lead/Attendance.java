@@ -129,6 +129,23 @@ final class Attendance {
         && loop.nowNanos() - standing.answeredNanos < DOWN_AFTER.toNanos();
   }
 
+  /** The number of the last roll. */
+  long round() {
+    return round;
+  }
+
+  /**
+   * Whether it answers, and has told a later roll than this that it has saved the members. One that
+   * can't save need only have them, since a new node may be the cure for full disks.
+   */
+  boolean confirmsAfter(int node, long earlierRound) {
+    Standing standing = standings.get(node);
+    return standing != null
+        && answers(node)
+        && standing.answeredRound > earlierRound
+        && (standing.note == null || !standing.note.lacksMap() || standing.note.failsToSave());
+  }
+
   /** Whether it answers promptly, and is neither starting nor about to stop. */
   boolean isFit(int node) {
     return isUp(node) && !isSilentFor(node, DOWN_AFTER.dividedBy(3)) && !saysUnfit(node);
@@ -147,6 +164,11 @@ final class Attendance {
   boolean saysUnfit(int node) {
     Note note = note(node);
     return note != null && note.unfit();
+  }
+
+  boolean saysUnnumbered(int node) {
+    Note note = note(node);
+    return note != null && note.unnumbered();
   }
 
   boolean isBehind(int node, int partition) {

@@ -26,6 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ public final class Leader {
       MapLog log,
       ClusterSettings settings,
       Map<Integer, Long> silentMillis,
+      BooleanSupplier leased,
       BiConsumer<Integer, Control> send,
       BiConsumer<Roll, Consumer<Present>> rollCall) {
     this.loop = loop;
@@ -85,7 +87,7 @@ public final class Leader {
     attendance = new Attendance(loop, silentMillis);
     settlement = new Settlement(log.map());
     roster = new Roster(attendance, settlement);
-    disks = new DiskRegistry(loop, network, life);
+    disks = new DiskRegistry(loop, network, life, attendance, leased);
     plans = new Plans(loop);
     mover = new Mover(loop, attendance, settings.movesPerNode());
     seats = new SeatKeeper(log, attendance, send);
@@ -129,7 +131,7 @@ public final class Leader {
       return;
     }
     boolean changed = map.version() != rolledVersion;
-    boolean busy = changed || movesLeft != 0;
+    boolean busy = changed || movesLeft != 0 || disks.needsRoll();
     if (busy || ticks % TICKS_PER_IDLE_ROLL == 0) {
       review(map);
       callRoll(map);

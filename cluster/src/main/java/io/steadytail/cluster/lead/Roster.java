@@ -100,7 +100,7 @@ final class Roster {
   private void admit(ClusterMap map, List<Member> changes) {
     Map<String, Member> byName = new HashMap<>();
     map.members().values().forEach(member -> byName.put(member.name(), member));
-    // Newcomers could make a majority of a minority that others have given up.
+    // Newcomers, or new zones, could make a majority of a minority that others have given up.
     boolean mayGrow = new Electorate(map).isMajority(attendance::answers);
     for (Member node : arriving.values()) {
       Member known = byName.get(node.name());
@@ -116,6 +116,7 @@ final class Roster {
       } else if (known.status() != Status.REMOVED
           && !known.isPlacedLike(node)
           && !Doorman.isReplaced(node, known)
+          && (mayGrow || known.zone().equals(node.zone()))
           && (known.address().equals(node.address()) || mayMove(map, known, node))) {
         changes.add(known.placedLike(node));
       }

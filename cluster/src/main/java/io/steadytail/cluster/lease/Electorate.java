@@ -16,22 +16,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 
 /**
  * The nodes that grant leases under a map, and which sets of them are a majority (R13).
  *
- * <p>Nodes weigh the same, unless one of three or more zones has half of them. That zone then
- * weighs just less than the rest, so that no one zone is needed.
+ * <p>Most of the nodes are a majority, and so is most of their weight. They weigh the same, unless
+ * one of three or more zones has half of them. That zone then weighs just less than the rest, so
+ * that no one zone is needed. Two majorities need not meet: safety needs only that none can be
+ * given up within the margin.
  */
 public final class Electorate {
   private final List<Member> nodes;
   private final int[] weights;
+  private final long voters;
   private final long totalWeight;
   private final long digest;
 
   public Electorate(ClusterMap map) {
     nodes = map.present().stream().filter(node -> !node.isStandIn()).toList();
     weights = weigh(nodes);
+    voters = nodes.stream().filter(Electorate::votes).count();
     totalWeight = Arrays.stream(weights).asLongStream().sum();
     digest = digestOf(map.clusterId() + " " + Generation.lineageOf(map.version()), nodes);
   }
@@ -54,9 +59,28 @@ public final class Electorate {
     return isMajority(places);
   }
 
+  /**
+   * Whether these nodes may take a new disk in. A disk that is not listed can't say what its node
+   * had saved, which may be that the others were given up. So it counts only if no node is missing,
+   * or if it {@link #countsNewDisks is needed} and the others still have their lease.
+   *
+   * @param isListed whether a node that answers does so from its listed disk
+   */
+  public boolean mayAdmitDisks(IntPredicate answers, IntPredicate isListed, boolean leased) {
+    boolean allAnswer = nodes.stream().allMatch(node -> !votes(node) || answers.test(node.id()));
+    return allAnswer || isMajority(countsNewDisks(leased) ? answers : answers.and(isListed));
+  }
+
+  /** Among so few, one dead node and one wiped leave no majority of listed disks. */
+  boolean countsNewDisks(boolean leased) {
+    return leased && voters <= 4;
+  }
+
   boolean isMajority(BitSet places) {
-    return 2 * places.get(0, weights.length).stream().mapToLong(place -> weights[place]).sum()
-        > totalWeight;
+    int[] present =
+        places.get(0, weights.length).stream().map(at -> weights[at]).filter(w -> w > 0).toArray();
+    return 2L * present.length > voters
+        || 2 * Arrays.stream(present).asLongStream().sum() > totalWeight;
   }
 
   /** Negative if it is not among them. */
@@ -95,7 +119,14 @@ public final class Electorate {
         || (listed.disk() != node.disk() && node.disk() != DiskNumber.AWAITED);
   }
 
-  /** The most nodes that are never a majority. */
+  /**
+   * A newcomer does once it has a number, which it gets only after a majority has saved its name.
+   */
+  private static boolean votes(Member node) {
+    return node.disk() != DiskNumber.AWAITED;
+  }
+
+  /** The most nodes that are never a majority. The heaviest reach one by weight first. */
   private int largestMinority() {
     int[] sorted = Arrays.stream(weights).sorted().toArray();
     long weight = 0;
@@ -109,16 +140,15 @@ public final class Electorate {
   }
 
   private static int[] weigh(List<Member> nodes) {
-    Map<String, Long> zones = nodes.stream().collect(groupingBy(Member::zone, counting()));
+    Map<String, Long> zones =
+        nodes.stream().filter(Electorate::votes).collect(groupingBy(Member::zone, counting()));
     int largest = zones.values().stream().mapToInt(Long::intValue).max().orElse(0);
-    int rest = nodes.size() - largest;
+    int rest = zones.values().stream().mapToInt(Long::intValue).sum() - largest;
     boolean capped = zones.size() >= 3 && largest >= rest;
+    ToIntFunction<Member> weight =
+        node -> zones.getOrDefault(node.zone(), 0L) == largest ? 2 * rest - 1 : 2 * largest;
     return nodes.stream()
-        .mapToInt(
-            node ->
-                !capped
-                    ? 1
-                    : zones.getOrDefault(node.zone(), 0L) == largest ? 2 * rest - 1 : 2 * largest)
+        .mapToInt(node -> !votes(node) ? 0 : capped ? weight.applyAsInt(node) : 1)
         .toArray();
   }
 

@@ -45,6 +45,9 @@ public final class LeaseKeeper {
     /** Where its map stands. Whichever of two nodes is behind then gets the other's. */
     Message position();
 
+    /** Whether it has the latest of the node's disk numbers. */
+    boolean isDiskListed();
+
     /** The node may vote until then. It is told so at every tick for which that is true. */
     void onLease(Lease lease);
   }
@@ -200,6 +203,7 @@ public final class LeaseKeeper {
     }
     Lease shared = asked.longerBy(theirs.leaseMillis());
     extendTo(shared);
+    grant();
     enforceIfDue(theirs.inForce() && shared.millisLeft(loop) > 0);
   }
 
@@ -211,9 +215,18 @@ public final class LeaseKeeper {
   }
 
   private void beginTally(long round) {
-    BitSet own = new BitSet();
-    own.set(ownPlace);
-    tally = new Tally(round, own, Lease.endingNow(loop).longerBy(terms.length().toMillis()));
+    Lease end = Lease.endingNow(loop).longerBy(terms.length().toMillis());
+    tally = new Tally(round, new BitSet(), end);
+    grant();
+  }
+
+  /** A disk that is not listed may have forgotten a later electorate. */
+  private void grant() {
+    if (host.isDiskListed() || electorate.countsNewDisks(lease.millisLeft(loop) > 0)) {
+      BitSet granted = (BitSet) tally.granted().clone();
+      granted.set(ownPlace);
+      tally = new Tally(tally.round(), granted, tally.end());
+    }
   }
 
   private void extendTo(Lease offered) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param emptied whether it is leaving, and the members of all its partitions are whole without it
  * @param silentMillis the silences that earlier rolls told of, where this one's are shorter
  * @param lacksMap it has yet to save the members of the roll's map
+ * @param failsToSave it has that map, and its disk refuses to take it
+ * @param unnumbered its disk waits for a number
  * @param newerMap a version that the leader's map must reach for this node to follow it, if the
  *     roll's was too low
  */
@@ -38,6 +40,8 @@ public record Note(
     boolean emptied,
     SortedMap<Integer, Long> silentMillis,
     boolean lacksMap,
+    boolean failsToSave,
+    boolean unnumbered,
     @JsonSetter(nulls = Nulls.SET) @Nullable Long newerMap) {
   public boolean saysNothing() {
     return !unfit
@@ -50,6 +54,7 @@ public record Note(
         && !emptied
         && silentMillis.isEmpty()
         && !lacksMap
+        && !unnumbered
         && newerMap == null;
   }
 }

@@ -16,15 +16,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each layout has a letter for each node, which is its zone. Every set of nodes is tried. */
 class ElectorateTest {
   @ParameterizedTest
-  @ValueSource(strings = {"aaa", "aaaa", "aabb", "abc", "aabc", "aabbc", "aaaaabbcc", "aaabcd"})
-  void twoMajoritiesShareANodeAndNoMarginHidesOne(String layout) {
+  @ValueSource(
+      strings = {"aaa", "aaaa", "aabb", "abc", "aabc", "aabbc", "aaaaabbcc", "aaabcd", "aaaaabc"})
+  void mostNodesAreAMajorityAndNoMarginHidesOne(String layout) {
     ClusterMap map = mapOf(layout, _ -> false);
     Electorate electorate = new Electorate(map);
     for (int set = 0; set < 1 << layout.length(); set++) {
       int bits = set;
       IntPredicate in = id -> (bits >> (id - 1) & 1) == 1;
+      if (2 * Integer.bitCount(set) > layout.length()) {
+        assertThat(electorate.isMajority(in)).isTrue();
+      }
       if (electorate.isMajority(in)) {
-        assertThat(electorate.isMajority(in.negate())).isFalse();
         assertThat(Electorate.marginAfter(MapHeader.SETTLED, map, mapOf(layout, in))).isNegative();
       }
     }

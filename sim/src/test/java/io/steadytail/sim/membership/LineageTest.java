@@ -16,6 +16,8 @@ import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When an accepted loss waits, when it needs force, and what follows from force (R13). */
 class LineageTest {
@@ -65,6 +67,55 @@ class LineageTest {
     most.getFirst().start();
     centre.runFor(10);
     assertThat(centre.map().present()).hasSize(13);
+  }
+
+  /** Two zones of one node each would outweigh the rest. */
+  @Test
+  void norDoesItLetNodesChangeTheirZones() {
+    Datacentre centre = new Datacentre(1, SMALL);
+    centre.zones = 1;
+    centre.found(11);
+    List<Machine> seated = centre.seated();
+    centre.machines.stream().filter(not(seated::contains)).forEach(Machine::kill);
+    centre.runFor(5);
+
+    for (Machine old : seated.subList(0, 2)) {
+      old.kill();
+      Machine moved = new Machine(centre, old.name, "zone-of-" + old.name);
+      moved.controlDisk = old.controlDisk;
+      moved.shardDisk = old.shardDisk;
+      moved.start();
+      centre.runFor(15);
+    }
+    centre.runFor(120);
+
+    assertThat(seated).noneMatch(Machine::hasLease);
+  }
+
+  /** The leader's side lists it, on answers from before the split. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aNodeThatJoinsAtASplitMakesNoMajorityOfAHalf(int seed) {
+    Datacentre centre = new Datacentre(seed, SMALL);
+    centre.zones = 1;
+    centre.found(4);
+    Machine leader = centre.leader();
+    List<Machine> led =
+        List.of(leader, centre.seated().stream().filter(not(leader::equals)).toList().getFirst());
+    List<Machine> others = centre.machines.stream().filter(not(led::contains)).toList();
+    Machine newcomer = centre.build(1).getFirst();
+    List<Machine> far = List.of(leader, led.getLast(), newcomer);
+    centre.mayFork = true;
+    centre.hiddenFromOperator = far;
+    centre.split(far, others);
+    newcomer.start(led.stream().map(Machine::control).toList(), List.of());
+    centre.runFor(20);
+    assertThat(leader.node.map().present()).hasSize(5);
+
+    centre.remove(led.toArray(Machine[]::new));
+    centre.command(admin -> admin.awaitLeases(false));
+
+    assertThat(far).noneMatch(Machine::hasLease);
   }
 
   @Test

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Splits clusters at random, often while they grow, and has one side give up the other in random
- * steps. Once an accepted loss could go on without force, the other side must have no lease (R13).
- * {@code -Dsplits=N} runs more.
+ * steps. Once an accepted loss could go on without force, the other side must have no lease (R13),
+ * even when it meets a node that has lost its disk. {@code -Dsplits=N} runs more.
  */
 class SplitChaosTest {
   private static final ClusterSettings SHORT_LEASES =
@@ -64,14 +64,26 @@ class SplitChaosTest {
         || !succeeds(centre, admin -> admin.awaitLeases(false))) {
       return false;
     }
-    for (int second = 0; second < 30; second++) {
+    for (int second = 0; second < 50; second++) {
       assertThat(far).as("seed %d", seed).noneMatch(Machine::hasLease);
       if (second == 10) {
         far.forEach(SplitChaosTest::restart);
+      } else if (second == 30) {
+        leaveOneEmpty(centre, far, random);
       }
       centre.runFor(1);
     }
     return true;
+  }
+
+  /** The near side loses power, and one of its nodes comes back empty, in reach of the far side. */
+  private static void leaveOneEmpty(Datacentre centre, List<Machine> far, Random random) {
+    List<Machine> near = centre.machines.stream().filter(not(far::contains)).toList();
+    near.forEach(Machine::kill);
+    centre.network.heal();
+    Machine wiped = near.get(random.nextInt(near.size()));
+    wiped.wipe();
+    wiped.start();
   }
 
   private static void disturb(Datacentre centre, List<Machine> far, Random random) {

@@ -1,0 +1,159 @@
+package io.steadytail.sim.membership;
+
+import static java.util.function.Predicate.not;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.join.Doorman;
+import io.steadytail.testkit.KnownBug;
+import io.steadytail.testkit.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member forgets that nodes were given up, and meets those first (R13). */
+class ForgetfulDiskTest {
+  private static final ClusterSettings SMALL = ClusterSettings.defaults().withPartitions(8);
+  private static final String STALE = "nodes that were given up answer";
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "1, false"})
+  void anEmptyFolderDoesNotReviveARemovedPair(int seed, boolean losesShardsToo) {
+    Datacentre centre = Datacentre.of(seed, 5, SMALL);
+
+    assertPairStaysOut(centre, losesShardsToo ? Machine::wipe : node -> node.controlDisk.wipe());
+  }
+
+  @Test
+  void norDoesAnOldCopyOfAControlFolder() throws Exception {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    SimDisk.Snapshot copy = bystander(centre).controlDisk.snapshot();
+
+    KnownBug.expectFailure(
+        STALE, () -> assertPairStaysOut(centre, node -> node.controlDisk.rollBack(copy)));
+  }
+
+  /** They need no rebuild to have a leader, and their leases have yet to end. */
+  @Test
+  void aMinorityWithTheSeatsGivesNoNumber() {
+    Datacentre centre = Datacentre.of(1, 7, SMALL);
+    Machine leader = centre.leader();
+    List<Machine> seated = centre.seated();
+    List<Machine> few =
+        List.of(
+            leader,
+            seated.stream().filter(not(leader::equals)).toList().getFirst(),
+            seated.stream().filter(not(leader::equals)).toList().getLast());
+    List<Machine> most = centre.machines.stream().filter(not(few::contains)).toList();
+    most.forEach(Machine::kill);
+    Machine wiped = most.getFirst();
+    wiped.wipe();
+
+    wiped.start();
+    centre.runFor(130);
+    assertThat(wiped.started).isFalse();
+    assertThat(centre.running()).hasSize(4).noneMatch(Machine::hasLease);
+
+    most.getLast().start();
+    centre.runFor(10);
+    assertThat(centre.running()).hasSize(5).allMatch(node -> node.started && node.hasLease());
+  }
+
+  @Test
+  void aRemovedSurvivorDoesNotFillAnEmptyDisk() {
+    assertSurvivorStaysOut(125);
+  }
+
+  @Test
+  void norWhileItStillHasItsLease() throws Exception {
+    KnownBug.expectFailure(STALE, () -> assertSurvivorStaysOut(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSurvivorWithoutALeaseWaitsUntilTheThirdIsBackOrRemoved(boolean comesBack) {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    Reader reader = new Reader(centre);
+    centre.node(0).kill();
+    centre.runFor(10);
+    centre.node(1).kill();
+    centre.node(1).wipe();
+    centre.runFor(125);
+    centre.node(1).start();
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(30))).isFalse();
+    assertThat(centre.status().problems())
+        .anyMatch(each -> each.remedy().startsWith("start node-0 again, or mend"));
+
+    if (comesBack) {
+      centre.node(0).start();
+    } else {
+      centre.remove(centre.node(0));
+    }
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(20))).isTrue();
+  }
+
+  private static void assertPairStaysOut(Datacentre centre, Consumer<Machine> forget) {
+    Reader reader = new Reader(centre);
+    Machine forgetful = bystander(centre);
+    List<Machine> members = centre.membersOf(0);
+    List<Machine> pair = members.subList(0, 2);
+    members.getLast().kill();
+    centre.runFor(10);
+    pair.forEach(Machine::kill);
+    members.getLast().start();
+    centre.runFor(10);
+    centre.remove(pair.toArray(Machine[]::new));
+    centre.runFor(5);
+    centre.command(admin -> admin.acceptLoss(pair.stream().map(node -> node.name).toList()));
+    centre.awaitHealthy();
+
+    List<Machine> knowing = centre.running().stream().filter(not(forgetful::equals)).toList();
+    centre.running().forEach(Machine::kill);
+    centre.mayFork = true;
+    forget.accept(forgetful);
+    forgetful.start();
+    pair.forEach(Machine::start);
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(45))).as(STALE).isFalse();
+
+    knowing.forEach(Machine::start);
+    centre.runFor(20);
+    assertThat(pair).allMatch(node -> Doorman.removedMessage(node.name).equals(node.failure));
+    centre.awaitHealthy();
+  }
+
+  /** One of three is cut off while it is sealed with a second, which loses its disk later. */
+  private static void assertSurvivorStaysOut(int secondsBeforeWipe) {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    Reader reader = new Reader(centre);
+    Machine survivor = centre.node(2);
+    Machine wiped = centre.node(1);
+    centre.node(0).kill();
+    centre.runFor(10);
+    Machine successor = centre.build(1).getFirst();
+    centre.mayFork = true;
+    centre.hiddenFromOperator = List.of(survivor);
+    centre.split(List.of(survivor), centre.allBut(survivor));
+    centre.node(0).start();
+    centre.runFor(10);
+    centre.remove(survivor);
+    successor.start();
+    centre.awaitBalanced();
+    centre.runFor(secondsBeforeWipe);
+
+    List.of(centre.node(0), wiped, successor).forEach(Machine::kill);
+    centre.network.heal();
+    wiped.wipe();
+    wiped.start();
+
+    assertThat(reader.isAnsweredWithin(Duration.ofSeconds(45))).as(STALE).isFalse();
+  }
+
+  private static Machine bystander(Datacentre centre) {
+    return centre.machines.stream().filter(not(centre.membersOf(0)::contains)).toList().getFirst();
+  }
+}
