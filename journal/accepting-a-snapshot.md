@@ -31,6 +31,15 @@ A good replica that missed the order takes it from its peers' standings, as a ba
 
 The ceiling now leaps after every recorded loss. It used to leap only where a named disk was rebuilt, which left out removed nodes.
 
+## The simulator asked for too much
+
+Seed 188 with `--conditional`, at e7760e0b, failed with and without this rule. The partner's disk was an old copy, and its sift dropped a write that the two others lacked and no client had been promised.
+Seed 52120063 with `--conditional`, at d3e3e374, did the same.
+`Remains` demanded the newest value on any disk. But to keep such a write is wrong: `norDoesOneOnAnOldCopyOfThePartnersDisk` then loses an acknowledged conditional write, with B sound.
+
+So `Remains` no longer demands what only an old copy or a former member holds, if two disks are good and the key's loss is not excused. The history then demands its every acknowledged write, so only failed ones can go.
+It demands all that it did of a removed partner, of a newcomer, and of any key whose loss is excused.
+
 ## Cost
 
 - If C is away, A and B wait until it runs or is removed. The docs said so already.

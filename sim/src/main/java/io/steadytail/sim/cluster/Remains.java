@@ -15,10 +15,13 @@ import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * What the nodes, members or not, held of one partition just before an operator accepted its loss,
@@ -32,6 +35,10 @@ final class Remains {
   private final int partition;
   private final List<Entry> kept = new ArrayList<>();
   private final List<Entry> dropped = new ArrayList<>();
+
+  /** Those of the kept that an older copy holds beside two good disks. R1 drops failed ones. */
+  private final Set<Entry> onlyIfAcknowledged = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private int recordsToRead;
 
   /**
@@ -52,23 +59,26 @@ final class Remains {
     int purged = shown.stream().mapToInt(each -> each.eras().purged()).max().orElse(0);
     long floor = shown.stream().mapToLong(each -> each.eras().forgotten()).max().orElse(0);
     List<SimNode> clean = new ArrayList<>();
-    boolean anyGood = false;
+    int good = 0;
     for (int i = 0; i < holders.size(); i++) {
       if (shown.get(i).eras().clean() >= purged) {
         clean.add(holders.get(i));
-        anyGood |= !shown.get(i).bad() && !isKnownBad(holders.get(i));
+        good += !shown.get(i).bad() && !isKnownBad(holders.get(i)) ? 1 : 0;
       }
     }
     for (SimNode node : running) {
       for (Entry entry : Convergence.entries(node.storeOf(partition), partition)) {
         boolean mayBeDeleted =
-            anyGood && entry.version().counter() <= floor && copies(clean, entry).isEmpty();
+            good > 0 && entry.version().counter() <= floor && copies(clean, entry).isEmpty();
         if (mayBeDeleted) {
           dropped.add(entry);
         } else if ((holders.contains(node) || cluster.operator().reaches(node))
             && !node.storeOf(partition).integrity().isValueLost(partition, entry.key())
             && copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))) {
           kept.add(entry);
+          if (good >= 2 && hasOlderCopy(node, holders, shown)) {
+            onlyIfAcknowledged.add(entry);
+          }
           running.forEach(holder -> spareIfProposedToEnd(holder, entry));
           if (!holders.contains(node) && copies(holders, entry).isEmpty()) {
             cluster.coverage().count("accept-loss: values that no member had");
@@ -96,8 +106,9 @@ final class Remains {
   /** Call it once the copies have converged. */
   void check() {
     for (Entry entry : kept) {
-      if (copies(holders(), entry).stream()
-          .noneMatch(c -> c.version().isAtLeast(entry.version()))) {
+      if (!isLeftToTheHistory(entry)
+          && copies(holders(), entry).stream()
+              .noneMatch(c -> c.version().isAtLeast(entry.version()))) {
         throw violation("lost", entry);
       }
     }
@@ -106,6 +117,19 @@ final class Remains {
         throw violation("brought back", entry);
       }
     }
+  }
+
+  /** That demands every acknowledged write of a key, unless its loss was excused. */
+  private boolean isLeftToTheHistory(Entry entry) {
+    return onlyIfAcknowledged.contains(entry)
+        && !cluster.history().hasExcused(Values.decode(entry.key()));
+  }
+
+  /** Whether it is a former member, or a member whose disk is an old copy. */
+  private static boolean hasOlderCopy(SimNode node, List<SimNode> members, List<Standing> shown) {
+    return members.contains(node)
+        ? shown.get(members.indexOf(node)).eras().isOldCopy()
+        : shown.stream().noneMatch(each -> each.placement().holders().contains(node.id()));
   }
 
   /** Whether one copy of a key may rightly leave nothing of another. A newcomer's counts too. */

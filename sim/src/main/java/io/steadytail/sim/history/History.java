@@ -6,6 +6,7 @@ import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimWorld;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class History {
 
   private final SimWorld world;
   private final Map<String, List<Operation>> byKey = new TreeMap<>();
+  private final Set<String> excused = new HashSet<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
 
@@ -67,6 +69,11 @@ public final class History {
   public void excuseLoss(String key) {
     byKey.remove(key);
     scans.clear();
+    excused.add(key);
+  }
+
+  public boolean hasExcused(String key) {
+    return excused.contains(key);
   }
 
   public void note(Object text) {

@@ -131,6 +131,29 @@ class AcceptedSnapshotScenariosTest extends Scene {
     assertEveryPairReads(ADDED, since);
   }
 
+  @Scenario
+  void norDoesOneOnAnOldCopyOfThePartnersDisk() {
+    Gate repair = stopRepair();
+    putOnlyOn(a, ADDED);
+    Snapshot old = dataOf(a).snapshot();
+    a.crash();
+    dataOf(a).wipe();
+    a.start();
+    repair.lift();
+    awaitWhole(a, b, c);
+    String since = create(ADDED);
+    c.crash();
+    awaitSeal(a, b);
+    List.of(a, b).forEach(SimNode::cutPower);
+    dataOf(a).rollBack(old);
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+
+    assertEveryPairReads(ADDED, since);
+  }
+
   /** By a conditional write, which ranks below any plain one that it did not see. */
   private String create(String key) {
     var append = new Command.Append(client.newValue(key, 30));
