@@ -21,7 +21,7 @@ class HostIT {
   @ParameterizedTest
   @ValueSource(strings = {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
   void optionsForEveryJavaProgramArePassedOnExceptForHeapAndCollector(String variable) {
-    String options = variable + "=-Xmx64m -XX:+UseG1GC -Dride='a  b' -Xms32m";
+    String options = variable + "=-Xmx64m -XX:+UseG1GC -Dride='a  -Xmx1g' -Xms32m";
     for (String command : List.of("server", "status")) {
       assertThat(
               Shell.run(
@@ -32,7 +32,7 @@ class HostIT {
                       command,
                       "--help")
                   .succeeded())
-          .contains("ride = a  b", "Usage:");
+          .contains("ride = a  -Xmx1g", "Usage:");
     }
   }
 
