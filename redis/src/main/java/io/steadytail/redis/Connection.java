@@ -48,15 +48,6 @@ final class Connection extends ChannelInboundHandlerAdapter
   private static final int BATCH_END_CHECKS = 20;
   private static final long MAX_STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** How long a client has to come to a pause, once its connection is to end. */
-  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** How long a stop may keep replies back. They must be out well before the process ends. */
-  private static final long MOST_KEPT_BACK_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /** After this, a stop discards input unparsed, so that a flood can't hold up the last replies. */
-  private static final long MOST_PARSED_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private static final String OVERLOADED =
       Failures.refused("this server has more commands waiting than it can serve in time");
   private static final String UNREAD =
@@ -77,15 +68,13 @@ final class Connection extends ChannelInboundHandlerAdapter
   private final WalkWatch walks;
   private final CloseProbe probe;
   private final EarlyByte early = new EarlyByte();
+  private final Departure departure;
   private final Intake intake;
   private final Runnable turn = this::turn;
 
   private long unsentBytes;
   private long reads;
   private boolean turnDue;
-  private boolean leaving;
-  private long leavingSinceNanos;
-  private boolean repliesOverdue;
   private boolean inputEnded;
   private boolean closed;
 
@@ -97,9 +86,6 @@ final class Connection extends ChannelInboundHandlerAdapter
 
   /** The error that its input gets for now. */
   private @Nullable String refusal;
-
-  /** The refusal of a connection that has had its time to come to a pause. */
-  private @Nullable String farewell;
 
   Connection(
       Channel channel,
@@ -134,6 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter
             slow -> session.logSlow(slow, client));
     this.walks = new WalkWatch(loop, pipeline, this::wake);
     this.probe = new CloseProbe(loop, socket, guard, pipeline, this::wake);
+    this.departure = new Departure(loop, session, pipeline, error -> refusal = error, this::wake);
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
   }
 
@@ -165,36 +152,9 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /**
-   * Closes once every command that has arrived is answered. Were it to close within a batch,
-   * redis-py's cluster client would send all of that again, the applied commands too. Within a
-   * transaction, Lettuce would send the rest, which would then run without the first part.
-   */
+  /** Closes once every command that has arrived is answered. */
   void leave(String why, long sinceNanos) {
-    if (!leaving) {
-      leaving = true;
-      leavingSinceNanos = sinceNanos;
-      long lateNanos = loop.nowNanos() - sinceNanos;
-      loop.schedule(Math.max(0, GRACE_NANOS - lateNanos), () -> refuseTheRest(why));
-      loop.schedule(Math.max(0, MOST_KEPT_BACK_NANOS - lateNanos), this::releaseReplies);
-      wake();
-    }
-  }
-
-  private void releaseReplies() {
-    repliesOverdue = true;
-    wake();
-  }
-
-  private void refuseTheRest(String why) {
-    pipeline.stop(why);
-    if (pipeline.awaitsSession()) {
-      session.end();
-    } else {
-      farewell = Failures.refused(why);
-      refusal = farewell;
-    }
-    wake();
+    departure.begin(why, sinceNanos);
   }
 
   /**
@@ -255,8 +215,8 @@ final class Connection extends ChannelInboundHandlerAdapter
   private boolean isNotWorthRefusing() {
     if (noticeReset()) {
       return true;
-    } else if (leaving) {
-      return loop.nowNanos() - leavingSinceNanos > MOST_PARSED_NANOS && !session.isInTransaction();
+    } else if (departure.hasBegun()) {
+      return departure.discardsInput();
     }
     return ticket.refusalsHoldUpTheLoop() && socket.hasClosed();
   }
@@ -489,7 +449,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private void prepareNextTurn() {
-    if (leaving && refusal == null && isAtAPause()) {
+    if (departure.hasBegun() && refusal == null && isAtAPause()) {
       session.end();
     }
     if (session.hasEnded()) {
@@ -536,11 +496,11 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private boolean refusesBatch() {
-    return UNREAD.equals(refusal) || (farewell != null && farewell.equals(refusal));
+    return UNREAD.equals(refusal) || departure.isFarewell(refusal);
   }
 
   private boolean keepsRepliesBack() {
-    return refusesBatch() && !repliesOverdue;
+    return refusesBatch() && !departure.repliesAreOverdue();
   }
 
   /**
@@ -556,11 +516,7 @@ final class Connection extends ChannelInboundHandlerAdapter
           } else {
             batchEnd = null;
             refusal = null;
-            if (pipeline.isStopping() && session.isInTransaction()) {
-              loop.schedule(GRACE_NANOS, () -> refuseTheRest(pipeline.whyStopping()));
-            } else if (pipeline.isStopping()) {
-              session.end();
-            }
+            departure.onBatchEnded();
             wake();
           }
         };
