@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.LeaseWait.Forecast;
+import io.steadytail.cluster.admin.MapRebuild;
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.MapFollower;
@@ -15,6 +17,7 @@ import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,12 +170,7 @@ class LineageTest {
   @Test
   void afterForceNeitherNodesNorClientsGoBackToTheOldSide() {
     Datacentre centre = Datacentre.of(1, 3, SMALL);
-    List<Machine> pair = List.copyOf(centre.machines.subList(1, 3));
-    removeAcrossASplit(centre, pair);
-    add(centre, 2, pair);
-    centre.command(admin -> admin.awaitLeases(true));
-    centre.command(admin -> admin.acceptLoss(names(pair)));
-    centre.awaitHealthy();
+    List<Machine> pair = forceOutAPair(centre);
     ClusterMap forced = centre.map();
     assertThat(Generation.lineageOf(forced.version())).isOne();
     SimLoop loop = centre.world.newLoop();
@@ -189,6 +187,63 @@ class LineageTest {
     centre.runFor(30);
     assertThat(pair).allMatch(node -> Doorman.removedMessage(node.name).equals(node.failure));
     centre.awaitHealthy();
+  }
+
+  @Test
+  void aRebuildFromTheOldSidesMapStopsAtALaterLineage() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    ClusterMap old = centre.map();
+    forceOutAPair(centre).forEach(Machine::kill);
+    SimLoop loop = centre.world.newLoop();
+
+    var rebuild =
+        MapRebuild.run(loop, centre.network.attach(loop, "tool"), old, List.of(), Set.of());
+    centre.runFor(10);
+
+    assertThatThrownBy(rebuild::join).hasMessageContaining("has a map of a later lineage");
+  }
+
+  @Test
+  void aCommandThatHasSeenTheNewLineageDoesNotTurnToTheOldSide() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    List<Machine> pair = forceOutAPair(centre);
+    SimLoop loop = centre.world.newLoop();
+    AdminClient admin = new AdminClient(loop, centre.network.attach(loop, "tool"), centre.seeds());
+    var before = admin.status();
+    centre.runFor(10);
+    assertThat(before).isCompleted();
+
+    centre.machines.stream().filter(not(pair::contains)).forEach(Machine::kill);
+    var after = admin.status().exceptionally(_ -> null).thenCompose(_ -> admin.status());
+    centre.runFor(30);
+
+    assertThatThrownBy(after::join).hasMessageContaining("given up by force");
+  }
+
+  @Test
+  void aNodeAtANewAddressTakesNoMapFromTheOldSide() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    List<Machine> pair = forceOutAPair(centre);
+    centre.machines.stream().filter(not(pair::contains)).forEach(Machine::kill);
+    Machine moved = centre.node(0);
+    moved.host = "elsewhere";
+    centre.network.addFilter((_, _, message, _) -> !(message instanceof Control.Recall));
+
+    moved.start();
+    centre.runFor(30);
+
+    assertThat(pair.getFirst().node.map().named(moved.name).host()).isEqualTo("elsewhere");
+    assertThat(moved.started).isFalse();
+  }
+
+  private static List<Machine> forceOutAPair(Datacentre centre) {
+    List<Machine> pair = List.copyOf(centre.machines.subList(1, 3));
+    removeAcrossASplit(centre, pair);
+    add(centre, 2, pair);
+    centre.command(admin -> admin.awaitLeases(true));
+    centre.command(admin -> admin.acceptLoss(names(pair)));
+    centre.awaitHealthy();
+    return pair;
   }
 
   private static void assertNeedsForce(Datacentre centre, List<Machine> lost) {
