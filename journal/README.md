@@ -25,6 +25,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Proving that a value's time has come](proven-time.md)
 - [Old copies: snapshots, restores and moved folders](old-copies.md)
 - [What an accepted loss covers, and how losses are ordered](scope-of-a-loss.md)
+- [Going on with a disk that may be a snapshot](accepting-a-snapshot.md)
 
 ## Conditional writes
 
