@@ -1,5 +1,7 @@
 # Purging through broken links, starts, rebuilds and moves
 
+Step 3 of the argument left out the sift, through which [keys came back](bug-sifted-newcomer.md). That page has the rule for being clean.
+
 ## The problem
 
 A purge's proof needed two whole peers that it heard itself, one fence for two minutes, and no move. So tombstones filled the index, until new keys were refused:

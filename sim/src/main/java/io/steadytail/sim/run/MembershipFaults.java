@@ -36,6 +36,7 @@ final class MembershipFaults {
     chaos.offer(faults::cutControl);
     WrongMaps.offer(chaos);
     OldControlFolders.offer(chaos);
+    SiftFaults.start(chaos);
     if (!chaos.dice.oneIn(3)) {
       faults.ambushMoves();
     }

@@ -162,6 +162,34 @@ class AcceptLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void evenIfThatNewcomerIsSwappedInAndSiftsFirst() {
+    SimNode n = cluster.addNode();
+    awaitWhole(n);
+    createAfterAFloorThatOnlyCKnowsOf();
+    Placement copying = placement().copying(c.id(), n.id());
+    showToAll(copying, n);
+    await(() -> valueOn(n, "never held") != null);
+    pass(500);
+    List.of(a, b).forEach(this::emptyData);
+    c.start();
+    awaitOperator(a, b);
+    Placement again = copying.aborted().copying(c.id(), n.id());
+    showToAll(again, n);
+    pass(500);
+    showToAll(again.swapped(), n);
+    Gate rebuilds = stop(Gate.body(Body.ListChanges.class)).from(a, b);
+    Gate afterSift = stop(Gate.body(Body.ListChanges.class)).from(n);
+    cluster.operator().acceptLoss(List.of(a, b));
+    afterSift.awaitCatch();
+    pass(20);
+
+    assertThat(valueOn(n, "never held")).isNotNull();
+    List.of(rebuilds, afterSift).forEach(Gate::lift);
+    await(() -> valueOn(a, "never held") != null);
+    List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
+  }
+
+  @Scenario
   void whileAGoodCopyRemainsAnOldDiskBringsNoPurgedKeyBack() {
     put(KEY);
     String kept = put("kept");
