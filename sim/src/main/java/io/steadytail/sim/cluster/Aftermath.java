@@ -5,7 +5,6 @@ import io.steadytail.client.Expiry;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
-import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.History;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Violation;
@@ -74,12 +73,8 @@ final class Aftermath {
    */
   private boolean followsFromOneLoss(ShardStatus.Behind wait) {
     return wiretap.hasPairPurged(wait.partition())
-        || wait.nodes().stream().filter(node -> !isUnconfirmed(wait.partition(), node)).count() < 2;
-  }
-
-  private boolean isUnconfirmed(int partition, int node) {
-    Standing last = wiretap.lastStandings(partition).get(node);
-    return last != null && last.unconfirmed() != null && !last.bad();
+        || cluster.mishaps.areLostAndItsRestartedPartners(
+            wait.partition(), wait.nodes(), node -> cluster.withId(node).isRetired());
   }
 
   private void returnAMissingDisk() {

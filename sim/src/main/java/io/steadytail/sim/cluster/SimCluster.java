@@ -33,6 +33,7 @@ public final class SimCluster {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   final Clocks clocks = new Clocks();
+  final Mishaps mishaps = new Mishaps();
   final Values values = new Values();
   final List<SimClient> clients = new ArrayList<>();
   final Expiries expiries;
@@ -60,6 +61,7 @@ public final class SimCluster {
     expiries = new Expiries(world, clocks);
     operator = new Operator(this);
     network.addFilter(wiretap);
+    network.addFilter(mishaps);
     network.addFilter(new RivalRebuilds(this::allowForks));
     if (blueprint.throughCodecs()) {
       network.useCodecs(Node.codecs());
@@ -203,6 +205,11 @@ public final class SimCluster {
 
   @Nullable Member memberNamed(String name) {
     return newest == null ? null : map().named(name);
+  }
+
+  /** Call it when a fault takes a node's data. Only that excuses a wait for an operator. */
+  public void noteLoss(SimNode node) {
+    mishaps.noteLoss(node);
   }
 
   /** Call it before a control folder is put back to an old copy. */

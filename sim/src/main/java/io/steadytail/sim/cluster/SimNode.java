@@ -102,6 +102,7 @@ public final class SimNode {
     }
     cluster.history().note(name + " starts");
     starts++;
+    cluster.mishaps.noteStart(this);
     List<Lane> lanes = new ArrayList<>();
     for (SimDisk disk : disks) {
       SimLoop loop = cluster.world().newLoop();

@@ -61,6 +61,7 @@ final class LossBudget {
       forGood = false;
     }
     losses++;
+    cluster.noteLoss(node);
     return true;
   }
 

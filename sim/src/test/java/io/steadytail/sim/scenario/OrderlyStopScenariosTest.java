@@ -291,7 +291,12 @@ class OrderlyStopScenariosTest extends Scene {
 
     assertRefused(tryRead(b, forgetful, KEY));
     holder.start();
-    vouchIfAsked(holder, forgetful);
+    // Only C is shown to have been put back, so only then does a disk count as lost.
+    if (forgetful.equals(c)) {
+      assertWaitsAndVouchFor(holder, forgetful);
+    } else {
+      assertNeedsNoOperator(holder);
+    }
     assertThat(read(b, forgetful, KEY)).isEqualTo(newest);
   }
 

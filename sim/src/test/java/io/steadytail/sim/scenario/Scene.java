@@ -105,20 +105,39 @@ abstract class Scene {
 
   /**
    * A node that restarts with a member left out may be a snapshot, if its partner's disk is lost.
-   * This gives the operator's word that it is not, if that is needed. No loss is excused.
+   * So it must wait for an operator, and name just these disks. This gives the operator's word,
+   * which excuses no loss.
    */
-  void vouchIfAsked(SimNode restarted, SimNode... lost) {
+  void assertWaitsAndVouchFor(SimNode restarted, SimNode... lost) {
+    List<SimNode> named = Stream.concat(Stream.of(restarted), Stream.of(lost)).toList();
+    awaitVoteOrDemand(restarted);
+    pass(1000);
+    assertThat(restarted.behind())
+        .singleElement()
+        .satisfies(
+            copy -> {
+              assertThat(copy.stage()).isEqualTo(ShardStatus.Stage.WAITING_FOR_OPERATOR);
+              assertThat(copy.voting()).isFalse();
+              assertThat(copy.nodes().stream().map(cluster::withId))
+                  .containsExactlyInAnyOrderElementsOf(named);
+            });
+    cluster.operator().acceptLoss(named);
+  }
+
+  void assertNeedsNoOperator(SimNode restarted) {
+    awaitVoteOrDemand(restarted);
+    assertThat(restarted.behind()).allMatch(ShardStatus.Behind::voting, "votes");
+  }
+
+  void awaitVoteOrDemand(SimNode node) {
     await(
         () ->
-            restarted.isWhole()
-                || restarted.behind().stream()
+            node.isWhole()
+                || node.behind().stream()
                     .anyMatch(
                         copy ->
                             copy.voting()
                                 || copy.stage() == ShardStatus.Stage.WAITING_FOR_OPERATOR));
-    if (restarted.behind().stream().anyMatch(copy -> !copy.voting())) {
-      cluster.operator().acceptLoss(Stream.concat(Stream.of(restarted), Stream.of(lost)).toList());
-    }
   }
 
   SimClient newClient() {

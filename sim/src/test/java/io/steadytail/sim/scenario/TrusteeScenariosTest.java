@@ -6,6 +6,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
 class TrusteeScenariosTest extends Scene {
@@ -81,7 +82,7 @@ class TrusteeScenariosTest extends Scene {
     repair.lift();
 
     assertCWaitsForB();
-    vouchIfAsked(b, a);
+    assertNeedsNoOperator(b);
     pullsOfA.lift();
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
@@ -99,7 +100,7 @@ class TrusteeScenariosTest extends Scene {
     listings.lift();
 
     assertCWaitsForB();
-    vouchIfAsked(b, a);
+    assertBWaitsOnlyIfItShowsUpTheSnapshotOfA();
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
@@ -117,7 +118,7 @@ class TrusteeScenariosTest extends Scene {
     listings.lift();
 
     assertCWaitsForB();
-    vouchIfAsked(b, a);
+    assertWaitsAndVouchFor(b, a);
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
@@ -171,7 +172,7 @@ class TrusteeScenariosTest extends Scene {
     rollBack(a, sealedA);
 
     assertCWaitsForB();
-    vouchIfAsked(b, a);
+    assertBWaitsOnlyIfItShowsUpTheSnapshotOfA();
     assertThat(read(a, c, KEY)).isEqualTo(value);
   }
 
@@ -183,7 +184,7 @@ class TrusteeScenariosTest extends Scene {
     a.crash();
     b.start();
     cluster.operator().remove(a);
-    vouchIfAsked(b, a);
+    assertWaitsAndVouchFor(b, a);
 
     assertThat(saved(finish(client.get(KEY, true, PATIENT, NOTHING))).value()).isEqualTo(value);
   }
@@ -197,7 +198,7 @@ class TrusteeScenariosTest extends Scene {
     cluster.operator().remove(a);
 
     await(() -> c.behind().getFirst().stage() == Stage.WAITING_FOR_OPERATOR);
-    vouchIfAsked(b, a, c);
+    assertWaitsAndVouchFor(b, a, c);
     awaitWhole(b, c);
   }
 
@@ -247,6 +248,32 @@ class TrusteeScenariosTest extends Scene {
     Gate listings = stop(Gate.body(Body.ListChanges.class)).from(c);
     c.start();
     return listings.awaitCatch();
+  }
+
+  /**
+   * A's disk counts as lost only if the cursor that B last saved is past the snapshot, which the
+   * seed decides. An operator is needed then, and only then.
+   */
+  private void assertBWaitsOnlyIfItShowsUpTheSnapshotOfA() {
+    AtomicBoolean shownUp = new AtomicBoolean();
+    cluster
+        .network()
+        .addFilter(
+            (_, to, message, _) -> {
+              if (message instanceof PeerMessage.Exchange call
+                  && call.from() == b.id()
+                  && to.host().equals(a.name())
+                  && !a.storeOf(0).replication().hasReached(call.standing().cursor().position())) {
+                shownUp.set(true);
+              }
+              return true;
+            });
+    awaitVoteOrDemand(b);
+    if (shownUp.get()) {
+      assertWaitsAndVouchFor(b, a);
+    } else {
+      assertNeedsNoOperator(b);
+    }
   }
 
   /** Then it starts B. */

@@ -1,0 +1,93 @@
+package io.steadytail.sim.cluster;
+
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.replica.peer.PeerMessage.Exchange;
+import io.steadytail.testkit.SimNetwork;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The simulator's own record of who restarted while a member was left out, and whose disk it took.
+ *
+ * <p>It judges the nodes' demands for an operator, so it never reads which disks they doubt or call
+ * bad. The wire only shows it whom a fence leaves out, and when a catch-up has ended.
+ */
+final class Mishaps implements SimNetwork.Filter {
+  /** By node and partition. */
+  private final Map<Integer, Map<Integer, Copy>> copies = new HashMap<>();
+
+  private @Nullable SimNode lastToLose;
+
+  private static final class Copy {
+    int out = Member.NONE;
+
+    /** A fence can be saved and not shown until after the next start. */
+    boolean silentSinceStart;
+
+    /** Those who were left out at its starts since it was last whole. */
+    final Set<Integer> outAtStarts = new HashSet<>();
+
+    void noteStart() {
+      if (out != Member.NONE) {
+        outAtStarts.add(out);
+      }
+    }
+  }
+
+  @Override
+  public boolean passes(Endpoint from, Endpoint to, Message message, Runnable release) {
+    if (message instanceof Exchange exchange) {
+      Copy copy = copy(exchange.from(), exchange.partition());
+      copy.out = exchange.standing().fence().out();
+      if (exchange.standing().whole()) {
+        copy.outAtStarts.clear();
+      } else if (copy.silentSinceStart) {
+        copy.noteStart();
+      }
+      copy.silentSinceStart = false;
+    }
+    return true;
+  }
+
+  void noteStart(SimNode node) {
+    for (Copy copy : copies.getOrDefault(node.id(), Map.of()).values()) {
+      copy.noteStart();
+      copy.silentSinceStart = true;
+    }
+  }
+
+  void noteLoss(SimNode node) {
+    lastToLose = node;
+  }
+
+  /**
+   * Whether one of these lost its disk, and the others restarted as its partners while a third was
+   * left out, and have not caught up since.
+   */
+  boolean areLostAndItsRestartedPartners(int partition, List<Integer> nodes, IntPredicate isGone) {
+    return nodes.stream()
+        .filter(node -> isGone.test(node) || (lastToLose != null && lastToLose.id() == node))
+        .anyMatch(
+            lost ->
+                nodes.stream()
+                    .allMatch(node -> node.equals(lost) || restartedBeside(lost, node, partition)));
+  }
+
+  private boolean restartedBeside(int partner, int node, int partition) {
+    return copy(node, partition).outAtStarts.stream()
+        .anyMatch(out -> out != partner && out != node);
+  }
+
+  private Copy copy(int node, int partition) {
+    return copies
+        .computeIfAbsent(node, _ -> new HashMap<>())
+        .computeIfAbsent(partition, _ -> new Copy());
+  }
+}
