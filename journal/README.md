@@ -254,6 +254,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bug-set-aside-holds-conditional-writes.md)
 - [Five things that the engine took for granted](bug-short-reads-and-renames.md)
+- [A sifted newcomer brought back deleted keys and failed writes](bug-sifted-newcomer.md)
 - [A simulated cut outlasted the faults](bug-simulated-cut-outlasts-faults.md)
 - [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)
