@@ -128,157 +128,157 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 
 Who found each, its cause, its fix, its test and its cost. The manual lists [what is still open](../docs/known-issues.md).
 
-- [Abandoned scrapes of the HTTP port piled up](bug-abandoned-scrapes-pile-up.md)
-- [A write from a closed connection undid a later one](bug-abandoned-write.md)
-- [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bug-accept-loss-before-newcomers.md)
-- [`accept-loss` dropped conditional writes that a disk still held](bug-accept-loss-drops-conditional-writes.md)
-- [`accept-loss --yes` reported success though a node had not heard](bug-accept-loss-hides-a-missed-order.md)
-- [`accept-loss` never ended the wait for a damaged value and a removed node](bug-accept-loss-never-ends.md)
-- [One wrong clock, or a slow network, changed an answer](bug-answers-rest-on-one-clock.md)
-- [A decimal amount out of range hung the client, or failed other callers](bug-bad-decimal.md)
-- [With one link between nodes broken, a failed SET stopped its key's conditional writes](bug-broken-link-holds-conditional-writes.md)
-- [Closing the client, or busy virtual threads, left calls without an outcome](bug-client-close-hangs.md)
-- [Cluster clients sent a command again, behind later ones of its key](bug-clients-resend-out-of-order.md)
-- [A close that was queued behind a long pipeline came too late](bug-close-queued-behind-pipeline.md)
-- [`close` left futures open while a callback waited](bug-close-strands-futures.md)
-- [A closed connection's writes started long after the close](bug-closed-connection-writes-on.md)
-- [One scan of keys that share a hash ended two nodes](bug-colliding-keys-end-nodes.md)
-- [Crafted keys hid a missed write from routine repair](bug-crafted-keys-fool-repair.md)
-- [After 64 starts with no catch-up, an intact disk counted as an old copy](bug-crash-loop-looks-like-rollback.md)
-- [Overload ends in timeouts and uncertain writes, and retries keep it going](bug-crowd-swamps-replicas.md)
-- [A node that was cut off advertised every slot as its own](bug-cut-off-node-claims-every-slot.md)
-- [A node that its peers could not reach counted as a whole voter](bug-cut-off-node-counts-as-healthy.md)
-- [A replaced machine that restarted while it was cut off ended its successor](bug-cut-off-restart-ends-successor.md)
-- [A damaged run on a full disk kept the node from starting](bug-damage-on-full-disk-never-opens.md)
-- [A node that was lost while another caught up stopped the partition](bug-death-as-the-third-returns.md)
-- [The simulator's operator never gave up a node that died while it drained](bug-death-in-drain-in-simulator.md)
-- [With disputed clocks, a delete counted keys that had expired](bug-delete-counts-expired-keys.md)
-- [A delete answered 0 for a key that had just been renewed](bug-delete-misses-a-renewal.md)
-- [`--dir` acted on whichever cluster ran on the folder's ports](bug-dir-reaches-another-cluster.md)
-- [A member's disk that returned after `accept-loss` undid later conditional writes](bug-disk-returns-after-accepted-loss.md)
-- [django-redis counted one call twice](bug-django-incr-counts-twice.md)
-- [django-redis lost counts after a short outage](bug-django-incr-loses-counts.md)
-- [A drain held up the rebuild that it waited for](bug-drain-blocks-rebuild.md)
-- [With no quorum, pipelined commands on one key failed 1.5 s apart](bug-errors-come-one-by-one.md)
-- [A full heap or a stack overflow in the application wedged the Java client](bug-errors-wedge-the-java-client.md)
-- [A failed SET undid a later conditional write](bug-failed-set-undoes-conditional.md)
-- [A failed write undid a later one when clocks differed](bug-failed-write-outranks-later.md)
-- [One clock that ran fast deleted live keys on all three nodes](bug-fast-running-clock-expires-keys.md)
-- [After a first `up` that failed late, no later one founded the cluster](bug-first-up-never-founds.md)
-- [`FLUSHDB` missed writes that had failed before it (partly open)](bug-flush-misses-failed-writes.md)
-- [A client kept a partition's old voters after a fork of the map](bug-forked-map-keeps-old-voters.md)
-- [A former member erased the last copy after `accept-loss`](bug-former-member-erases-last-copy.md)
-- [A founder that died during `init` blocked its partitions](bug-founder-dies-during-init.md)
-- [Spring, Django and Express hide refusals (a stated limit)](bug-frameworks-hide-refusals.md)
-- [An application that froze while it uploaded stopped a node's large writes](bug-frozen-uploader-blocks-large-writes.md)
-- [Adding nodes to a full cluster moved nothing](bug-full-cluster-ignores-new-nodes.md)
-- [More ways in which a full disk jammed](bug-full-disk-jams-again.md)
-- [After a start on a full disk, a restored folder went unnoticed](bug-full-disk-leaves-origin-stale.md)
-- [A full disk stopped deletes and reads](bug-full-disk-stops-deletes.md)
-- [A disk too full for large values dropped them all, and was called healthy](bug-full-disk-unseen-with-large-values.md)
-- [A full node ended the seal when a peer restarted](bug-full-node-ends-seal-at-restart.md)
-- [A full node that was left out brought a failed write back](bug-full-node-keeps-failed-write.md)
-- [A full node that missed deletes stayed full for good](bug-full-node-misses-deletes.md)
-- [A power cut that garbled the end of the log counted as damage](bug-garbled-tail-counts-as-damage.md)
-- [A gateway with write rights ran FLUSHDB for an admin](bug-gateway-flushes-without-admin-rights.md)
-- [Wrong passwords kept right ones out](bug-guesses-keep-right-passwords-out.md)
-- [A client that only ended its output had its writes refused](bug-half-closed-client-refused.md)
-- [A node that keeps restarting, or one broken link, stops purging](bug-half-present-node-stalls-purge.md)
-- [A node counted as whole while it knew that its values were gone](bug-healthy-while-values-are-missing.md)
-- [A node ran on in a deleted folder, and stayed healthy](bug-healthy-with-deleted-folder.md)
-- [A flood takes a node past its stated memory (narrowed)](bug-heap-passes-its-allowance.md)
-- [A long line of conditional writes overflowed the stack](bug-hot-key-line.md)
-- [A get or put of a hot key outlived its timeout](bug-hot-key-timeout.md)
-- [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bug-hot-set-leaks.md)
-- [Idle connections to the HTTP port took all of a node's descriptors](bug-http-port-uses-up-descriptors.md)
-- [Idle Redis connections kept up to 384 KiB each](bug-idle-connections-keep-tables.md)
-- [`import` made a full Redis evict keys](bug-import-evicts-source-keys.md)
-- [`import` reported success without one primary's keys](bug-import-misses-a-primary.md)
-- [`import` missed the keys of a slot that was being moved](bug-import-misses-open-slot.md)
-- [`import` from a replica that lagged reported success](bug-import-reads-lagging-replica.md)
-- [Keys imported from a stalling Redis expired early](bug-import-shortens-lives.md)
-- [ioredis's cluster mode loses the order of commands after a node restarts](bug-ioredis-forgets-a-restarted-node.md)
-- [On a slow link, a failed write held its key's conditional writes for half a minute](bug-lapse-waits-for-routine-repair.md)
-- [A pipeline with a large MSET hung for 30 s](bug-large-mset-deadlocks.md)
-- [A large put was acknowledged though no node had stored it](bug-large-put-falsely-acknowledged.md)
-- [Conditional writes of many large values swamped the cluster](bug-large-rounds-collapse.md)
-- [A value of 1 to 2 MiB got a transaction applied in part](bug-large-value-halves-transaction.md)
-- [A read failed that had to copy a large value to a full disk (partly open)](bug-large-write-back-refused.md)
-- [No node could join while the disks were full to their last byte](bug-last-byte-blocks-new-nodes.md)
-- [A failed conditional write was applied after later writes](bug-late-conditional-write.md)
-- [Three limits that were known by reading or by simulation](bug-leads-in-repair-and-the-map.md)
-- [The simulator's checker overlooked the leap of a clock that was behind](bug-leap-of-a-slow-clock-in-simulator.md)
-- [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bug-lettuce-reorders-at-failover.md)
-- [Without a UTF-8 locale, commands used another folder or pattern](bug-locale-mangles-names.md)
-- [The lock of `user` shut out the file's owner](bug-lock-file-shuts-out-owner.md)
-- [Behind a link of 280 ms, an idle cluster saved no write](bug-long-link-saves-no-write.md)
-- [Over 15 native links with the largest value at once got one closed](bug-many-large-values-close-a-link.md)
-- [A comment or a variable became part of the data folder's name](bug-mistyped-data-folder.md)
-- [A cluster that was moved by copying had no plain way out](bug-moved-cluster-has-no-way-out.md)
-- [After all nodes moved by copying, the originals start again as a second cluster](bug-moved-cluster-originals-serve.md)
-- [With CPU short, growing the cluster fails conditional writes](bug-moves-starve-conditional-writes.md)
-- [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bug-noexec-tmp.md)
-- [An old copy of a disk brought back a failed write over a later conditional one](bug-old-copy-revives-lapsed-write.md)
-- [An old copy beside a wiped disk went unnoticed](bug-old-copy-unnoticed.md)
-- [An old `accept-loss` set aside a damaged disk that had taken part in it](bug-old-loss-sets-damaged-disk-aside.md)
-- [One broken link to the map's leader got a serving node removed](bug-one-broken-link.md)
-- [One node added to three full ones left some full](bug-one-new-node-leaves-cluster-full.md)
-- [A node that connects in one direction only stopped every key](bug-one-way-node.md)
-- [One wrong clock got locks refused, with all three nodes up](bug-one-wrong-clock-refuses-locks.md)
-- [A folder's `origin` stayed unknown for good](bug-origin-stays-unknown.md)
-- [Keys wait for one node, although the other two run on sound disks](bug-outages-with-two-good-nodes.md)
-- [A pair purged too late, and refused new keys](bug-pair-purges-too-late.md)
-- [`--password-file` without `--user` was ignored](bug-password-file-ignored.md)
-- [A password from a pipe was taken for empty](bug-password-from-a-pipe.md)
-- [A command saw a key that the one before it had given a past expiry](bug-past-expiry-in-one-request.md)
-- [Plain writes with an expiry starved conditional writes of their key](bug-plain-writes-starve-pins.md)
-- [Prompt Redis clients were closed for memory that others held](bug-prompt-clients-closed.md)
-- [With slow syncs, a lone conditional write outbid itself](bug-proposers-duel.md)
-- [Requests are refused while background work still runs](bug-refusals-out-of-order.md)
-- [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bug-refusals-outlast-a-stop.md)
-- [Requests were refused although there was time to serve them](bug-refused-though-there-was-time.md)
-- [`node remove` dropped the replies of applied writes](bug-removal-drops-replies.md)
-- [`node remove` failed with "a has a leader"](bug-remove-fails-during-election.md)
-- [`node remove` gave up two running, full nodes](bug-remove-gives-up-full-nodes.md)
-- [`node remove` reported success while no key was served](bug-remove-hides-an-outage.md)
-- [`node remove` fails late and vaguely if the node returns meanwhile (open)](bug-remove-misses-a-return.md)
-- [Two removed nodes that start again or thaw serve old values](bug-removed-pair-serves-again.md)
-- [Six replies differed from Redis 7.0's](bug-replies-unlike-redis.md)
-- [Retiring a password failed requests](bug-retiring-a-password-fails-requests.md)
-- [Two intact disks that were brought back counted as lost](bug-returned-disks.md)
-- [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bug-rival-hearsay-never-ends.md)
-- [A restore with `rsync` passed for the original folder](bug-rsync-restore-unnoticed.md)
-- [One SCAN with many patterns froze a node](bug-scan-with-many-patterns.md)
-- [A scan said what a later read went back on](bug-scans-contradict-reads.md)
-- [A crowd's scans all started at once, and filled the heap](bug-scans-start-all-at-once.md)
-- [A client that was still sending its pipeline was closed as stalled](bug-sending-client-closed-as-stalled.md)
-- [Beside a disk that is set aside, a restart stopped conditional writes](bug-set-aside-holds-conditional-writes.md)
-- [Five things that the engine took for granted](bug-short-reads-and-renames.md)
-- [A sifted newcomer brought back deleted keys and failed writes](bug-sifted-newcomer.md)
-- [A simulated cut outlasted the faults](bug-simulated-cut-outlasts-faults.md)
-- [Slow clients hold an idle node's recovery back](bug-slow-clients-hold-recovery-back.md)
-- [`backup`, `restore` and `import` never ended on a slow link](bug-slow-link-stalls-backup.md)
-- [A node with slow syncs never rejoined](bug-slow-syncs-never-rejoin.md)
-- [Stale seeds kept a sound member from restarting](bug-stale-seeds-lock-out-a-member.md)
-- [`status` called every node down when CPU was short](bug-status-calls-every-node-down.md)
-- [After restarts in a network cut, `status` says that the wait ends by itself (partly open)](bug-status-misses-a-cut-after-restarts.md)
-- [An orderly stop dropped the replies of applied writes](bug-stop-drops-replies.md)
-- [`safe-to-stop` approved a stop that left two clocks in dispute](bug-stop-leaves-clocks-disputed.md)
-- [A stop reset clients that had ended their output, and lost their replies](bug-stop-resets-half-closed-clients.md)
-- [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bug-stored-infinity-wrong-error.md)
-- [Dozens of failed writes held up every conditional write of a partition (all but cured)](bug-stranded-writes-hold-every-key.md)
-- [A replaced process thawed, and voted beside its successor](bug-superseded-process.md)
-- [The systemd unit restarted removed and replaced nodes for ever](bug-systemd-restarts-removed-nodes.md)
-- [A newcomer that thawed outbid its successor](bug-thawed-newcomer-outbids-successor.md)
-- [A replaced node that thawed ended its successor, and itself](bug-thawed-node-ends-successor.md)
-- [Commands that destroyed something, or reported work that they had not done](bug-tools-misreport.md)
-- [A fence that nobody heard of hid that a disk was an old copy](bug-unheard-fence-hides-old-copy.md)
-- [Nothing named the keys that no node could read](bug-unreadable-keys-not-named.md)
-- [A reply that could not be sent passed for one that the client took](bug-unsent-reply-passes-for-taken.md)
-- [With one node left, `up` could not add two](bug-up-cannot-regrow.md)
-- [After an upgrade with a node away, a failed write undid a conditional one](bug-upgrade-forgets-failed-writes.md)
-- [A waiting `node drain` undid a cancel, and missed a restart](bug-waiting-drain-undoes-cancel.md)
-- [`KEYS` of clients that had closed kept others out](bug-walks-outlive-their-clients.md)
-- [Retired passwords and removed users kept their access](bug-withdrawn-users-keep-access.md)
-- [After a spell of slow disks, every write was refused for 3 s more](bug-writes-refused-after-disks-heal.md)
-- [A node took one word for which cluster it is in](bug-wrong-cluster.md)
+- [Abandoned scrapes of the HTTP port piled up](bugs/abandoned-scrapes-pile-up.md)
+- [A write from a closed connection undid a later one](bugs/abandoned-write.md)
+- [`accept-loss` succeeded before the nodes that needed it had joined (narrowed)](bugs/accept-loss-before-newcomers.md)
+- [`accept-loss` dropped conditional writes that a disk still held](bugs/accept-loss-drops-conditional-writes.md)
+- [`accept-loss --yes` reported success though a node had not heard](bugs/accept-loss-hides-a-missed-order.md)
+- [`accept-loss` never ended the wait for a damaged value and a removed node](bugs/accept-loss-never-ends.md)
+- [One wrong clock, or a slow network, changed an answer](bugs/answers-rest-on-one-clock.md)
+- [A decimal amount out of range hung the client, or failed other callers](bugs/bad-decimal.md)
+- [With one link between nodes broken, a failed SET stopped its key's conditional writes](bugs/broken-link-holds-conditional-writes.md)
+- [Closing the client, or busy virtual threads, left calls without an outcome](bugs/client-close-hangs.md)
+- [Cluster clients sent a command again, behind later ones of its key](bugs/clients-resend-out-of-order.md)
+- [A close that was queued behind a long pipeline came too late](bugs/close-queued-behind-pipeline.md)
+- [`close` left futures open while a callback waited](bugs/close-strands-futures.md)
+- [A closed connection's writes started long after the close](bugs/closed-connection-writes-on.md)
+- [One scan of keys that share a hash ended two nodes](bugs/colliding-keys-end-nodes.md)
+- [Crafted keys hid a missed write from routine repair](bugs/crafted-keys-fool-repair.md)
+- [After 64 starts with no catch-up, an intact disk counted as an old copy](bugs/crash-loop-looks-like-rollback.md)
+- [Overload ends in timeouts and uncertain writes, and retries keep it going](bugs/crowd-swamps-replicas.md)
+- [A node that was cut off advertised every slot as its own](bugs/cut-off-node-claims-every-slot.md)
+- [A node that its peers could not reach counted as a whole voter](bugs/cut-off-node-counts-as-healthy.md)
+- [A replaced machine that restarted while it was cut off ended its successor](bugs/cut-off-restart-ends-successor.md)
+- [A damaged run on a full disk kept the node from starting](bugs/damage-on-full-disk-never-opens.md)
+- [A node that was lost while another caught up stopped the partition](bugs/death-as-the-third-returns.md)
+- [The simulator's operator never gave up a node that died while it drained](bugs/death-in-drain-in-simulator.md)
+- [With disputed clocks, a delete counted keys that had expired](bugs/delete-counts-expired-keys.md)
+- [A delete answered 0 for a key that had just been renewed](bugs/delete-misses-a-renewal.md)
+- [`--dir` acted on whichever cluster ran on the folder's ports](bugs/dir-reaches-another-cluster.md)
+- [A member's disk that returned after `accept-loss` undid later conditional writes](bugs/disk-returns-after-accepted-loss.md)
+- [django-redis counted one call twice](bugs/django-incr-counts-twice.md)
+- [django-redis lost counts after a short outage](bugs/django-incr-loses-counts.md)
+- [A drain held up the rebuild that it waited for](bugs/drain-blocks-rebuild.md)
+- [With no quorum, pipelined commands on one key failed 1.5 s apart](bugs/errors-come-one-by-one.md)
+- [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
+- [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
+- [A failed write undid a later one when clocks differed](bugs/failed-write-outranks-later.md)
+- [One clock that ran fast deleted live keys on all three nodes](bugs/fast-running-clock-expires-keys.md)
+- [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
+- [`FLUSHDB` missed writes that had failed before it (partly open)](bugs/flush-misses-failed-writes.md)
+- [A client kept a partition's old voters after a fork of the map](bugs/forked-map-keeps-old-voters.md)
+- [A former member erased the last copy after `accept-loss`](bugs/former-member-erases-last-copy.md)
+- [A founder that died during `init` blocked its partitions](bugs/founder-dies-during-init.md)
+- [Spring, Django and Express hide refusals (a stated limit)](bugs/frameworks-hide-refusals.md)
+- [An application that froze while it uploaded stopped a node's large writes](bugs/frozen-uploader-blocks-large-writes.md)
+- [Adding nodes to a full cluster moved nothing](bugs/full-cluster-ignores-new-nodes.md)
+- [More ways in which a full disk jammed](bugs/full-disk-jams-again.md)
+- [After a start on a full disk, a restored folder went unnoticed](bugs/full-disk-leaves-origin-stale.md)
+- [A full disk stopped deletes and reads](bugs/full-disk-stops-deletes.md)
+- [A disk too full for large values dropped them all, and was called healthy](bugs/full-disk-unseen-with-large-values.md)
+- [A full node ended the seal when a peer restarted](bugs/full-node-ends-seal-at-restart.md)
+- [A full node that was left out brought a failed write back](bugs/full-node-keeps-failed-write.md)
+- [A full node that missed deletes stayed full for good](bugs/full-node-misses-deletes.md)
+- [A power cut that garbled the end of the log counted as damage](bugs/garbled-tail-counts-as-damage.md)
+- [A gateway with write rights ran FLUSHDB for an admin](bugs/gateway-flushes-without-admin-rights.md)
+- [Wrong passwords kept right ones out](bugs/guesses-keep-right-passwords-out.md)
+- [A client that only ended its output had its writes refused](bugs/half-closed-client-refused.md)
+- [A node that keeps restarting, or one broken link, stops purging](bugs/half-present-node-stalls-purge.md)
+- [A node counted as whole while it knew that its values were gone](bugs/healthy-while-values-are-missing.md)
+- [A node ran on in a deleted folder, and stayed healthy](bugs/healthy-with-deleted-folder.md)
+- [A flood takes a node past its stated memory (narrowed)](bugs/heap-passes-its-allowance.md)
+- [A long line of conditional writes overflowed the stack](bugs/hot-key-line.md)
+- [A get or put of a hot key outlived its timeout](bugs/hot-key-timeout.md)
+- [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bugs/hot-set-leaks.md)
+- [Idle connections to the HTTP port took all of a node's descriptors](bugs/http-port-uses-up-descriptors.md)
+- [Idle Redis connections kept up to 384 KiB each](bugs/idle-connections-keep-tables.md)
+- [`import` made a full Redis evict keys](bugs/import-evicts-source-keys.md)
+- [`import` reported success without one primary's keys](bugs/import-misses-a-primary.md)
+- [`import` missed the keys of a slot that was being moved](bugs/import-misses-open-slot.md)
+- [`import` from a replica that lagged reported success](bugs/import-reads-lagging-replica.md)
+- [Keys imported from a stalling Redis expired early](bugs/import-shortens-lives.md)
+- [ioredis's cluster mode loses the order of commands after a node restarts](bugs/ioredis-forgets-a-restarted-node.md)
+- [On a slow link, a failed write held its key's conditional writes for half a minute](bugs/lapse-waits-for-routine-repair.md)
+- [A pipeline with a large MSET hung for 30 s](bugs/large-mset-deadlocks.md)
+- [A large put was acknowledged though no node had stored it](bugs/large-put-falsely-acknowledged.md)
+- [Conditional writes of many large values swamped the cluster](bugs/large-rounds-collapse.md)
+- [A value of 1 to 2 MiB got a transaction applied in part](bugs/large-value-halves-transaction.md)
+- [A read failed that had to copy a large value to a full disk (partly open)](bugs/large-write-back-refused.md)
+- [No node could join while the disks were full to their last byte](bugs/last-byte-blocks-new-nodes.md)
+- [A failed conditional write was applied after later writes](bugs/late-conditional-write.md)
+- [Three limits that were known by reading or by simulation](bugs/leads-in-repair-and-the-map.md)
+- [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
+- [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
+- [Without a UTF-8 locale, commands used another folder or pattern](bugs/locale-mangles-names.md)
+- [The lock of `user` shut out the file's owner](bugs/lock-file-shuts-out-owner.md)
+- [Behind a link of 280 ms, an idle cluster saved no write](bugs/long-link-saves-no-write.md)
+- [Over 15 native links with the largest value at once got one closed](bugs/many-large-values-close-a-link.md)
+- [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
+- [A cluster that was moved by copying had no plain way out](bugs/moved-cluster-has-no-way-out.md)
+- [After all nodes moved by copying, the originals start again as a second cluster](bugs/moved-cluster-originals-serve.md)
+- [With CPU short, growing the cluster fails conditional writes](bugs/moves-starve-conditional-writes.md)
+- [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bugs/noexec-tmp.md)
+- [An old copy of a disk brought back a failed write over a later conditional one](bugs/old-copy-revives-lapsed-write.md)
+- [An old copy beside a wiped disk went unnoticed](bugs/old-copy-unnoticed.md)
+- [An old `accept-loss` set aside a damaged disk that had taken part in it](bugs/old-loss-sets-damaged-disk-aside.md)
+- [One broken link to the map's leader got a serving node removed](bugs/one-broken-link.md)
+- [One node added to three full ones left some full](bugs/one-new-node-leaves-cluster-full.md)
+- [A node that connects in one direction only stopped every key](bugs/one-way-node.md)
+- [One wrong clock got locks refused, with all three nodes up](bugs/one-wrong-clock-refuses-locks.md)
+- [A folder's `origin` stayed unknown for good](bugs/origin-stays-unknown.md)
+- [Keys wait for one node, although the other two run on sound disks](bugs/outages-with-two-good-nodes.md)
+- [A pair purged too late, and refused new keys](bugs/pair-purges-too-late.md)
+- [`--password-file` without `--user` was ignored](bugs/password-file-ignored.md)
+- [A password from a pipe was taken for empty](bugs/password-from-a-pipe.md)
+- [A command saw a key that the one before it had given a past expiry](bugs/past-expiry-in-one-request.md)
+- [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
+- [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
+- [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
+- [Requests are refused while background work still runs](bugs/refusals-out-of-order.md)
+- [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bugs/refusals-outlast-a-stop.md)
+- [Requests were refused although there was time to serve them](bugs/refused-though-there-was-time.md)
+- [`node remove` dropped the replies of applied writes](bugs/removal-drops-replies.md)
+- [`node remove` failed with "a has a leader"](bugs/remove-fails-during-election.md)
+- [`node remove` gave up two running, full nodes](bugs/remove-gives-up-full-nodes.md)
+- [`node remove` reported success while no key was served](bugs/remove-hides-an-outage.md)
+- [`node remove` fails late and vaguely if the node returns meanwhile (open)](bugs/remove-misses-a-return.md)
+- [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
+- [Six replies differed from Redis 7.0's](bugs/replies-unlike-redis.md)
+- [Retiring a password failed requests](bugs/retiring-a-password-fails-requests.md)
+- [Two intact disks that were brought back counted as lost](bugs/returned-disks.md)
+- [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bugs/rival-hearsay-never-ends.md)
+- [A restore with `rsync` passed for the original folder](bugs/rsync-restore-unnoticed.md)
+- [One SCAN with many patterns froze a node](bugs/scan-with-many-patterns.md)
+- [A scan said what a later read went back on](bugs/scans-contradict-reads.md)
+- [A crowd's scans all started at once, and filled the heap](bugs/scans-start-all-at-once.md)
+- [A client that was still sending its pipeline was closed as stalled](bugs/sending-client-closed-as-stalled.md)
+- [Beside a disk that is set aside, a restart stopped conditional writes](bugs/set-aside-holds-conditional-writes.md)
+- [Five things that the engine took for granted](bugs/short-reads-and-renames.md)
+- [A sifted newcomer brought back deleted keys and failed writes](bugs/sifted-newcomer.md)
+- [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
+- [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
+- [`backup`, `restore` and `import` never ended on a slow link](bugs/slow-link-stalls-backup.md)
+- [A node with slow syncs never rejoined](bugs/slow-syncs-never-rejoin.md)
+- [Stale seeds kept a sound member from restarting](bugs/stale-seeds-lock-out-a-member.md)
+- [`status` called every node down when CPU was short](bugs/status-calls-every-node-down.md)
+- [After restarts in a network cut, `status` says that the wait ends by itself (partly open)](bugs/status-misses-a-cut-after-restarts.md)
+- [An orderly stop dropped the replies of applied writes](bugs/stop-drops-replies.md)
+- [`safe-to-stop` approved a stop that left two clocks in dispute](bugs/stop-leaves-clocks-disputed.md)
+- [A stop reset clients that had ended their output, and lost their replies](bugs/stop-resets-half-closed-clients.md)
+- [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bugs/stored-infinity-wrong-error.md)
+- [Dozens of failed writes held up every conditional write of a partition (all but cured)](bugs/stranded-writes-hold-every-key.md)
+- [A replaced process thawed, and voted beside its successor](bugs/superseded-process.md)
+- [The systemd unit restarted removed and replaced nodes for ever](bugs/systemd-restarts-removed-nodes.md)
+- [A newcomer that thawed outbid its successor](bugs/thawed-newcomer-outbids-successor.md)
+- [A replaced node that thawed ended its successor, and itself](bugs/thawed-node-ends-successor.md)
+- [Commands that destroyed something, or reported work that they had not done](bugs/tools-misreport.md)
+- [A fence that nobody heard of hid that a disk was an old copy](bugs/unheard-fence-hides-old-copy.md)
+- [Nothing named the keys that no node could read](bugs/unreadable-keys-not-named.md)
+- [A reply that could not be sent passed for one that the client took](bugs/unsent-reply-passes-for-taken.md)
+- [With one node left, `up` could not add two](bugs/up-cannot-regrow.md)
+- [After an upgrade with a node away, a failed write undid a conditional one](bugs/upgrade-forgets-failed-writes.md)
+- [A waiting `node drain` undid a cancel, and missed a restart](bugs/waiting-drain-undoes-cancel.md)
+- [`KEYS` of clients that had closed kept others out](bugs/walks-outlive-their-clients.md)
+- [Retired passwords and removed users kept their access](bugs/withdrawn-users-keep-access.md)
+- [After a spell of slow disks, every write was refused for 3 s more](bugs/writes-refused-after-disks-heal.md)
+- [A node took one word for which cluster it is in](bugs/wrong-cluster.md)

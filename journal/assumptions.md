@@ -74,7 +74,7 @@ Whether a device honours a flush, and writes a sector whole, can't be read anywh
 | A kernel without that flag refuses it, and threads read instead | `io_uring_setup(2)`: `EINVAL` | Holds |
 | Completions never overflow | Only 256 are ever in flight, and the queue has at least that many entries (`io_uring_setup(2)`) | Holds |
 | With `COOP_TASKRUN`, a loop asleep in epoll still hears of a completion | `linux/io_uring.h` says that only the interrupt of a running task is saved. Linux's `__set_notify_signal` wakes a sleeping one | Holds, as far as read: the path between the two was not traced |
-| A short read means the end of the file | No source found that promises it | No longer assumed: see [bug-short-reads-and-renames.md](bug-short-reads-and-renames.md) |
+| A short read means the end of the file | No source found that promises it | No longer assumed: see [bug-short-reads-and-renames.md](bugs/short-reads-and-renames.md) |
 
 ## The Redis protocol (Redis 7.0.15's source)
 

@@ -3,12 +3,12 @@
 ## The problem
 
 An empty node knew its cluster only by polling its seeds. Two seeds whose addresses had passed to another cluster took it in while its own was silent or not yet created,
-and it then served that cluster's data. It saw exactly what a node sees whose other seeds wait to join, so [no rule about seeds](bug-wrong-cluster.md) could help.
+and it then served that cluster's data. It saw exactly what a node sees whose other seeds wait to join, so [no rule about seeds](bugs/wrong-cluster.md) could help.
 
 ## The rule
 
 The settings say which cluster is meant, and the map holds the name. One function, `ClusterName.allows`, is applied by the node as it polls and takes a charter, and by the seed that hears its `Hello`.
-A folder whose cluster has another name is refused without asking anyone. One whose name agrees no longer heeds seeds of other clusters, which ends [that lock-out](bug-stale-seeds-lock-out-a-member.md).
+A folder whose cluster has another name is refused without asking anyone. One whose name agrees no longer heeds seeds of other clusters, which ends [that lock-out](bugs/stale-seeds-lock-out-a-member.md).
 
 | Question | Choice | Why |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 A replaced process could end its successor, whose disk then counted as lost. With one more fault that lost a write
-([the history](bug-thawed-newcomer-outbids-successor.md)). The disks of a node shared its id, and the wall clock said which process had started later.
+([the history](bugs/thawed-newcomer-outbids-successor.md)). The disks of a node shared its id, and the wall clock said which process had started later.
 Three fixes each closed one path, and three remained: a wrong clock, a restart of the old machine, and a freeze before its stores were open.
 `aWriteSurvivesThoughTheThawedClockIsBehind` lost its write in 5 runs of 5.
 

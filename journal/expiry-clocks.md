@@ -34,7 +34,7 @@ pairs with a peer's first pong, so a start costs nothing. Two peers pair from th
 ## What is left
 
 No protocol sees a clock that jumps away and back to the same error between two readings. A step under 10 ms passes for drift, so two
-clocks that are wrong in turn can end a life 10 ms early. The checker allows those 10 ms, and only then. What two clocks that disagree did to lives and reads is in [a later entry](bug-answers-rest-on-one-clock.md).
+clocks that are wrong in turn can end a life 10 ms early. The checker allows those 10 ms, and only then. What two clocks that disagree did to lives and reads is in [a later entry](bugs/answers-rest-on-one-clock.md).
 
 A jump of the own clock is now believed one ping later. `anExpiryThatAReadSawOutlastsAMomentaryJumpOfTheClocks` relied on its being believed at once,
 and now waits for that ping. It still fails when an expired value is hidden without a tombstone.

@@ -59,4 +59,4 @@ Changes from the first plan, each as safe:
 
 While a member is out, its fence needs both others. If one of them dies before that, the two that
 are up can't vote together until it is back or removed. Any seal has this cost: the dead one might
-still believe in it. [After the fence, one is enough](bug-death-as-the-third-returns.md).
+still believe in it. [After the fence, one is enough](bugs/death-as-the-third-returns.md).

@@ -39,7 +39,7 @@ Each of these was wrong at first, and was found by running it:
 | A value that was accepted will find a file | A 4 MiB value stood at the head of the log, and every delete waited behind it. Such a value is now refused unless there is plenty of room |
 | Two blank files are enough | Values that came before the store knew had filled both spares. It keeps three |
 
-Three files proved too few: [the reserve](bug-full-disk-stops-deletes.md) replaced them.
+Three files proved too few: [the reserve](bugs/full-disk-stops-deletes.md) replaced them.
 
 `FullDiskTest` deletes 6,000 keys one at a time, across restarts, while every freed byte is taken away. What is left: a large value from a peer that is
 put in the half second before a full disk is noticed can still block the log until there is space. That shows as a failing disk.

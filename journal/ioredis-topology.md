@@ -1,6 +1,6 @@
 # One master for ioredis
 
-**Problem.** After any restart, ioredis's cluster mode [lost the order of unawaited commands](bug-ioredis-forgets-a-restarted-node.md), and went on losing it. When a master's connection ends, it sends each command
+**Problem.** After any restart, ioredis's cluster mode [lost the order of unawaited commands](bugs/ioredis-forgets-a-restarted-node.md), and went on losing it. When a master's connection ends, it sends each command
 for that master's slots to a random other master until it hears `MOVED`, which no port of ours sends. Of 900 unawaited pairs of `SET` and `DEL`, 84 keys stayed, and 72 in the next round.
 
 ## Options

@@ -4,7 +4,7 @@
 
 Silence counted as permission. A node that started or thawed asked around for 3 s, and served if nobody objected. One that was only cut off never doubted at all, and any fragment could remove the rest and
 accept their loss. On five real nodes, a removed pair that restarted while the other three were paused gave 58 stale reads of 200, and lost all 58 writes that it acknowledged.
-[The earlier page](bug-removed-pair-serves-again.md) said that no design closes this. That holds only where the pair is most of the cluster.
+[The earlier page](bugs/removed-pair-serves-again.md) said that no design closes this. That holds only where the pair is most of the cluster.
 
 ## The rule (R13)
 

@@ -8,11 +8,11 @@ A replica that starts from an old copy of its disk is harmless alone, since it p
 |---|---|
 | With C left out, A is wiped and B is put back to a snapshot. All three serve, without the writes since the snapshot | `aSnapshotOfAVolumeBesideAWipedDisk` was expected to fail |
 | A clock that is set back makes sound folders count as copies, since `RestoredFiles` ordered files' times | A review dated the last writes back 60 s on three nodes, and every partition refused |
-| After a move by copying, originals that start again form a second cluster | [Its page](bug-moved-cluster-originals-serve.md) |
+| After a move by copying, originals that start again form a second cluster | [Its page](bugs/moved-cluster-originals-serve.md) |
 
 ## A saved seal is not trusted beside a lost disk
 
-[The earlier argument](bug-old-copy-unnoticed.md) was that a snapshot equals a power cut, and that refusing both gives up healing "whenever another member has restarted". The second half was too wide.
+[The earlier argument](bugs/old-copy-unnoticed.md) was that a snapshot equals a power cut, and that refusing both gives up healing "whenever another member has restarted". The second half was too wide.
 With three members in use, the third's cursor shows a rollback. Only while one is left out is the partner the sole witness, and the snapshot itself shows that one was left out.
 
 **The rule.** A replica that starts with a fence that excludes a member is *unconfirmed* until it has caught up. If its partner's disk is lost meanwhile, it counts as lost too, until `accept-loss` names it (`Recovery.mayBeSnapshot`).

@@ -5,7 +5,7 @@
 A conditional write ranks just above its base, and so below a failed plain write that it did not see. It may go on only once no voter holds that write or can be sent it.
 A sealed pair decides that without the third member. So the third must never get a version that only one of the pair holds.
 
-That rule was added to [relief, and then to healing](bug-full-node-keeps-failed-write.md), a copy for each. An independent tester (a model) then found a third way in, on real processes.
+That rule was added to [relief, and then to healing](bugs/full-node-keeps-failed-write.md), a copy for each. An independent tester (a model) then found a third way in, on real processes.
 A read asked the third member to repair a key, and it fetched a failed write from one of the pair. In four runs that later undid 6 to 33 of about 60 acknowledged writes, deletes among them.
 
 Eight places called the store's put methods, directly or through two helpers, and each had its own idea of what to check first.

@@ -4,7 +4,7 @@
 
 A value could expire early by up to 200 ms if one node's monotonic clock leapt, and by 10 ms if two wall clocks were a little fast in turn. `EarlyExpiryTest` showed both.
 The first came from counting on from a peer's last reading, the second from steps that pass for drift. For a lock, either means two holders.
-[An earlier page](bug-fast-running-clock-expires-keys.md) had accepted both as the price of quick reads.
+[An earlier page](bugs/fast-running-clock-expires-keys.md) had accepted both as the price of quick reads.
 
 ## Options
 

@@ -45,7 +45,7 @@ Since [sifting](accept-loss.md), the third keeps what is still right, so it fetc
 
 ## What it costs
 
-From its return until it is whole, the third is known bad. If one of the pair is lost then, [the other is enough](bug-death-as-the-third-returns.md), provided that the third had fenced and nobody restarts. Otherwise the partition waits for `accept-loss`.
+From its return until it is whole, the third is known bad. If one of the pair is lost then, [the other is enough](bugs/death-as-the-third-returns.md), provided that the third had fenced and nobody restarts. Otherwise the partition waits for `accept-loss`.
 A quarter of the seeds let pairs purge at once, and there accepting such a loss excuses nothing.
 
 ## Conditional writes

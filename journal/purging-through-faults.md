@@ -1,6 +1,6 @@
 # Purging through broken links, starts, rebuilds and moves
 
-Step 3 of the argument left out the sift, through which [keys came back](bug-sifted-newcomer.md). That page has the rule for being clean.
+Step 3 of the argument left out the sift, through which [keys came back](bugs/sifted-newcomer.md). That page has the rule for being clean.
 
 ## The problem
 
@@ -8,7 +8,7 @@ A purge's proof needed two whole peers that it heard itself, one fence for two m
 
 | While | How it was known |
 |---|---|
-| One link was broken, or a node restarted every 40 s | [A tester's runs](bug-half-present-node-stalls-purge.md), and `StalledPurgeScenariosTest` |
+| One link was broken, or a node restarted every 40 s | [A tester's runs](bugs/half-present-node-stalls-purge.md), and `StalledPurgeScenariosTest` |
 | A node was rebuilt | With a slow rebuild, a sound peer kept all its 7,700 tombstones for 331 s, at 100% of its index. Killing the rebuilding node made it purge |
 | A node fetched values after a long absence, or a partition moved | Reading `Purge.confirmations`. The scenarios for both then failed |
 

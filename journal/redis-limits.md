@@ -7,7 +7,7 @@ Three known issues are not the store's to cure. Each was checked against Valkey 
 A stop must end in bounded time, and a reply reaches only a client that reads. So a client that does not read in time is left with a write that may or may not have been applied.
 RESP has no request id, so no server can tell a second try from a second command. Undoing the write is no way out, since others may have read it.
 
-What a store can do is answer every client that does read. [Refusing a flood](bug-refusals-outlast-a-stop.md) used to take the whole 7 s. Now a stop parses input for 5 s, counted from the signal, and then discards it.
+What a store can do is answer every client that does read. [Refusing a flood](bugs/refusals-outlast-a-stop.md) used to take the whole 7 s. Now a stop parses input for 5 s, counted from the signal, and then discards it.
 That also frees a client which reads only once it has sent everything. Discarding from 3 s on was not chosen: redis-py's cluster mode repeats a whole batch that is cut short, so refusals are better while there is time for them.
 
 Clients streamed `INCR`s at a server that got SIGTERM. Valkey synced its log for each write, and Steadytail was a gateway with one loop.
@@ -22,14 +22,14 @@ Clients streamed `INCR`s at a server that got SIGTERM. Valkey synced its log for
 
 ## Lettuce reorders commands at a failover
 
-Lettuce [keeps the commands for a dead node](bug-lettuce-reorders-at-failover.md), and sends newer ones first. The server gets the very bytes that it would from a client that meant that order. Only a node that never lost its slots would avoid it, and its keys would then be out of reach.
+Lettuce [keeps the commands for a dead node](bugs/lettuce-reorders-at-failover.md), and sends newer ones first. The server gets the very bytes that it would from a client that meant that order. Only a node that never lost its slots would avoid it, and its keys would then be out of reach.
 
 With a Valkey cluster of three masters and three replicas, one master was killed and started again 6 s later, while Lettuce 7.9.0 sent unawaited `INCR`s of one key. All were acknowledged, and in three runs of three the earlier ones took effect after the later.
 If the master never came back, the earlier ones were still waiting after 25 s.
 
 ## Frameworks hide errors
 
-A store that can't save a write must say so, wait without limit, or lie. Steadytail promises a bounded wait, so it says so, and [these frameworks](bug-frameworks-hide-refusals.md) drop every error, whatever its words.
+A store that can't save a write must say so, wait without limit, or lie. Steadytail promises a bounded wait, so it says so, and [these frameworks](bugs/frameworks-hide-refusals.md) drop every error, whatever its words.
 
 They do so with Valkey too. Under `NOREPLICAS`, Spring Cache evicted 20 keys with no exception, and all 20 stayed. Under `MASTERDOWN`, Django's cache session took a user who was signed in for nobody. express-session was not run against it.
 

@@ -56,7 +56,7 @@ The links to the replicas had the same fault, and worse, since Netty rounds a bu
 value up to 8 MiB. They now have a budget of their own, size large buffers exactly, and hold large
 writes back from 36 MiB.
 
-Large values on native links [wait in line too](bug-many-large-values-close-a-link.md).
+Large values on native links [wait in line too](bugs/many-large-values-close-a-link.md).
 
 ## What the port cost at first
 

@@ -69,4 +69,4 @@ Leases don't help, since A was silent for just as long in both. A way out must g
 or a counter outside the disks that can't be put back. So the limit is stated in the manual instead. It needs a node that was given up and still runs, or else a
 second disk lost before `status` is healthy: a leaver keeps its copy, and so counts, until all three members know of the handover.
 
-The argument needs B's disk to be the same in both histories, which holds only for a snapshot of its volume. [Copied files are now told apart](bug-old-copy-unnoticed.md).
+The argument needs B's disk to be the same in both histories, which holds only for a snapshot of its volume. [Copied files are now told apart](bugs/old-copy-unnoticed.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A replica keeps a [reservation](bug-failed-set-undoes-conditional.md) until it holds the value, or has proof that nobody ever will. Past 32 MiB, it merged the rest into one that applied to every key, and only a pull from both peers ended that.
+A replica keeps a [reservation](bugs/failed-set-undoes-conditional.md) until it holds the value, or has proof that nobody ever will. Past 32 MiB, it merged the rest into one that applied to every key, and only a pull from both peers ended that.
 
 An independent tester (a model) cut a node off from its peers, but not from clients. It took 300,000 reservations and no value. When it came back and another node died, the two whole nodes refused 95% to 100% of conditional writes, of new keys too.
 In the simulator, a node that missed its values for slowness did the same, and so did one during a long move, when nothing lapsed.
@@ -34,4 +34,4 @@ If two of a key's nodes each have some 80,000 writes of one shard unresolved, or
 
 ## Not cured
 
-[What is saved of stranded reservations](bug-stranded-writes-hold-every-key.md) is still 2 KiB and a filter. That bound is on the disk, which must take a partition's state when it is full.
+[What is saved of stranded reservations](bugs/stranded-writes-hold-every-key.md) is still 2 KiB and a filter. That bound is on the disk, which must take a partition's state when it is full.

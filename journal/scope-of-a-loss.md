@@ -4,8 +4,8 @@
 
 1. **An order named nodes, for every partition.** A replica kept it until it was whole. If a named node lost its next disk meanwhile, that was given up too, with no word from the operator. A reviewer (a model) showed it in the simulator.
 2. **Wall clocks ordered losses.** With all three disks lost twice and the clocks set back in between, a disk from between the two counted as the newer.
-3. **Only a partition's state showed that a copy had missed no loss.** [Damage](bug-old-loss-sets-damaged-disk-aside.md) that took the state set a sound copy aside.
-4. [A node that joined](bug-accept-loss-before-newcomers.md) just after the command never heard of it, and a copy that was discarded during a rebuild was set aside again.
+3. **Only a partition's state showed that a copy had missed no loss.** [Damage](bugs/old-loss-sets-damaged-disk-aside.md) that took the state set a sound copy aside.
+4. [A node that joined](bugs/accept-loss-before-newcomers.md) just after the command never heard of it, and a copy that was discarded during a rebuild was set aside again.
 
 ## Naming a disk
 

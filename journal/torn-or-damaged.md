@@ -22,7 +22,7 @@ A wrong checksum used to be damage wherever it was. One garbled sector in the fr
 
 An acknowledged batch has written every one of its sectors, and has at least two (eight on a real disk). So a sound sector with an old stamp inside the would-be batch proves that it was never acknowledged, whatever happened to its neighbours. In the middle of the log the batch numbers prove the same. One case needs care: a bad start of a later segment may have been the *replacement* of a batch whose sync failed, and then the numbers run on although changes are lost.
 
-That left a last batch whose other sectors are all there, and a whole garbled block. An acknowledged batch that rotted looks exactly the same. [A commit mark](bug-garbled-tail-counts-as-damage.md) now tells them apart, and the rule above serves where there is none.
+That left a last batch whose other sectors are all there, and a whole garbled block. An acknowledged batch that rotted looks exactly the same. [A commit mark](bugs/garbled-tail-counts-as-damage.md) now tells them apart, and the rule above serves where there is none.
 
 ## What recovery does with damage
 

@@ -7,7 +7,7 @@ import io.steadytail.testkit.process.Shell;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** An open bug. See journal/bug-heap-passes-its-allowance.md. */
+/** An open bug. See journal/bugs/heap-passes-its-allowance.md. */
 class HeapLimitIT {
   /** All that docs/reference/resources.md lets a flood add to a node of one shard. */
   private static final long ALLOWANCE_MIB = 100 + 96 + 160;

@@ -68,7 +68,7 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThan(4 * 2_000 * 3 / 4);
   }
 
-  /** An open bug: see journal/bug-crowd-swamps-replicas.md. */
+  /** An open bug: see journal/bugs/crowd-swamps-replicas.md. */
   @Test
   void soIsABurstThatComesAllAtOnce() throws Exception {
     Crowd crowd = new Crowd(12);
@@ -93,7 +93,7 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThanOrEqualTo(128);
   }
 
-  /** An open bug: see journal/bug-crowd-swamps-replicas.md. */
+  /** An open bug: see journal/bugs/crowd-swamps-replicas.md. */
   @Test
   void aSuddenFivefoldSpikeTimesNothingOut() throws Exception {
     Crowd crowd = new Crowd(12);
@@ -218,7 +218,7 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
-  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
+  /** An open bug: see journal/bugs/long-link-saves-no-write.md. */
   @Test
   void norIsOneThatWaversAroundTheLongestThatAWriteCanCross() throws Exception {
     Crowd crowd = new Crowd(1);
@@ -255,7 +255,7 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThan(16 * WRITES_A_SECOND * 3 / 4);
   }
 
-  /** An open bug: see journal/bug-long-link-saves-no-write.md. */
+  /** An open bug: see journal/bugs/long-link-saves-no-write.md. */
   @Test
   void aLargeCrowdsSpikeThatQueuesInTheNetworkIsSavedOrRefused() throws Exception {
     assertThat(spikeOfALargeCrowd(false).uncertain).as("with the queue in the nodes").isZero();
@@ -344,7 +344,7 @@ class CrowdTest {
     assertThat(crowd.refused + crowd.uncertain).isZero();
   }
 
-  /** An open bug: see journal/bug-refused-though-there-was-time.md. */
+  /** An open bug: see journal/bugs/refused-though-there-was-time.md. */
   @Test
   void aNewClientsDeepPipelineIsServedIfItFitsItsTime() throws Exception {
     assertThat(pipelined(10_000))
@@ -357,7 +357,7 @@ class CrowdTest {
         "refused writes", () -> assertThat(refused).as("refused writes").isZero());
   }
 
-  /** An open bug: see journal/bug-refused-though-there-was-time.md. */
+  /** An open bug: see journal/bugs/refused-though-there-was-time.md. */
   @Test
   void aShortStallAtHalfLoadRefusesNothing() throws Exception {
     Crowd crowd = new Crowd(12);

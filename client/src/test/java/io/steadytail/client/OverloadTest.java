@@ -97,7 +97,7 @@ class OverloadTest {
 
   /**
    * Its window needs seven syncs to grow once the stall is over. That is an open bug: see
-   * journal/bug-crowd-swamps-replicas.md.
+   * journal/bugs/crowd-swamps-replicas.md.
    */
   @Test
   void norAreANewClients() throws Exception {

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** See journal/bug-heap-passes-its-allowance.md. */
+/** See journal/bugs/heap-passes-its-allowance.md. */
 class PiledAnswersTest {
   private static final int CLIENTS = 70;
 

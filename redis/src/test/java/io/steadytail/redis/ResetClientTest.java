@@ -166,7 +166,7 @@ class ResetClientTest {
     }
   }
 
-  /** An open bug. See journal/bug-heap-passes-its-allowance.md. */
+  /** An open bug. See journal/bugs/heap-passes-its-allowance.md. */
   @Test
   void aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn() throws Exception {
     var counter = new Counter();

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class KnownPacingBugsTest {
   private static final int READS_ALLOWED = 3_000;
 
-  /** See journal/bug-refusals-out-of-order.md. */
+  /** See journal/bugs/refusals-out-of-order.md. */
   @Test
   void aRebuildTakesNoReadThatClientsNeedFromASmallDisk() throws Exception {
     assertThat(readsRefusedWhileServing(0)).isZero();

@@ -176,7 +176,7 @@ class LimitsTest {
     }
   }
 
-  /** An open bug. See journal/bug-frozen-uploader-blocks-large-writes.md. */
+  /** An open bug. See journal/bugs/frozen-uploader-blocks-large-writes.md. */
   @Test
   void slowUploadersLeaveRoomForAValueThatGoesOut() throws Exception {
     try (var replica = new Rig()) {

@@ -7,7 +7,7 @@ import io.steadytail.core.Loop;
  * link that wavers from a queue. But if the loops at both ends keep up, the delay is in neither.
  *
  * <p>The network may have a queue too. That grows once it is excused, and so outgrows its excuse,
- * which is then doubted for a while. See journal/bug-long-link-saves-no-write.md.
+ * which is then doubted for a while. See journal/bugs/long-link-saves-no-write.md.
  */
 final class Transit {
   private static final long MILLI = 1_000_000;

@@ -6,7 +6,8 @@ package io.steadytail.client.tail;
  * delay, however many they are, so each of them shrinks its window until that is short again.
  *
  * <p>An operation weighs as much as it has steps. A queue stands when the shard keeps answering and
- * even its quickest answers are slow, so a pause is none. See journal/bug-crowd-swamps-replicas.md.
+ * even its quickest answers are slow, so a pause is none. See
+ * journal/bugs/crowd-swamps-replicas.md.
  */
 final class Window {
   private static final long MILLI = 1_000_000;

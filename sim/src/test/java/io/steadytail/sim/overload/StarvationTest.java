@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Overload on whole nodes. Each test first tries the same cluster without it. */
 class StarvationTest {
 
-  /** See journal/bug-moves-starve-conditional-writes.md. */
+  /** See journal/bugs/moves-starve-conditional-writes.md. */
   @Test
   void growingFailsNoRequest() throws Exception {
     assertThat(failures(busyWhileJoining(0))).isZero();
@@ -70,7 +70,7 @@ class StarvationTest {
     assertThat(uncertain).as("uncertain writes").isZero();
   }
 
-  /** See journal/bug-long-link-saves-no-write.md. */
+  /** See journal/bugs/long-link-saves-no-write.md. */
   @Test
   void idleNodesServeAClientWhoseLinkWavers() {
     StarvedCluster idle = new StarvedCluster(1);

@@ -1,33 +1,0 @@
-# Keys wait for one node, although the other two run on sound disks
-
-**Found by** independent testers (models) of the core and of membership. **These three are open.** No answer is wrong, and the keys are served once the node is back or removed.
-`KnownOutagesTest` has each as an expected failure.
-
-In each, the two nodes that run see just what they would see in a second history, with one old disk, in which serving gives a wrong answer. One old disk is within the promises, so they must wait.
-
-| What happened | What they can't tell it from |
-|---|---|
-| **A restart before the seal.** A dies, and B crashes and restarts in the 3 to 6 s before it has sealed with C | A and B acknowledged a write that C missed, and B's disk was put back to a copy from before it. A mark of a clean stop doesn't help, since a copy has it too |
-| **A death just before the third's fence.** B and C have sealed out A. B dies before it has answered A's reservation | B is only cut off, and still sealed. If A and C acknowledged a write, C's old disk could restart through B's seal, and those two would read without it |
-| **A crash of a survivor along with the witness.** A stops in order, and B and C hold the seal in escrow. B crashes, and the witness restarts before B is back | The witness let B go on with A, they acknowledged a write that C missed, and B's disk was put back |
-
-The fault `away` can draw the third on a cluster of four or more. `SEED=301 faults/all DIR upgrade-2` did, on six nodes: 491 partitions waited, and no answer was wrong.
-
-## What has been cured
-
-- [A founder that dies during `init`](bug-founder-dies-during-init.md).
-- [A death after the third's fence](bug-death-as-the-third-returns.md), which was nearly all of the second window.
-- A survivor that is stopped in order, and not crashed. Before the seal it waits for one. Under an escrow it [waives](orderly-stop.md#the-design) going on alone, and then needs no witness to come back.
-  The first version failed on real processes: the partner heard the new process's pongs before its standing, and dropped the escrow for want of a witness. It now goes by the waiver there too.
-  `aPeerThatStopsInOrderTooComesBackWithoutTheWitness` and `andSoDoBoth` show that, and `sim/teeth/outages.txt` has three breaks. It costs such a stop one more sync.
-
-## Weighed, and not built
-
-| Idea | Why not |
-|---|---|
-| Count a refused connection as silence | It is safe, but leaves a window of up to 1.5 s, since seals are spread out to protect reads. It does nothing after a power cut. Every quick restart of a crashed process would cost a seal, and so open the second window |
-| Keep the log's position outside the volume, in memory that a reboot clears | It would tell a crash of the process from a rollback, so the first argument overstates that case. But B has still forgotten its reservations, and so needs a fence that two members can take unsealed, and a proof that two such pairs exclude each other. A machine that is restored with its memory would bring the position back too |
-| Save the witness's grants | An old copy of the witness's folder and one of a member's could then lose writes |
-| Have C ask the witness to bar B, once B is silent | It is safe, but does nothing if both go at once. If B was only cut off and C then dies, B can no longer take A back |
-| Let a majority of several witnesses decide | It would outlast one witness's restart on six nodes or more, but not a power cut, and adds a round of consensus to the most delicate rule |
-| Drop escrow | It brings back the outage after [a crash during a rolling restart](orderly-stop.md) |

@@ -1,26 +1,0 @@
-# A node took one word for which cluster it is in
-
-What remained here is now settled by [the cluster's name](cluster-name.md), if it has one.
-
-**Found by** independent testers (models) of membership and of suspected wrong answers, and by reading.
-
-| How it showed | Cause | Fix |
-|---|---|---|
-| A node with another cluster's folder served that cluster's data | A seed under another spelling led to the node itself, and one agreeing answer was proof | `FolderCheck` ignores the node's own answer, counts each other node once, and weighs those for against those against |
-| The same with the seeds down | A folder from another address asked the members in its own map to take it in | It first needs more seeds for it than against it |
-| A new disk joined the cluster of one stale seed, and so did nodes that waited for `init` | It greeted one seed at random, and took the first charter | `ClusterSearch` first applies the clients' rule (`SeedPoll`), and greets only that cluster's seeds. If no other cluster answers, two seeds are enough, or one whose map lists the node's name and address |
-| Two `init`s at once made two clusters | Their charters differed with the order of the seeds, and each node took the first | The node with the least name gets the charter first, and the rest only once it has confirmed |
-| A node that had moved could end during a slow election | Its count of refusals never fell | The count starts again after a pause in them |
-| A node that died just after `init` had ended left the other two serving nothing | `init` ended before the first fence, which needs all three | It waits until every node has caught up (`FirstCatchUp`) |
-
-**An attempt that failed.** With the clients' rule alone, a seed of the simulator never converged: two members were outnumbered by seeds that were all waiting to join.
-
-**What remains.** Two stale seeds in one other cluster can still take in a node whose own cluster is silent or not created yet. A node that is given only one other seed has only that seed's word. Two `init`s that name different nodes, and not the same least one, are two orders
-to make two clusters, and a node that both name joins one. If a founder dies before it has met the other two, `init` fails, and
-[they go on without it](bug-founder-dies-during-init.md).
-
-**Tests.** `WrongClusterTest`, `FoundingTest.aNodeMayDieAsSoonAsInitHasEnded`.
-In the former, `twoStaleSeedsOfANodeThatWaitsForInit` and `twoStaleSeedsOfANewNodeWhoseClusterIsSilent` are expected to fail.
-
-**Cost.** An empty node fetches the map from each seed, and waits up to a second for silent ones. A new node waits, and logs why, if only one of several seeds is in a cluster
-and that lists too few of the rest. A node at a new address needs a seed that answers.

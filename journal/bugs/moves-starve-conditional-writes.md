@@ -1,0 +1,36 @@
+# With CPU short, growing the cluster fails conditional writes
+
+**Open.** Pacing the inquiries has narrowed it.
+
+**Found by** the [fault tests](../independent-check.md) on a crowded machine, and again by an independent tester (a model) of the core.
+
+**How it showed.** Three nodes on one core served 48 connections with no failure. When four more joined, 13 of 18,489 requests ended `UNCERTAIN`, all of them `INCR`s. That run could not tell the moves from the starting JVMs.
+
+**Cause.** The moves are enough. In the simulator, where starting is free and each message costs a shared core 0.3 ms, the same join fails about 70 requests, nearly all conditional.
+
+Until a partition has settled, each of its holders asks all the others who holds it (`Holding.ask`). It asked on every tick, every new map and every piece of news, whether or not its last question had been answered.
+These messages bypass the scheduler, and their number grows with the partitions that move at once. At the peak `Inquire` and `Moved` were 3,100 of the 6,700 messages that the core could take in two seconds,
+and the wait for it rose from 40 ms to 280. A put waits three times, and still fits in 1.5 s. A conditional write waits about twice as often, and its steps then outlast their patience and are repeated.
+One that was confirmed by then can only end uncertain.
+
+With those two kinds of message made free, and nothing else changed, three seeds failed no request, against 69, 64 and 65.
+
+**Tried.** A partition now has one inquiry waiting at a time, and with no news rests eight times as long as that took (`InquiryPace`). The join then sends 1,500 inquiries instead of 3,800.
+The simulated core no longer falls to 5 requests a second for two seconds, but to about 80 for one. That is still too few: clients [refuse for overload](crowd-swamps-replicas.md) in that second, and a few increments end uncertain.
+
+On real processes, on a busy machine, one run each: 6,203 requests succeeded before, 261 were uncertain and 31 refused. Now 5,764 succeed, 15 are uncertain and 2,279 are refused, reads and puts among them. Those callers retry at once.
+
+**Left to try.** Start fewer moves while the nodes shed work: each node may receive 64 at once. Put all of a peer's partitions in one message.
+
+**Test,** expected to fail: `StarvationTest.growingFailsNoRequest`.
+
+**Not shown.** Large puts that timed out in growth, and a node that did not serve a minute after a restart, were not tried. Nor were the six sets of fault tests run again with few cores.
+Starting JVMs may well fail requests by themselves, as [any overload](crowd-swamps-replicas.md) does.
+
+**Traced** on real processes. The joining JVMs cut the core's rate from about 1,100 requests a second to 160, so the 144 that are open take about 0.9 s each. Most refusals are of writes that have waited 0.5 s in a client's line,
+or that come while that line is as long. The 15 uncertain increments had been confirmed with 420 to 910 ms left, when reads took under 150 ms. Their proposers then took longer than that.
+In the simulator the join now fails no read or put, but refuses 11 increments and leaves 4 uncertain. See also [the attempts that failed](refused-though-there-was-time.md).
+
+**Against 0.2.0,** over 30 s on a busy machine: that release left 110 of 8,190 requests uncertain and refused one. This one leaves 9 to 43 of about 5,400 uncertain, and refuses 600 to 1,600.
+Most are `SET`s. Stores wait 100 to 300 ms for the core, which the increments keep busy, so the window for stores shrinks to 8 writes and their line overruns.
+Judging stores by what they wait beyond reads left under 200 `SET`s refused, but several times as many writes uncertain in a flood, and was undone again.
