@@ -4,7 +4,7 @@ C is left out, B restarts, and A's disk is lost. B [may be a snapshot](old-copie
 
 ## The problem
 
-Naming B made its disk count again. One lost disk was left, so nobody went the way of an accepted loss. Seed 42010156 with `--membership` showed it at 3f30cb8e, by an uncertain write that only a removed A held.
+Naming B made its disk count again. One lost disk was left, so nobody went the way of an accepted loss. Seed 42010156 with `--membership` showed it at 814a5f5e, by an uncertain write that only a removed A held.
 Scenarios with a real snapshot then showed more:
 
 | Case | What happened |
@@ -33,8 +33,8 @@ The ceiling now leaps after every recorded loss. It used to leap only where a na
 
 ## The simulator asked for too much
 
-Seed 188 with `--conditional`, at e7760e0b, failed with and without this rule. The partner's disk was an old copy, and its sift dropped a write that the two others lacked and no client had been promised.
-Seed 52120063 with `--conditional`, at d3e3e374, did the same.
+Seed 188 with `--conditional`, at 5d5a247e, failed with and without this rule. The partner's disk was an old copy, and its sift dropped a write that the two others lacked and no client had been promised.
+Seed 52120063 with `--conditional`, at 48c91119, did the same.
 `Remains` demanded the newest value on any disk. But to keep such a write is wrong: `norDoesOneOnAnOldCopyOfThePartnersDisk` then loses an acknowledged conditional write, with B sound.
 
 So `Remains` no longer demands what only an old copy or a former member holds, if two disks are good and the key's loss is not excused. The history then demands its every acknowledged write, so only failed ones can go.

@@ -62,7 +62,7 @@ At any other address the operator is asked, since no accident with a mount looks
 
 ## Bids after a loss of all three copies
 
-Conditional seed 25200791 at dd403eff did not converge. All three data folders were wiped, the control folders were not, and the loss was accepted. So the nodes kept their disk numbers, and counted their starts from one again.
+Conditional seed 25200791 at ab9064b2 did not converge. All three data folders were wiped, the control folders were not, and the loss was accepted. So the nodes kept their disk numbers, and counted their starts from one again.
 An old data folder then came back. It remembered higher bids of the other two, took them for processes that had been replaced, and never listened to them. The wall clock had hidden this, since it made later bids higher.
 
 Eras and counters already leap at each accepted loss, for the same reason, and now bids do too. The other cure was to ignore what a replica remembers from before a loss. That needs an exception wherever bids are compared,
