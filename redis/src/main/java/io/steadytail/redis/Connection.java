@@ -11,7 +11,6 @@ import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.command.Session;
-import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.OutageWatch;
 import io.steadytail.redis.pipeline.Pipeline;
@@ -320,7 +319,8 @@ final class Connection extends ChannelInboundHandlerAdapter
     try {
       startCommands();
       if (probe.needsOutput() && !wrote && unsentBytes == 0) {
-        wrote = probeForClose();
+        // No part of a write's reply may go ahead of its outcome, so the first write has to run.
+        pipeline.startHeldHead();
       }
     } catch (RuntimeException bug) {
       closeFor(bug);
@@ -356,7 +356,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   /** Whatever is left waits for the client, or behind other commands. */
   private boolean awaitsNoWrite() {
     return !pipeline.isWriting()
-        && !(probe.isOn() && pipeline.heldHead() != null && unsentBytes == 0)
+        && !(probe.isOn() && pipeline.holdsHead() && unsentBytes == 0)
         && !(channel.config().isAutoRead() && socket.mayHaveUnread());
   }
 
@@ -396,23 +396,8 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private boolean probeForReader() {
-    return !noticeReset() && unsentBytes == 0 && sendEarly(walks.earlyByte());
-  }
-
-  /** If no reply is due before that of a held write, the output has to come from that write. */
-  private boolean probeForClose() {
-    Call head = pipeline.heldHead();
-    if (head == null) {
-      return false;
-    } else if (sendEarly(head.firstByte())) {
-      return true;
-    }
-    pipeline.startHeld(head);
-    return false;
-  }
-
-  private boolean sendEarly(byte first) {
-    boolean sends = early.promise(first);
+    byte first = walks.earlyByte();
+    boolean sends = !noticeReset() && unsentBytes == 0 && early.promise(first);
     if (sends) {
       send(channel.alloc().ioBuffer(1).writeByte(first));
     }

@@ -4,6 +4,7 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.Operations.Failure;
 import io.steadytail.redis.TestServer.Client;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
@@ -203,9 +204,12 @@ class ClosedClientTest {
     assertThat(late.getFirst().reply()).isEqualTo(STOOD_STILL);
   }
 
-  /** The client's close returns at once, and its kernel keeps the FIN behind the commands. */
+  /**
+   * The client's close returns at once, and its kernel keeps the FIN behind the commands. Only the
+   * first command runs, since its reply has to draw the reset.
+   */
   @ParameterizedTest
-  @CsvSource({"'',0", "DEL old,0", "PING,0", "SET a 1 NX,1"})
+  @CsvSource({"'',1", "DEL old,0", "PING,0", "SET a 1 NX,1"})
   void aCloseThatIsQueuedBehindItsPipelineCountsToo(String first, int applied) throws Exception {
     Client eager = server.connectWithSmallBuffers();
     eager.call("PING");
@@ -221,7 +225,7 @@ class ClosedClientTest {
 
     eventually(() -> assertThat(server.accepted()).isEqualTo(2));
     eventually(() -> assertThat(server.onLoop(server.front::connections)).isOne());
-    assertThat(server.store.values).isEmpty();
+    assertThat(server.store.values).hasSize(1);
   }
 
   /** As {@code nc -N} does. Its FIN is queued likewise, but it acknowledges replies. */
@@ -239,6 +243,16 @@ class ClosedClientTest {
 
     assertThat(loader.reply()).isEqualTo(reply);
     assertThat(loader.rest().lines()).hasSize(400).containsOnly("+OK");
+  }
+
+  /** PHP's clients take a reply that begins with a plus for success, however it goes on. */
+  @Test
+  void aWriteThatFailsAfterAStandstillGetsAWholeError() throws Exception {
+    server.store.failures.put("k", Failure.REFUSED);
+    server.standStill(500, () -> send("SET k " + "v".repeat(50_000) + "\r\n"));
+
+    assertThat(client.reply()).startsWith("-REFUSED");
+    assertThat(client.call("PING")).isEqualTo("+PONG");
   }
 
   @Test

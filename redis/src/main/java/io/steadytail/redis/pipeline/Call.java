@@ -166,11 +166,6 @@ public abstract sealed class Call
     return false;
   }
 
-  /** How its reply begins if it succeeds, or zero if that depends on what it finds. */
-  public byte firstByte() {
-    return 0;
-  }
-
   boolean changesKeys() {
     return writes;
   }

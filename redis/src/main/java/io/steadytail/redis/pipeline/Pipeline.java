@@ -316,16 +316,17 @@ public final class Pipeline {
     heldWrites.clear();
   }
 
-  /** The write that is held, and whose reply is the next. */
-  public @Nullable Call heldHead() {
-    Call head = window.peek();
-    return head != null && heldWrites.contains(head) ? head : null;
+  /** Whether the next reply is that of a write which is held. */
+  public boolean holdsHead() {
+    return !window.isEmpty() && heldWrites.contains(window.peek());
   }
 
-  /** Starts one of the writes that are held. */
-  public void startHeld(Call call) {
-    heldWrites.remove(call);
-    giveTurn(call);
+  /** Starts that write, if there is one. */
+  public void startHeldHead() {
+    Call head = window.peek();
+    if (head != null && heldWrites.remove(head)) {
+      giveTurn(head);
+    }
   }
 
   /** Encodes the replies that are next in line, stopping once they pass {@code roomBytes}. */

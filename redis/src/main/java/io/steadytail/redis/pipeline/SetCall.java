@@ -43,11 +43,6 @@ final class SetCall extends Call {
   }
 
   @Override
-  public byte firstByte() {
-    return '+';
-  }
-
-  @Override
   boolean takeAlong(Call next) {
     if (next.keys.length != 1 || !Arrays.equals(next.keys[0], keys[0])) {
       return false;

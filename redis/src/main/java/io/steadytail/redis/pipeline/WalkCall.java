@@ -69,13 +69,9 @@ public final class WalkCall extends Call {
     return purpose == Purpose.DELETE;
   }
 
-  @Override
+  /** How the reply of a walk that only reads begins, if it succeeds. */
   public byte firstByte() {
-    return switch (purpose) {
-      case LIST -> '*';
-      case COUNT -> ':';
-      case DELETE -> '+';
-    };
+    return (byte) (purpose == Purpose.LIST ? '*' : ':');
   }
 
   public long startedNanos() {

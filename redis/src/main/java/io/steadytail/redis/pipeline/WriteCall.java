@@ -48,11 +48,6 @@ public final class WriteCall extends KeyByKey {
   }
 
   @Override
-  public byte firstByte() {
-    return (byte) (values == null ? ':' : '+');
-  }
-
-  @Override
   void issue(Pipeline pipeline, int index, long deadlineNanos) {
     var outcome =
         new Step<Boolean>() {
