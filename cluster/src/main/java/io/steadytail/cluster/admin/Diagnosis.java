@@ -193,7 +193,8 @@ final class Diagnosis {
       String what = node.name() + " has a new or returned disk, which the map has yet to admit";
       String remedy =
           "see that most nodes run, not counting new disks, and that the map's leader reaches "
-              + node.address();
+              + node.address()
+              + "; remove any node that is dead for good";
       boolean late = report.unnumberedMillis() > ADMISSION_MILLIS;
       (held > 0 ? problems : warnings)
           .add(new Problem(what, held, report.unnumberedMillis(), late ? remedy : BY_ITSELF));
