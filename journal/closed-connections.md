@@ -69,7 +69,7 @@ What is left:
 
 - Writes that had started before the standstill can't wait for the answer. Refusing them would fail every open loader, so they get the 2 s.
   They also keep their own deadline of 1.5 s: a pause of 1.6 s in the middle of a load ended 301 and 512 of them in errors, and the rest were served.
-- The first waiting command runs. Refusing it instead would fail one write of every open client with over 16 KiB waiting.
+- The first waiting write runs, if it has one key. Refusing it too would fail one write of every open client with over 16 KiB waiting. At first any command ran, and a tester (a model) had an `MSET` revive 400 keys and a `FLUSHDB` wipe as many.
 
 ## Connections that are made during a standstill
 

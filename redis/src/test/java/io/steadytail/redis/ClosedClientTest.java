@@ -205,11 +205,11 @@ class ClosedClientTest {
   }
 
   /**
-   * The client's close returns at once, and its kernel keeps the FIN behind the commands. Only the
-   * first command runs, since its reply has to draw the reset.
+   * The client's close returns at once, and its kernel keeps the FIN behind the commands. Only a
+   * first write of one key runs, since its reply has to draw the reset.
    */
   @ParameterizedTest
-  @CsvSource({"'',1", "DEL old,0", "PING,0", "SET a 1 NX,1"})
+  @CsvSource({"'',1", "DEL old,0", "PING,0", "SET a 1 NX,1", "MSET a 1 b 1,0"})
   void aCloseThatIsQueuedBehindItsPipelineCountsToo(String first, int applied) throws Exception {
     Client eager = server.connectWithSmallBuffers();
     eager.call("PING");
