@@ -52,3 +52,8 @@ It demands all that it did of a removed partner, of a newcomer, and of any key w
   A record in each idle log every few seconds would cure it. It would cost a sync a shard, and a listing and a saved cursor for each partition, which `Repair` now skips when idle.
 - By reading only: if B is a snapshot, and A purged a later delete, the key returns. And if A's disk is an old copy, it is sifted on B's and C's word.
 - By reading only: `node adopt --force` is the operator's word that a copy is not old, and records no loss if that is false.
+
+## A good disk that salvages
+
+Seed 61307390, with both options, brought a deleted key back at 1323357f. Until this change only known-bad disks salvaged, so a salvage asked only its peers whether a missing key had been purged.
+Here the salvaging disk was the only good one, and it took the key from its removed partner's old copy. It now counts its own word too.

@@ -207,14 +207,15 @@ final class Sift {
 
   /**
    * The highest counter at which a good copy's lack of a key shows that it was deleted, or -1 if
-   * none is good. One that was catching up during a purge may lack it for that reason alone.
+   * none is good, this one included. One that was catching up during a purge may lack it for that
+   * reason alone.
    */
   static long vouchedUpTo(Partition partition, Map<Integer, Standing> answered) {
+    long own = partition.state.isBad() ? -1 : partition.state.completeUpTo();
     return answered.values().stream()
         .filter(partition::isGood)
         .mapToLong(peer -> peer.stability().completeUpTo())
-        .max()
-        .orElse(-1);
+        .reduce(own, Math::max);
   }
 
   private void drop(Entry doubtful) {

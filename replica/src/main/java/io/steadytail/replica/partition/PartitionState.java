@@ -368,7 +368,8 @@ public final class PartitionState {
   }
 
   /** As {@link Stability} describes it. */
-  long completeUpTo() {
+  /** See {@link Stability#completeUpTo}. */
+  public long completeUpTo() {
     return completeUpTo;
   }
 

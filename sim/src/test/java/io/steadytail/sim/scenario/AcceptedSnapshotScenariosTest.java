@@ -154,6 +154,30 @@ class AcceptedSnapshotScenariosTest extends Scene {
     assertEveryPairReads(ADDED, since);
   }
 
+  /** B's is the only good disk, so only its own lack of the key shows the delete. */
+  @Scenario
+  void aRemovedPartnersOldCopyRevivesNoKeyThatTheSoundDiskHasPurged() {
+    put(KEY);
+    pass(500);
+    Snapshot old = dataOf(a).snapshot();
+    delete(KEY);
+    awaitPurge(KEY);
+    c.crash();
+    awaitSeal(a, b);
+    List.of(a, b).forEach(SimNode::cutPower);
+    dataOf(a).rollBack(old);
+    dataOf(c).wipe();
+    List.of(b, c).forEach(SimNode::start);
+    removeA();
+    a.start();
+    await(a::hasStarted);
+    pass(1000);
+    cluster.operator().acceptLoss(List.of(a, b, c));
+    awaitWhole(b, c);
+
+    assertThat(read(b, c, KEY)).isNull();
+  }
+
   /** By a conditional write, which ranks below any plain one that it did not see. */
   private String create(String key) {
     var append = new Command.Append(client.newValue(key, 30));
