@@ -368,7 +368,6 @@ public final class PartitionState {
   }
 
   /** As {@link Stability} describes it. */
-  /** See {@link Stability#completeUpTo}. */
   public long completeUpTo() {
     return completeUpTo;
   }
