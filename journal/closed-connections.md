@@ -55,7 +55,7 @@ The first version took a close to count once its FIN had arrived. The same teste
 The server's socket was full, so the FIN waited in the client's kernel.
 
 Now a connection whose socket may have been full at a standstill starts no write until its client's system has answered some output (`CloseProbe`). A closed socket answers with a reset, and any other with an acknowledgement.
-The output is the next reply. If that belongs to a write that is held, that one write runs. There is no new timing constant: the wait ends with the answer, or with the 2 s.
+The output is the next reply. If that belongs to a write that is held, that write is refused. There is no new timing constant: the wait ends with the answer, or with the 2 s.
 
 | Option | Outcome |
 |---|---|
@@ -63,13 +63,14 @@ The output is the next reply. If that belongs to a write that is held, that one 
 | Read on before the first write, as 0.3.0 did | Dropped on paper. It holds megabytes for each client, and can't tell `nc -N` from a close: 0.3.0 served 112 of 100,000 after a stall |
 | Refuse whatever may have filled a socket | Dropped on paper. Every bulk load would fail at a pause of 250 ms |
 | Hold the writes, and send the first byte of the next reply ahead (67f2c6f5) | No key came back in the tester's six trials of 100 KB to 1 MB. But a second tester (a model) showed that phpredis and Predis take `+` and a cut-off error for success: 8 of 8 refused writes were reported as saved |
-| Hold the writes, but for the one whose reply is the output (chosen) | One write of a closed client can land, within the 2 s. Under the row above, which differs only in that write, loaders of 60,000 `SET`s, open or as `nc -N`, lost nothing to a pause of 0.4 s, or of 1.6 s at their start |
+| Hold the writes, but run the one whose reply is the output (2bda6725) | A third tester (a model) had an `MSET` revive 400 keys, and a `FLUSHDB` wipe as many. Limited to writes of one key, it still revived one a connection |
+| Hold the writes, and refuse the one whose reply is the output (chosen) | No write of a closed client starts. With the early byte, which differs only in that write, loaders of 60,000 `SET`s, open or as `nc -N`, lost nothing to a pause of 0.4 s, or of 1.6 s at their start |
 
 What is left:
 
 - Writes that had started before the standstill can't wait for the answer. Refusing them would fail every open loader, so they get the 2 s.
   They also keep their own deadline of 1.5 s: a pause of 1.6 s in the middle of a load ended 301 and 512 of them in errors, and the rest were served.
-- The first waiting write runs, if it has one key. Refusing it too would fail one write of every open client with over 16 KiB waiting. At first any command ran, and a tester (a model) had an `MSET` revive 400 keys and a `FLUSHDB` wipe as many.
+- An open client with over 16 KiB waiting has one write refused at each standstill of over 250 ms. Reading ahead to the FIN, within a bound, might spare it that.
 
 ## Connections that are made during a standstill
 

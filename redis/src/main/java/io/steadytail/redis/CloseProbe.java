@@ -10,10 +10,10 @@ import io.steadytail.transport.ClientSocket;
  * Finds out whether a client has closed, if its socket may have been full at a standstill. Its FIN
  * would then wait in its own kernel, behind its commands.
  *
- * <p>No write starts until the client's system has answered some output, except one whose reply has
- * to be that output. A reset cancels the writes, and an acknowledgement lets them run. So does a
- * client with no room for the output: it has replies unread, so its close is a reset, which waits
- * behind nothing.
+ * <p>No write starts until the client's system has answered some output, so one whose reply has to
+ * be that output is refused. A reset cancels the writes, and an acknowledgement lets them run. So
+ * does a client with no room for the output: it has replies unread, so its close is a reset, which
+ * waits behind nothing.
  */
 final class CloseProbe {
   private enum State {

@@ -319,8 +319,8 @@ final class Connection extends ChannelInboundHandlerAdapter
     try {
       startCommands();
       if (probe.needsOutput() && !wrote && unsentBytes == 0) {
-        // No part of a write's reply may go ahead of its outcome, so the first write has to run.
-        pipeline.startHeldHead();
+        // No part of a write's reply may go ahead of its outcome, so an error has to serve.
+        pipeline.refuseHeldHead();
       }
     } catch (RuntimeException bug) {
       closeFor(bug);

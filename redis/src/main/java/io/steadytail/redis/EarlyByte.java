@@ -22,7 +22,7 @@ final class EarlyByte {
 
   /**
    * Drops the byte from the next replies. False if they begin with an error instead. Only its text
-   * is then left, with no line end, so no client takes it for an answer.
+   * is then left, with no line end. Most clients take that for an error, but not PHP's.
    */
   boolean trim(ByteBuf replies) {
     byte promised = sent;

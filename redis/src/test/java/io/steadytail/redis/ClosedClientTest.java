@@ -204,12 +204,9 @@ class ClosedClientTest {
     assertThat(late.getFirst().reply()).isEqualTo(STOOD_STILL);
   }
 
-  /**
-   * The client's close returns at once, and its kernel keeps the FIN behind the commands. Only a
-   * first write of one key runs, since its reply has to draw the reset.
-   */
+  /** The client's close returns at once, and its kernel keeps the FIN behind the commands. */
   @ParameterizedTest
-  @CsvSource({"'',1", "DEL old,0", "PING,0", "SET a 1 NX,1", "MSET a 1 b 1,0"})
+  @CsvSource({"'',0", "DEL old,0", "PING,0", "SET a 1 NX,0", "MSET a 1 b 1,0"})
   void aCloseThatIsQueuedBehindItsPipelineCountsToo(String first, int applied) throws Exception {
     Client eager = server.connectWithSmallBuffers();
     eager.call("PING");
@@ -225,13 +222,14 @@ class ClosedClientTest {
 
     eventually(() -> assertThat(server.accepted()).isEqualTo(2));
     eventually(() -> assertThat(server.onLoop(server.front::connections)).isOne());
-    assertThat(server.store.values).hasSize(1);
+    assertThat(server.store.values).isEmpty();
   }
 
   /** As {@code nc -N} does. Its FIN is queued likewise, but it acknowledges replies. */
   @ParameterizedTest
-  @CsvSource({"SET a 1,+OK", "DEL a,:0", "INCR a,:1", "GET a,$-1"})
-  void aLoaderThatHasOnlyEndedItsOutputLosesNothing(String first, String reply) throws Exception {
+  @ValueSource(strings = {"SET a 1", "DEL a", "INCR a", "GET a"})
+  void aLoaderThatHasOnlyEndedItsOutputHasAtMostItsFirstWriteRefused(String first)
+      throws Exception {
     Client loader = server.connectWithSmallBuffers();
     loader.call("PING");
     server.standStill(
@@ -241,7 +239,7 @@ class ClosedClientTest {
           loader.socket.shutdownOutput();
         });
 
-    assertThat(loader.reply()).isEqualTo(reply);
+    assertThat(loader.reply()).isEqualTo(first.startsWith("GET") ? "$-1" : STOOD_STILL);
     assertThat(loader.rest().lines()).hasSize(400).containsOnly("+OK");
   }
 

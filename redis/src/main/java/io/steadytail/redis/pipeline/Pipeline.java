@@ -321,13 +321,11 @@ public final class Pipeline {
     return !window.isEmpty() && heldWrites.contains(window.peek());
   }
 
-  /** Starts that write, if there is one. It is refused if it could undo more than one key's. */
-  public void startHeldHead() {
+  /** Refuses that write, if there is one. */
+  public void refuseHeldHead() {
     Call head = window.peek();
     if (head != null && heldWrites.remove(head)) {
-      if (head.keys.length != 1) {
-        head.foregone = Failures.of(Failure.REFUSED, Failures.STOOD_STILL);
-      }
+      head.foregone = Failures.of(Failure.REFUSED, Failures.STOOD_STILL);
       giveTurn(head);
     }
   }
