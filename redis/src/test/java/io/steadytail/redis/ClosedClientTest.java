@@ -320,7 +320,9 @@ class ClosedClientTest {
           });
 
       for (var each : replies) {
-        assertThat(Set.copyOf(each.get())).containsOnly("+OK");
+        List<String> all = each.get();
+        assertThat(all.getFirst()).as("it may have to probe for a close").isIn("+OK", STOOD_STILL);
+        assertThat(Set.copyOf(all.subList(1, all.size()))).containsOnly("+OK");
       }
     }
   }

@@ -300,7 +300,10 @@ class LimitsTest {
   }
 
   @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aClientThatWaitsForReplicasIsNotClosedForThoseThatDoNotRead() throws Exception {
+    // Nobody is closed unless others still wait for memory by then.
+    server.loop.execute(() -> server.front.setPatience(Duration.ofHours(1)));
     client.call("SET", "k", "v");
     server.onLoop(() -> server.store.hold(true));
     client.send(TestServer.Client.framed("SET", "slow", "v".repeat(100_000)));
