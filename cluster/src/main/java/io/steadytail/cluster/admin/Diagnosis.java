@@ -192,9 +192,9 @@ final class Diagnosis {
     } else if (report.unnumberedMillis() != null) {
       String what = node.name() + " has a new or returned disk, which the map has yet to admit";
       String remedy =
-          "see that most nodes run, not counting new disks, and that the map's leader reaches "
-              + node.address()
-              + "; remove any node that is dead for good";
+          "remove any node that is dead for good; see that most nodes run, not counting new disks,"
+              + " and that the map's leader reaches "
+              + node.address();
       boolean late = report.unnumberedMillis() > ADMISSION_MILLIS;
       (held > 0 ? problems : warnings)
           .add(new Problem(what, held, report.unnumberedMillis(), late ? remedy : BY_ITSELF));
