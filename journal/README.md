@@ -38,6 +38,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What the simulator found](simulator-findings.md)
 - [Breaking the rules on purpose](simulator-teeth.md)
 - [The independent check](independent-check.md)
+- [What testers and seeds found in the cures of 0.4.0](checks-of-the-cures.md)
 - [Reading the cleaner, the planner and the scheduler for faults](safety-review.md)
 - [What the code assumes of others](assumptions.md)
 
