@@ -27,12 +27,14 @@ final class Conditionals {
 
   static Answer checked(Answer answer) {
     return switch (answer.status()) {
-      case DONE, SKIPPED -> answer;
+      case DONE, SKIPPED, ABORTED -> answer;
       case NOT_AN_INTEGER -> throw new WrongValueException("the value is not a 64-bit integer");
       case NOT_A_NUMBER -> throw new WrongValueException("the value is not a number");
       case OVERFLOW -> throw new WrongValueException("the sum is out of range");
       case TOO_LARGE ->
           throw new WrongValueException("a conditional write takes values of at most 1 MiB");
+      case WRONG_TYPE ->
+          throw new WrongValueException("the key holds a " + answer.before().type().redisName());
     };
   }
 

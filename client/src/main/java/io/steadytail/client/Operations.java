@@ -1,8 +1,10 @@
 package io.steadytail.client;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Content;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,14 +91,29 @@ public interface Operations {
    * @param ttlMillis what is left of its life by the replicas' clocks, or -1 if it never expires.
    *     It is {@link #UNKNOWN_TTL} while those clocks disagree
    */
-  record Found(byte @Nullable [] value, int valueBytes, long expiresAtMillis, long ttlMillis) {
+  record Found(
+      byte @Nullable [] value,
+      int valueBytes,
+      long expiresAtMillis,
+      long ttlMillis,
+      ValueType type) {
     public static final long UNKNOWN_TTL = Long.MIN_VALUE;
+
+    /** A string. */
+    public Found(byte @Nullable [] value, int valueBytes, long expiresAtMillis, long ttlMillis) {
+      this(value, valueBytes, expiresAtMillis, ttlMillis, ValueType.STRING);
+    }
+
+    public Content content() {
+      return new Content(value, valueBytes, expiresAtMillis, type);
+    }
 
     /** As found at a time, which is zero if it is not known. */
     public static Found at(
-        long nowMillis, byte @Nullable [] value, int bytes, long expiresAtMillis) {
+        long nowMillis, byte @Nullable [] value, int bytes, long expiresAtMillis, ValueType type) {
       long left = nowMillis == 0 ? UNKNOWN_TTL : Math.max(0, expiresAtMillis - nowMillis);
-      return new Found(value, bytes, expiresAtMillis, expiresAtMillis == Item.NEVER ? -1 : left);
+      return new Found(
+          value, bytes, expiresAtMillis, expiresAtMillis == Item.NEVER ? -1 : left, type);
     }
   }
 

@@ -126,6 +126,10 @@ final class SharedReads {
     return found == null || found.value() == null
         ? found
         : new Found(
-            found.value().clone(), found.valueBytes(), found.expiresAtMillis(), found.ttlMillis());
+            found.value().clone(),
+            found.valueBytes(),
+            found.expiresAtMillis(),
+            found.ttlMillis(),
+            found.type());
   }
 }

@@ -1,6 +1,7 @@
 package io.steadytail.engine;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 
 /**
@@ -8,8 +9,19 @@ import io.steadytail.core.Version;
  *
  * @param valueBytes the value's length, or {@link #TOMBSTONE}
  */
-public record Entry(byte[] key, Version version, long expiresAtMillis, int valueBytes) {
+public record Entry(
+    byte[] key, Version version, long expiresAtMillis, int valueBytes, ValueType type) {
   public static final int TOMBSTONE = -1;
+
+  /** Of a string or a tombstone. */
+  public Entry(byte[] key, Version version, long expiresAtMillis, int valueBytes) {
+    this(key, version, expiresAtMillis, valueBytes, ValueType.STRING);
+  }
+
+  /** Its item, given the value that was read for it. */
+  public Item with(byte[] value) {
+    return new Item(key, version, expiresAtMillis, value, type);
+  }
 
   public boolean isTombstone() {
     return valueBytes == TOMBSTONE;

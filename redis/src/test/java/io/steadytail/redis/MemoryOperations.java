@@ -6,6 +6,7 @@ import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations;
 import io.steadytail.client.quorum.ScanCursor;
 import io.steadytail.core.Loop;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
@@ -69,7 +70,8 @@ final class MemoryOperations implements Operations {
         () -> {
           byte[] value = values.get(text(key));
           long expiresAt = expiries.getOrDefault(text(key), 0L);
-          outcome.succeeded(value == null ? null : Found.at(0, value, value.length, expiresAt));
+          outcome.succeeded(
+              value == null ? null : Found.at(0, value, value.length, expiresAt, ValueType.STRING));
         });
   }
 

@@ -272,7 +272,7 @@ final class Healing {
             return;
           }
           if (partition.isWhole() && isCurrent(entry)) {
-            var item = new Item(entry.key(), entry.version(), entry.expiresAtMillis(), value);
+            Item item = entry.with(value);
             KeyCopy copy = isAtRecords() ? new KeyCopy(null, item) : new KeyCopy(item, null);
             note(partition.ingest.take(copy, ItemSource.OWN, Work.REPAIR));
           }

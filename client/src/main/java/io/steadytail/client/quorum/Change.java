@@ -108,7 +108,7 @@ public final class Change {
       batch.failed(Failure.REFUSED, Time.DISPUTED);
       return;
     }
-    var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis());
+    var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
     Commands.Applied applied = apply(commands, content, time.knownMillis(), Failure.REFUSED);
     if (!applied.changes()) {
       batch.succeeded(applied.answers());

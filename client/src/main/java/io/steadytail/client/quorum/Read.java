@@ -315,6 +315,11 @@ public final class Read extends Operation<@Nullable Found> {
   static @Nullable Found found(Held held, Time time) {
     return held.valueBytes() < 0
         ? null
-        : Found.at(time.knownMillis(), held.value(), held.valueBytes(), held.expiresAtMillis());
+        : Found.at(
+            time.knownMillis(),
+            held.value(),
+            held.valueBytes(),
+            held.expiresAtMillis(),
+            held.type());
   }
 }

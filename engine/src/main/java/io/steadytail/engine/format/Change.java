@@ -1,6 +1,7 @@
 package io.steadytail.engine.format;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public sealed interface Change {
           item.version(),
           item.expiresAtMillis(),
           value == null ? -1 : value.length,
+          item.type(),
           location);
     }
   }
@@ -51,8 +53,29 @@ public sealed interface Change {
       Version version,
       long expiresAtMillis,
       int valueBytes,
+      ValueType type,
       long location)
-      implements Change {}
+      implements Change {
+    /** Of a string or a tombstone. */
+    public Indexed(
+        int partition,
+        long sequence,
+        byte[] key,
+        Version version,
+        long expiresAtMillis,
+        int valueBytes,
+        long location) {
+      this(
+          partition,
+          sequence,
+          key,
+          version,
+          expiresAtMillis,
+          valueBytes,
+          ValueType.STRING,
+          location);
+    }
+  }
 
   /** Removes a key's entry, unless it is newer than a sequence number. */
   record Remove(int partition, byte[] key, long sequence) implements Change {}

@@ -3,6 +3,7 @@ package io.steadytail.engine.format;
 import static io.steadytail.engine.format.MalformedException.require;
 
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.format.Change.Drop;
@@ -123,7 +124,7 @@ public final class ChangeCodec {
     out.putLong(entry.version().writer());
     writeNumber(entry.version().step(), out);
     writeNumber(entry.expiresAtMillis(), out);
-    writeNumber(entry.valueBytes() + 1L, out);
+    writeNumber(entry.type().pack(entry.valueBytes()) + 1L, out);
   }
 
   private static Indexed readEntry(byte type, int partition, ByteBuffer in, long base)
@@ -132,7 +133,9 @@ public final class ChangeCodec {
     byte[] key = readBytes(in, Limits.MAX_KEY_BYTES);
     var version = new Version(readNumber(in), in.getLong(), readNumber(in));
     long expiresAtMillis = readNumber(in);
-    int valueBytes = (int) readUpTo(in, Limits.MAX_VALUE_BYTES + 1) - 1;
+    int packed = (int) readUpTo(in, Integer.MAX_VALUE) - 1;
+    require(ValueType.isPacked(packed), "number out of range");
+    int valueBytes = ValueType.lengthOf(packed);
     long location = 0;
     if (valueBytes >= 0 && type == INDEXED) {
       location = readLocation(in);
@@ -141,7 +144,15 @@ public final class ChangeCodec {
       location = base + in.position();
       in.position(in.position() + Location.MARK_BYTES + valueBytes);
     }
-    return new Indexed(partition, sequence, key, version, expiresAtMillis, valueBytes, location);
+    return new Indexed(
+        partition,
+        sequence,
+        key,
+        version,
+        expiresAtMillis,
+        valueBytes,
+        ValueType.of(packed),
+        location);
   }
 
   private static void writeHead(byte type, Change change, ByteBuffer out) {

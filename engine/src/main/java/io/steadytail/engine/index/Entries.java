@@ -2,6 +2,7 @@ package io.steadytail.engine.index;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Entry;
@@ -17,8 +18,9 @@ import java.nio.ByteOrder;
  * Reads and writes index entries in place. A ref is good only until the index next changes.
  *
  * <p>An entry is 32 bytes and the key, 8 more with an expiry, and 20 more if it is <i>wide</i>: its
- * counter, step or value's length is unusually large. Those choices, the key's length, the low bit
- * of the step and whether it is a hidden record are its <i>shape</i>, which its page knows.
+ * counter, step or value's length is unusually large, or it is no string. Those choices, the key's
+ * length, the low bit of the step and whether it is a hidden record are its <i>shape</i>, which its
+ * page knows.
  */
 public final class Entries {
   private static final VarHandle LONGS =
@@ -97,6 +99,7 @@ public final class Entries {
     boolean wide =
         version.counter() >>> (Long.SIZE - LOW_BITS) != 0
             || version.step() >>> 1 != 0
+            || entry.type() != ValueType.STRING
             || entry.valueBytes() >= Character.MAX_VALUE;
     return entry.key().length << SHAPE_BITS
         | (Records.isRecords(entry.partition()) ? HIDDEN : 0)
@@ -136,7 +139,7 @@ public final class Entries {
     if ((shape & WIDE) != 0) {
       slabs.putLong(at + wide(shape) + WIDE_COUNTER, version.counter());
       slabs.putLong(at + wide(shape) + WIDE_STEP, version.step());
-      slabs.putInt(at + wide(shape) + WIDE_VALUE_BYTES, entry.valueBytes());
+      slabs.putInt(at + wide(shape) + WIDE_VALUE_BYTES, entry.type().pack(entry.valueBytes()));
     }
   }
 
@@ -170,7 +173,14 @@ public final class Entries {
     int shape = shelves.shapeOf(ref);
     return (shape & WIDE) == 0
         ? (char) longAt(ref, NARROW) - 1
-        : intAt(ref, wide(shape) + WIDE_VALUE_BYTES);
+        : ValueType.lengthOf(intAt(ref, wide(shape) + WIDE_VALUE_BYTES));
+  }
+
+  private ValueType type(int ref) {
+    int shape = shelves.shapeOf(ref);
+    return (shape & WIDE) == 0
+        ? ValueType.STRING
+        : ValueType.of(intAt(ref, wide(shape) + WIDE_VALUE_BYTES));
   }
 
   public Version version(int ref) {
@@ -190,7 +200,7 @@ public final class Entries {
   }
 
   public Entry entry(int ref, byte[] key) {
-    return new Entry(key, version(ref), expiresAtMillis(ref), valueBytes(ref));
+    return new Entry(key, version(ref), expiresAtMillis(ref), valueBytes(ref), type(ref));
   }
 
   public Indexed indexed(int partition, int ref) {
@@ -201,6 +211,7 @@ public final class Entries {
         version(ref),
         expiresAtMillis(ref),
         valueBytes(ref),
+        type(ref),
         location(ref));
   }
 

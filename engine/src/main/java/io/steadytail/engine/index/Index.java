@@ -308,7 +308,14 @@ public final class Index {
         && entries.isSmallerThan(
             ref,
             new Indexed(
-                partition, 0, item.key(), item.version(), item.expiresAtMillis(), valueBytes, 0));
+                partition,
+                0,
+                item.key(),
+                item.version(),
+                item.expiresAtMillis(),
+                valueBytes,
+                item.type(),
+                0));
   }
 
   public double shareOfBudget() {

@@ -1,11 +1,19 @@
 package io.steadytail.protocol.change;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one command found, and what it left.
  *
  * @param nowMillis the replicas' time when it ran, or zero if their clocks disagreed
+ * @param reply what a command on a hash, set or sorted set replies. Others have none
  */
-public record Answer(Status status, Content before, Content after, long nowMillis) {
+public record Answer(
+    Status status, Content before, Content after, long nowMillis, byte @Nullable [] reply) {
+  public Answer(Status status, Content before, Content after, long nowMillis) {
+    this(status, before, after, nowMillis, null);
+  }
+
   /** Only {@link #DONE} changes the key. */
   public enum Status {
     DONE,
@@ -16,7 +24,11 @@ public record Answer(Status status, Content before, Content after, long nowMilli
     /** The sum is out of range. */
     OVERFLOW,
     /** The value is, or would be, too large for a conditional write. */
-    TOO_LARGE
+    TOO_LARGE,
+    /** The key holds another type than the command works on. */
+    WRONG_TYPE,
+    /** It did not run, since the key has changed: see {@link Command.IfUnchanged}. */
+    ABORTED
   }
 
   public boolean isDone() {

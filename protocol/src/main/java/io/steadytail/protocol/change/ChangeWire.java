@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command.Add;
 import io.steadytail.protocol.change.Command.AddDecimal;
 import io.steadytail.protocol.change.Command.Append;
@@ -25,6 +26,7 @@ public final class ChangeWire {
   private static final int ADD = 4;
   private static final int ADD_DECIMAL = 5;
   private static final int APPEND = 6;
+  private static final int IF_UNCHANGED = 7;
 
   private static final When[] WHENS = When.values();
   private static final Life.Kind[] LIVES = Life.Kind.values();
@@ -46,12 +48,15 @@ public final class ChangeWire {
   public static void writeSeen(ByteBuf out, Seen seen) {
     Content content = seen.content();
     Wire.writeValue(out, content.value());
-    out.writeInt(content.valueBytes()).writeLong(content.expiresAtMillis());
+    out.writeInt(content.type().pack(content.valueBytes())).writeLong(content.expiresAtMillis());
     Wire.writeValue(out.writeLong(seen.nowMillis()).writeBoolean(seen.asRead()), seen.digest());
   }
 
   public static Seen readSeen(ByteBuf in) {
-    var content = new Content(Wire.readValue(in), in.readInt(), in.readLong());
+    byte[] value = Wire.readValue(in);
+    int packed = in.readInt();
+    var content =
+        new Content(value, ValueType.lengthOf(packed), in.readLong(), ValueType.of(packed));
     if (content.valueBytes() < -1 || content.valueBytes() > Limits.MAX_VALUE_BYTES) {
       throw new IllegalArgumentException("impossible length " + content.valueBytes());
     }
@@ -78,6 +83,10 @@ public final class ChangeWire {
       case Add add -> out.writeByte(ADD).writeLong(add.amount()).writeBoolean(add.creates());
       case AddDecimal add -> writeDecimal(out.writeByte(ADD_DECIMAL), add.amount());
       case Append append -> Wire.writeValue(out.writeByte(APPEND), append.suffix());
+      case Command.IfUnchanged(Watch watch, int commands) -> {
+        Wire.writeVersion(out.writeByte(IF_UNCHANGED), watch.version());
+        out.writeBoolean(watch.exists()).writeInt(watch.era()).writeInt(commands);
+      }
     }
   }
 
@@ -97,6 +106,9 @@ public final class ChangeWire {
       case ADD -> new Add(in.readLong(), in.readBoolean());
       case ADD_DECIMAL -> new AddDecimal(readDecimal(in));
       case APPEND -> new Append(readOperand(in));
+      case IF_UNCHANGED ->
+          new Command.IfUnchanged(
+              new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt()), in.readInt());
       default -> throw new IllegalArgumentException("unknown command " + type);
     };
   }

@@ -29,6 +29,11 @@ public sealed interface Command {
     return true;
   }
 
+  /** Whether it so seldom leaves the key as it is that a read first would be wasted. */
+  default boolean usuallyChanges() {
+    return false;
+  }
+
   /** The expiry that it gives the key. */
   default Life life() {
     return Life.KEEP;
@@ -39,6 +44,25 @@ public sealed interface Command {
     ALWAYS,
     ABSENT,
     PRESENT
+  }
+
+  /** Aborts so many of the {@code commands} after it, unless the key is as it was watched. */
+  record IfUnchanged(Watch watch, int commands) implements Command {
+    public IfUnchanged {
+      if (commands < 0) {
+        throw new IllegalArgumentException("a watch guards " + commands + " commands");
+      }
+    }
+
+    @Override
+    public boolean readsValue() {
+      return false;
+    }
+
+    @Override
+    public boolean mayGrow() {
+      return false;
+    }
   }
 
   /** Changes nothing. */
@@ -129,6 +153,11 @@ public sealed interface Command {
     }
 
     @Override
+    public boolean usuallyChanges() {
+      return creates;
+    }
+
+    @Override
     public boolean readsValue() {
       return true;
     }
@@ -138,6 +167,11 @@ public sealed interface Command {
    * The same for a number with a fraction. One outside {@link Numbers#decimal}'s range overflows.
    */
   record AddDecimal(BigDecimal amount) implements Command {
+    @Override
+    public boolean usuallyChanges() {
+      return true;
+    }
+
     @Override
     public boolean readsValue() {
       return true;
@@ -151,6 +185,11 @@ public sealed interface Command {
 
   /** Adds bytes at the end. An absent key counts as empty. */
   record Append(byte[] suffix) implements Command {
+    @Override
+    public boolean usuallyChanges() {
+      return true;
+    }
+
     @Override
     public boolean readsValue() {
       return false;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,22 +73,44 @@ public final class Commands {
    * Runs commands in order, all at one instant. One that fails changes nothing, and the rest go on.
    *
    * @param base counts as live whatever its expiry, since only C8 says when a key has expired
+   * @param unchanged whether the base is what a watch found
    */
-  public static Applied apply(List<Command> commands, Content base, long nowMillis) {
+  public static Applied apply(
+      List<Command> commands, Content base, long nowMillis, Predicate<Watch> unchanged) {
     List<Answer> answers = new ArrayList<>(commands.size());
     Content content = base;
+    boolean changed = false;
+    int toAbort = 0;
     for (Command command : commands) {
-      Answer answer = new Step(content, nowMillis).run(command);
+      var step = new Step(content, nowMillis);
+      Answer answer;
+      if (toAbort > 0) {
+        toAbort--;
+        answer = step.not(Status.ABORTED);
+      } else if (command instanceof Command.IfUnchanged guard
+          && (changed || !unchanged.test(guard.watch()))) {
+        toAbort = guard.commands();
+        answer = step.not(Status.ABORTED);
+      } else {
+        answer = step.run(command);
+      }
       answers.add(answer);
+      changed |= answer.isDone();
       content = answer.after();
     }
     return new Applied(answers, content);
+  }
+
+  /** The same on a base whose version is not known, so that every watch aborts. */
+  public static Applied apply(List<Command> commands, Content base, long nowMillis) {
+    return apply(commands, base, nowMillis, watch -> false);
   }
 
   private record Step(Content before, long now) {
     Answer run(Command command) {
       return switch (command) {
         case Look unused -> not(Status.SKIPPED);
+        case Command.IfUnchanged unused -> not(Status.SKIPPED);
         case Put put ->
             allows(put) ? live(Content.of(put.value(), 0), put.life()) : not(Status.SKIPPED);
         case Delete delete ->
@@ -164,7 +187,9 @@ public final class Commands {
     private Answer live(Content content, Life life) {
       long at = life.expiresAtMillis(before.expiresAtMillis(), now);
       return done(
-          life.isOver() ? Content.ABSENT : new Content(content.value(), content.valueBytes(), at));
+          life.isOver()
+              ? Content.ABSENT
+              : new Content(content.value(), content.valueBytes(), at, content.type()));
     }
 
     private byte[] value() {

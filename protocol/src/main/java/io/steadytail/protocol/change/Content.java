@@ -1,6 +1,8 @@
 package io.steadytail.protocol.change;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
+import io.steadytail.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param valueBytes -1 if the key is absent
  * @param expiresAtMillis Unix time, or {@link Item#NEVER}
  */
-public record Content(byte @Nullable [] value, int valueBytes, long expiresAtMillis) {
+public record Content(
+    byte @Nullable [] value, int valueBytes, long expiresAtMillis, ValueType type) {
   public static final Content ABSENT = new Content(null, -1, Item.NEVER);
 
-  /** A null value gives {@link #ABSENT}. */
+  /** Of a string. */
+  public Content(byte @Nullable [] value, int valueBytes, long expiresAtMillis) {
+    this(value, valueBytes, expiresAtMillis, ValueType.STRING);
+  }
+
+  public static Content of(Item item) {
+    byte[] value = item.value();
+    return value == null
+        ? ABSENT
+        : new Content(value, value.length, item.expiresAtMillis(), item.type());
+  }
+
+  /** A string. A null value gives {@link #ABSENT}. */
   public static Content of(byte @Nullable [] value, long expiresAtMillis) {
     return value == null ? ABSENT : new Content(value, value.length, expiresAtMillis);
   }
@@ -28,6 +43,15 @@ public record Content(byte @Nullable [] value, int valueBytes, long expiresAtMil
   }
 
   public Content withValue(byte @Nullable [] other) {
-    return new Content(other, valueBytes, expiresAtMillis);
+    return new Content(other, valueBytes, expiresAtMillis, type);
+  }
+
+  /** Whether a command on that type may run on it, as any may on an absent key. */
+  public boolean suits(ValueType wanted) {
+    return type == wanted || !exists();
+  }
+
+  public Item toItem(byte[] key, Version version) {
+    return new Item(key, version, expiresAtMillis, value, type);
   }
 }

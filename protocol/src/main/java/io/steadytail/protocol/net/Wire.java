@@ -3,6 +3,7 @@ package io.steadytail.protocol.net;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -75,11 +76,26 @@ public final class Wire {
   public static void writeItem(ByteBuf out, Item item) {
     writeKey(out, item.key());
     writeVersion(out, item.version());
-    writeValue(out.writeLong(item.expiresAtMillis()), item.value());
+    writeContent(out, item);
+  }
+
+  /** An item's expiry, type and value. */
+  public static void writeContent(ByteBuf out, Item item) {
+    int lengthAt = out.writeLong(item.expiresAtMillis()).writerIndex();
+    writeValue(out, item.value());
+    out.setInt(lengthAt, item.type().pack(out.getInt(lengthAt)));
+  }
+
+  public static Item readContent(ByteBuf in, byte[] key, Version version) {
+    long expiresAtMillis = in.readLong();
+    int packed = in.readInt();
+    byte[] value =
+        packed == -1 ? null : readBytes(in, ValueType.lengthOf(packed), Limits.MAX_VALUE_BYTES);
+    return new Item(key, version, expiresAtMillis, value, ValueType.of(packed));
   }
 
   public static Item readItem(ByteBuf in) {
-    return new Item(readKey(in), readVersion(in), in.readLong(), readValue(in));
+    return readContent(in, readKey(in), readVersion(in));
   }
 
   public static <T> void writeList(ByteBuf out, List<T> list, BiConsumer<ByteBuf, T> element) {

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
 import io.steadytail.protocol.net.Codec;
@@ -65,6 +66,10 @@ public final class QuorumCodec implements Codec {
   private static final int KNOWN_FLAGS =
       SEALED | DROPS_HEDGES | SHORT_OF_DISK | HAS_RESERVED | KEEPS_UP;
 
+  // And a listed key's state and type.
+  private static final int STATE_BITS = 4;
+
+  private static final ValueType[] TYPES = ValueType.values();
   private static final Want[] WANTS = Want.values();
   private static final Pending.Stage[] STAGES = Pending.Stage.values();
   private static final Listed.State[] STATES = Listed.State.values();
@@ -239,7 +244,7 @@ public final class QuorumCodec implements Codec {
                 | (load.keepsUp() ? KEEPS_UP : 0));
     writeStamp(out, held.stamp());
     Wire.writeVersion(out, held.version());
-    out.writeLong(held.expiresAtMillis()).writeInt(held.valueBytes());
+    out.writeLong(held.expiresAtMillis()).writeInt(held.type().pack(held.valueBytes()));
     if (lent == null) {
       Wire.writeValue(out, held.value());
     } else {
@@ -259,12 +264,16 @@ public final class QuorumCodec implements Codec {
     if ((flags & ~KNOWN_FLAGS) != 0) {
       throw new IllegalArgumentException("unknown flags " + flags);
     }
+    Stamp stamp = readStamp(in);
+    Version version = Wire.readVersion(in);
+    long expiresAtMillis = in.readLong();
+    int packed = in.readInt();
     return new Held(
         id,
-        readStamp(in),
-        Wire.readVersion(in),
-        in.readLong(),
-        in.readInt(),
+        stamp,
+        version,
+        expiresAtMillis,
+        ValueType.lengthOf(packed),
         Wire.readValue(in),
         (flags & SEALED) != 0,
         in.readLong(),
@@ -276,7 +285,8 @@ public final class QuorumCodec implements Codec {
             in.readUnsignedByte(),
             (flags & DROPS_HEDGES) != 0,
             (flags & SHORT_OF_DISK) != 0,
-            (flags & KEEPS_UP) != 0));
+            (flags & KEEPS_UP) != 0),
+        ValueType.of(packed));
   }
 
   private static Declined readDeclined(ByteBuf in) {
@@ -294,12 +304,16 @@ public final class QuorumCodec implements Codec {
   private static void writeListed(ByteBuf out, Listed listed) {
     Wire.writeKey(out, listed.key());
     Wire.writeVersion(out.writeLong(listed.place()), listed.version());
-    out.writeByte(listed.state().ordinal());
+    out.writeByte(listed.state().ordinal() | listed.type().ordinal() << STATE_BITS);
   }
 
   private static Listed readListed(ByteBuf in) {
+    byte[] key = Wire.readKey(in);
+    long place = readPlace(in);
+    Version version = Wire.readVersion(in);
+    int both = in.readUnsignedByte();
     return new Listed(
-        Wire.readKey(in), readPlace(in), Wire.readVersion(in), STATES[in.readUnsignedByte()]);
+        key, place, version, STATES[both & ((1 << STATE_BITS) - 1)], TYPES[both >>> STATE_BITS]);
   }
 
   private static void writeMark(ByteBuf out, ScanMark mark) {

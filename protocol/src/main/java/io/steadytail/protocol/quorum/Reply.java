@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.net.Bulky;
@@ -34,8 +35,37 @@ public sealed interface Reply extends Message {
       long floor,
       Version reserved,
       Time time,
-      Load load)
+      Load load,
+      ValueType type)
       implements Reply, Stamped, Bulky {
+    /** Of a string, or of no value. */
+    public Held(
+        long id,
+        Stamp stamp,
+        Version version,
+        long expiresAtMillis,
+        int valueBytes,
+        byte @Nullable [] value,
+        boolean sealed,
+        long floor,
+        Version reserved,
+        Time time,
+        Load load) {
+      this(
+          id,
+          stamp,
+          version,
+          expiresAtMillis,
+          valueBytes,
+          value,
+          sealed,
+          floor,
+          reserved,
+          time,
+          load,
+          ValueType.STRING);
+    }
+
     public boolean expires() {
       return valueBytes >= 0 && expiresAtMillis != Item.NEVER;
     }
@@ -53,7 +83,8 @@ public sealed interface Reply extends Message {
           floor,
           reserved,
           time,
-          load);
+          load,
+          type);
     }
   }
 
@@ -109,7 +140,12 @@ public sealed interface Reply extends Message {
   }
 
   /** One key of a scan. */
-  record Listed(byte[] key, long place, Version version, State state) {
+  record Listed(byte[] key, long place, Version version, State state, ValueType type) {
+    /** Of a string, or of no value. */
+    public Listed(byte[] key, long place, Version version, State state) {
+      this(key, place, version, state, ValueType.STRING);
+    }
+
     public ScanMark mark() {
       return new ScanMark(place, key);
     }

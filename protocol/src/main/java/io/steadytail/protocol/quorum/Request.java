@@ -76,12 +76,7 @@ public sealed interface Request extends Message {
 
     @Override
     public Write withValue(byte[] whole) {
-      return new Write(
-          id,
-          new Item(item.key(), item.version(), item.expiresAtMillis(), whole),
-          era,
-          fence,
-          prompt);
+      return new Write(id, item.withValue(whole), era, fence, prompt);
     }
   }
 

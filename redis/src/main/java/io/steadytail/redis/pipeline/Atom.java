@@ -15,6 +15,9 @@ import java.util.function.ToLongFunction;
 public record Atom(Command command, Function<Answer, Resp> format) {
   public static final String TOO_LARGE = "ERR a conditional write takes values of at most 1 MiB";
 
+  public static final Resp WRONG_TYPE =
+      Resp.error("WRONGTYPE Operation against a key holding the wrong kind of value");
+
   /** One whose reply is an integer. */
   public static Atom counting(Command command, ToLongFunction<Answer> count) {
     return new Atom(command, answer -> Resp.of(count.applyAsLong(answer)));
@@ -31,6 +34,8 @@ public record Atom(Command command, Function<Answer, Resp> format) {
                   ? "ERR increment or decrement would overflow"
                   : "ERR increment would produce NaN or Infinity");
       case TOO_LARGE -> Resp.error(TOO_LARGE);
+      case WRONG_TYPE -> WRONG_TYPE;
+      case ABORTED -> Resp.NIL;
     };
   }
 
@@ -52,7 +57,7 @@ public record Atom(Command command, Function<Answer, Resp> format) {
       case Command.Put put -> put.returnsOld();
       case Command.Delete delete -> delete.returnsOld();
       case Command.Expire expire -> expire.returnsOld();
-      case Command.Add _, Command.AddDecimal _, Command.Append _ -> false;
+      case Command.Add _, Command.AddDecimal _, Command.Append _, Command.IfUnchanged _ -> false;
     };
   }
 }

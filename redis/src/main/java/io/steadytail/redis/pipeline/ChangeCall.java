@@ -76,9 +76,9 @@ public final class ChangeCall extends Call {
     if (found == null) {
       return Commands.apply(commands, Content.ABSENT, 0).answers();
     }
-    var content = new Content(found.value(), found.valueBytes(), found.expiresAtMillis());
+
     long nowMillis = found.ttlMillis() < 0 ? 0 : found.expiresAtMillis() - found.ttlMillis();
-    return Commands.apply(commands, content, nowMillis).answers();
+    return Commands.apply(commands, found.content(), nowMillis).answers();
   }
 
   @Override

@@ -86,7 +86,12 @@ public final class ReadCall extends KeyByKey {
   private static @Nullable Found foundBy(Answer answer) {
     Content held = answer.before();
     return held.exists()
-        ? Found.at(answer.nowMillis(), held.value(), held.valueBytes(), held.expiresAtMillis())
+        ? Found.at(
+            answer.nowMillis(),
+            held.value(),
+            held.valueBytes(),
+            held.expiresAtMillis(),
+            held.type())
         : null;
   }
 

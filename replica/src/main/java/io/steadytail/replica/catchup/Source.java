@@ -262,7 +262,7 @@ public final class Source {
             deadline,
             value -> {
               if (value != null) {
-                items.add(new Item(entry.key(), entry.version(), entry.expiresAtMillis(), value));
+                items.add(entry.with(value));
               }
               all.tick();
             });

@@ -64,7 +64,7 @@ record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts re
     ByteBuf out = Unpooled.buffer().writeByte(FORMAT);
     Wire.writeVersion(out, item.version());
     Wire.writeVersion(out, pin);
-    Wire.writeValue(out.writeLong(item.expiresAtMillis()), item.value());
+    Wire.writeContent(out, item);
     receipts.write(out);
     long mark = stage.isSpent() ? Item.NEVER : HeldRecords.OPEN;
     return new Item(item.key(), ballot.rank(stage), mark, ByteBufUtil.getBytes(out));
@@ -76,7 +76,7 @@ record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts re
     return new KeyRecord(
         Ballot.of(stored.version()),
         Stage.of(stored.version()),
-        new Item(stored.key(), bounds.proposed(), in.readLong(), Wire.readValue(in)),
+        Wire.readContent(in, stored.key(), bounds.proposed()),
         bounds.pin(),
         Receipts.read(in));
   }

@@ -4,6 +4,8 @@ import static io.steadytail.protocol.net.Protobuf.twin;
 
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
+import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.net.Wire;
@@ -176,11 +178,16 @@ final class BodyCodec {
   private static void writeEntry(ByteBuf out, Entry entry) {
     Wire.writeKey(out, entry.key());
     Wire.writeVersion(out, entry.version());
-    out.writeLong(entry.expiresAtMillis()).writeInt(entry.valueBytes());
+    out.writeLong(entry.expiresAtMillis()).writeInt(entry.type().pack(entry.valueBytes()));
   }
 
   private static Entry readEntry(ByteBuf in) {
-    return new Entry(Wire.readKey(in), Wire.readVersion(in), in.readLong(), in.readInt());
+    byte[] key = Wire.readKey(in);
+    Version version = Wire.readVersion(in);
+    long expiresAtMillis = in.readLong();
+    int packed = in.readInt();
+    return new Entry(
+        key, version, expiresAtMillis, ValueType.lengthOf(packed), ValueType.of(packed));
   }
 
   private static void writeCopy(ByteBuf out, KeyCopy copy) {

@@ -1,5 +1,6 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
@@ -60,11 +61,11 @@ final class Scans {
     ScanMark end = ScanMark.startOf(page.nextPlace());
     TreeMap<ScanMark, Reply.Listed> listed = new TreeMap<>();
     for (Entry entry : page.entries()) {
-      add(listed, entry.key(), entry.version(), stateOf(partition, entry, nowMillis));
+      add(listed, entry.key(), entry.version(), stateOf(partition, entry, nowMillis), entry.type());
     }
     if (scan.toDelete()) {
       Stream.concat(partition.reservations.keys(), rounds.unfinishedKeys(partition))
-          .forEach(key -> add(listed, key, Version.ABSENT, State.UNSURE));
+          .forEach(key -> add(listed, key, Version.ABSENT, State.UNSURE, ValueType.STRING));
     }
     List<Reply.Listed> keys = new ArrayList<>();
     for (Reply.Listed key : listed.headMap(end).values()) {
@@ -78,8 +79,12 @@ final class Scans {
   }
 
   private static void add(
-      Map<ScanMark, Reply.Listed> listed, byte[] key, Version version, State state) {
-    var entry = new Reply.Listed(key, KeyOrder.place(KeyOrder.hash(key)), version, state);
+      Map<ScanMark, Reply.Listed> listed,
+      byte[] key,
+      Version version,
+      State state,
+      ValueType type) {
+    var entry = new Reply.Listed(key, KeyOrder.place(KeyOrder.hash(key)), version, state, type);
     listed.put(entry.mark(), entry);
   }
 

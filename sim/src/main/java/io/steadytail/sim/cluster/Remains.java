@@ -2,6 +2,7 @@ package io.steadytail.sim.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
@@ -161,7 +162,7 @@ final class Remains {
     ByteBuf in = Unpooled.wrappedBuffer(record).skipBytes(1);
     Version proposed = Wire.readVersion(in);
     Wire.readVersion(in);
-    return new Entry(key, proposed, in.readLong(), in.readInt());
+    return new Entry(key, proposed, in.readLong(), ValueType.lengthOf(in.readInt()));
   }
 
   private static Violation violation(String what, Entry entry) {

@@ -88,10 +88,7 @@ public final class SimClient {
             read,
             found -> {
               String value = Values.nameOf(key, found, withValue);
-              Content content =
-                  found == null
-                      ? Content.ABSENT
-                      : new Content(found.value(), found.valueBytes(), found.expiresAtMillis());
+              Content content = found == null ? Content.ABSENT : found.content();
               saw(read, content, 0);
               if (found != null && found.ttlMillis() >= 0) {
                 cluster.expiries.wasTold(read, found.expiresAtMillis() - found.ttlMillis());

@@ -1,0 +1,22 @@
+package io.steadytail.protocol.change;
+
+import io.steadytail.core.Version;
+import io.steadytail.protocol.quorum.Stamp;
+
+/**
+ * What a read found, by which a later write can tell that the key has not changed since. Any write
+ * gives a key a higher version, so one that was changed and changed back is noticed.
+ *
+ * @param era the lowest among the read's replies
+ */
+public record Watch(Version version, boolean exists, int era) {
+  /** Whether nothing was written between the read and this state. If that can't be known, no. */
+  public boolean isStill(Version now, boolean existsNow, int eraNow) {
+    if (exists || existsNow) {
+      return exists && existsNow && now.equals(version);
+    }
+    // A key that was made and deleted has left a newer tombstone, which lasts for two eras (R7).
+    boolean sameTombstone = now.equals(version) && !now.equals(Version.ABSENT);
+    return sameTombstone || (version.isAtLeast(now) && Stamp.admits(eraNow, era));
+  }
+}
