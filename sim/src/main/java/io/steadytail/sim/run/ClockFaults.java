@@ -1,5 +1,6 @@
 package io.steadytail.sim.run;
 
+import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Wall clocks that jump: always the same one, one after another, or any number at once. */
 final class ClockFaults {
+  private static final double LARGEST_ERROR_MILLIS = (double) Duration.ofDays(30).toMillis();
+
   private final Chaos chaos;
   private final Dice dice;
   private final Workload workload;
@@ -26,6 +29,20 @@ final class ClockFaults {
         chaos.dice.<Runnable>pick(
             List.of(
                 () -> faults.jump(unreliable), faults::jumpAny, faults::passOn, faults::passOn)));
+    chaos.offer(faults::jumpAClient);
+  }
+
+  /** Ahead or behind, by anything from less than a write takes to a month. */
+  static long anyErrorMillis(Dice dice) {
+    return dice.spread(1, LARGEST_ERROR_MILLIS) * dice.pick(List.of(-1, 1));
+  }
+
+  /** No promise rests on a client's clock, so this excuses nothing and is never undone. */
+  private void jumpAClient() {
+    SimClient client = dice.pick(workload.clients());
+    long errorMillis = anyErrorMillis(dice);
+    chaos.note("client's clock jump", client + " to an error of " + errorMillis + " ms");
+    client.loop().setClockErrorMillis(errorMillis);
   }
 
   private void jumpAny() {
@@ -43,7 +60,7 @@ final class ClockFaults {
   }
 
   private long errorSizeMillis() {
-    return dice.spread(10, (double) Duration.ofDays(30).toMillis());
+    return dice.spread(10, LARGEST_ERROR_MILLIS);
   }
 
   /** One clock is put right, perhaps where nobody sees it, and at once another goes wrong. */

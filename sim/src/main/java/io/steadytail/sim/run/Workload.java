@@ -76,6 +76,10 @@ final class Workload {
               .withHedging(dice.pick(List.of(CoordinatorSettings.Hedging.values())));
     }
     SimClient client = cluster.newClient(settings);
+    if (dice.oneIn(2)) {
+      client.loop().setClockErrorMillis(ClockFaults.anyErrorMillis(dice));
+      cluster.coverage().count("client: started with a wrong clock");
+    }
     clients.add(client);
     for (int i = 0; i < SESSIONS_PER_CLIENT; i++) {
       think(client);

@@ -120,7 +120,7 @@ final class CatchUp {
     chosen.removeIf(peer -> peer == self.id);
     int enough = model.has(Flaw.ONE_PEER) ? 1 : isJoining() ? 2 : chosen.size();
     while (chosen.size() > enough) {
-      chosen.remove(model.schedule.below(chosen.size()));
+      chosen.remove(/* index */ model.schedule.below(chosen.size()));
     }
     return chosen;
   }

@@ -1,0 +1,151 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import java.time.Duration;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+
+/**
+ * A failed write loses to a later one although all else favours it (R1). Its client has the faster
+ * clock, and has raised the version several times. Only A has stored it, only B has reserved it
+ * too, and the later write goes through B and C before anything lapses.
+ */
+class LaterWriteScenariosTest extends Scene {
+  private static final int FAILED_WRITES = 3;
+  private static final Duration A_LITTLE = Duration.ofMillis(200);
+  private static final Duration A_DAY = Duration.ofDays(1);
+
+  private Gate repair;
+
+  @BeforeEach
+  void writeTheKeyOnce() {
+    put(KEY);
+    repair = stopRepair();
+  }
+
+  @Scenario
+  void aPutOutranksFailedPutsWhoseClientIsALittleFast() {
+    failOnA(A_LITTLE, this::startPut);
+    assertStands(startPut(blindTo(a, Duration.ZERO)));
+  }
+
+  @Scenario
+  void aDeleteOutranksFailedPutsWhoseClientIsADayFast() {
+    failOnA(A_DAY, this::startPut);
+    assertStands(startDelete(blindTo(a, Duration.ZERO)));
+  }
+
+  @Scenario
+  void aPutFromASlowClientOutranksFailedDeletes() {
+    pass(1000);
+    failOnA(Duration.ZERO, this::startDelete);
+    assertStands(startPut(blindTo(a, A_LITTLE.negated())));
+  }
+
+  @Scenario
+  void aDeleteOutranksFailedPutsThatAreAllStillInTheNetwork() {
+    SimClient unlucky = blindTo(c, A_LITTLE);
+    Gate[] stores = new Gate[FAILED_WRITES];
+    for (int i = 0; i < stores.length; i++) {
+      String value = startPut(unlucky).value();
+      stores[i] =
+          stop(message ->
+                  message instanceof Request.Write write
+                      && write.value() != null
+                      && value.equals("v" + write.value().length))
+              .awaitCatch();
+    }
+    unlucky.loop().pause();
+    unlucky.walkAway();
+    Operation delete = saved(startDelete(blindTo(a, Duration.ZERO)));
+    for (Gate each : stores) {
+      each.deliver();
+    }
+    pass(50);
+    unlucky.crash();
+
+    assertStands(delete);
+  }
+
+  @Scenario
+  void writesOfOtherKeysDoNotHideTheFailedPuts() {
+    failOnA(A_LITTLE, this::startPut);
+    SimClient later = blindTo(a, Duration.ZERO);
+    saved(startPut(later, "other"));
+
+    assertStands(startPut(later));
+  }
+
+  @Scenario
+  void norDoesARefusedWriteOfTheSameKey() {
+    failOnA(A_LITTLE, this::startPut);
+    SimClient refused = blindTo(a, A_LITTLE.multipliedBy(2));
+    stop(Request.class).from(refused).to(c);
+    assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, Duration.ofMillis(80), NOTHING)));
+
+    assertStands(startPut(blindTo(a, Duration.ZERO)));
+  }
+
+  @Scenario
+  void norDoesARestartOfTheOneReplicaThatKnowsOfThem() {
+    failOnA(A_DAY, this::startPut);
+    a.crash();
+    repair.lift();
+    awaitSeal(b, c);
+    restart(b);
+    awaitWhole(b);
+    Operation put = saved(startPut(client));
+    a.start();
+    awaitWhole(a);
+
+    assertStands(put);
+  }
+
+  /** Their client dies with time left, so no replica takes the writes for overdue. */
+  private void failOnA(Duration clockError, Function<SimClient, Operation> write) {
+    SimClient unlucky = blindTo(c, clockError);
+    stop(Request.Write.class).from(unlucky).to(b);
+    Operation last = null;
+    for (int i = 0; i < FAILED_WRITES; i++) {
+      var before = entryOn(a, KEY).version();
+      last = write.apply(unlucky);
+      await(() -> !entryOn(a, KEY).version().equals(before));
+    }
+    unlucky.crash();
+    assertThat(last.result()).isEqualTo(Result.UNCERTAIN);
+  }
+
+  private void assertStands(Operation write) {
+    saved(write);
+    repair.lift();
+    await(() -> entryOn(a, KEY) == null || isOnBoth(a, b));
+    assertEveryPairReads(KEY, write.value());
+  }
+
+  private boolean isOnBoth(SimNode one, SimNode other) {
+    return entryOn(other, KEY) != null
+        && entryOn(one, KEY).version().equals(entryOn(other, KEY).version());
+  }
+
+  private SimClient blindTo(SimNode unseen, Duration clockError) {
+    SimClient blind = newClient();
+    blind.loop().setClockErrorMillis(clockError.toMillis());
+    stop(Request.class).from(blind).to(unseen);
+    return blind;
+  }
+
+  private Operation startPut(SimClient writer) {
+    return startPut(writer, KEY);
+  }
+
+  private Operation startDelete(SimClient writer) {
+    return writer.delete(KEY, PATIENT, NOTHING);
+  }
+}
