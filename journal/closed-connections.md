@@ -72,6 +72,18 @@ What is left:
   They also keep their own deadline of 1.5 s: a pause of 1.6 s in the middle of a load ended 301 and 512 of them in errors, and the rest were served.
 - An open client with over 16 KiB waiting has one write refused at each standstill of over 250 ms. Reading ahead to the FIN, within a bound, might spare it that.
 
+## A walk for a client that has gone
+
+A slow `KEYS` or `DBSIZE` used to send the first byte of its reply ahead, to draw a reset from a client that had closed. If the walk then failed, phpredis and Predis took `*` and the cut-off error for no keys.
+Now no byte leaves before the reply is known.
+
+| Option | Outcome |
+|---|---|
+| The early byte (last in 1539cc7f) | The wrong answer above |
+| Refuse a slow walk once its input has ended | Dropped on paper. `echo DBSIZE \| nc -N` would fail on any large store |
+| Send TCP urgent data to draw the reset | Dropped on paper. A proxy may pass it on as an ordinary byte |
+| Let it run until a keepalive draws the reset, behind other walks (chosen) | `WalkPace` bounds all walks together, so the replicas see no more than from one. `KeyspaceTest` checks that 20 walks left behind don't hold up a new one |
+
 ## Connections that are made during a standstill
 
 The first version remembered a standstill for 1 s, for the connections that were still to be accepted. The tester made 4,000 in a pause of 5 s, and then let the server limp for 1.4 s. Up to 3,716 deleted keys came back.

@@ -66,7 +66,6 @@ final class Connection extends ChannelInboundHandlerAdapter
   private final Pipeline pipeline;
   private final WalkWatch walks;
   private final CloseProbe probe;
-  private final EarlyByte early = new EarlyByte();
   private final Departure departure;
   private final Intake intake;
   private final Runnable turn = this::turn;
@@ -277,6 +276,7 @@ final class Connection extends ChannelInboundHandlerAdapter
 
   private void onInputEnded() {
     inputEnded = true;
+    pipeline.onInputEnded();
     if (closed) {
       channel.close();
     }
@@ -328,7 +328,7 @@ final class Connection extends ChannelInboundHandlerAdapter
     wrote |= sendReplies();
     turnDue = false;
     if (inputEnded && walks.watch()) {
-      wrote |= probeForReader();
+      noticeReset();
     }
     updateGuard(); // Before the client can answer these replies.
     if (wrote) {
@@ -386,22 +386,9 @@ final class Connection extends ChannelInboundHandlerAdapter
       replies.release();
       ticket.progressed();
       return false;
-    } else if (!early.trim(replies)) {
-      channel.writeAndFlush(replies);
-      close();
-      return false;
     }
     send(replies);
     return true;
-  }
-
-  private boolean probeForReader() {
-    byte first = walks.earlyByte();
-    boolean sends = !noticeReset() && unsentBytes == 0 && early.promise(first);
-    if (sends) {
-      send(channel.alloc().ioBuffer(1).writeByte(first));
-    }
-    return sends;
   }
 
   private boolean noticeReset() {

@@ -2,17 +2,15 @@ package io.steadytail.redis;
 
 import io.steadytail.core.Loop;
 import io.steadytail.redis.pipeline.Pipeline;
-import io.steadytail.redis.pipeline.WalkCall;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Finds out whether anyone still waits for a {@code KEYS} or {@code DBSIZE}, once the input has
- * ended. Either may take minutes. So an {@link EarlyByte} goes ahead.
+ * ended. Either may take minutes. No byte may go ahead of the reply to ask, so only a reset tells.
+ * The system of a client that has closed sends one in answer to a keepalive, once it has forgotten
+ * the socket.
  */
 final class WalkWatch {
-  /** A walk that ends sooner costs little, and can still answer with a whole error. */
-  private static final long UNASKED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   /** Nothing announces a reset once the input has ended. */
   private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -40,13 +38,5 @@ final class WalkWatch {
           });
     }
     return runs;
-  }
-
-  /** The byte to send ahead, once a walk has run for long enough. */
-  byte earlyByte() {
-    WalkCall walk = pipeline.readingWalk();
-    return walk == null || loop.nowNanos() - walk.startedNanos() < UNASKED_NANOS
-        ? EarlyByte.NONE
-        : walk.firstByte();
   }
 }

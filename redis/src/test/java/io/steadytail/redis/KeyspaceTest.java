@@ -4,7 +4,6 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyspaceTest {
@@ -45,35 +45,19 @@ class KeyspaceTest {
     assertThat(server.store.lastScanWasToDelete).isFalse();
   }
 
-  @Test
-  void aWalkEndsOnceItsClientHasClosed() throws Exception {
-    fill(3000);
-    holdScans();
-    var leaving = server.connect();
-    leaving.send("KEYS *\r\n");
-    while (server.onLoop(server.store::running) == 0) {
-      Thread.sleep(5);
-    }
-    Thread.sleep(300);
-    leaving.socket.close();
-    Thread.sleep(300);
-    int before = server.store.started.get();
-    server.onLoop(() -> server.store.hold(false));
-    while (server.onLoop(server.front::workBytes) > 0) {
-      Thread.sleep(5);
-    }
-
-    assertThat(server.store.started.get() - before).as("pages listed for nobody").isZero();
-  }
-
+  /** A client that has closed sends the same reset, in answer to a keepalive. */
   @ParameterizedTest
-  @ValueSource(strings = {"KEYS *", "DBSIZE"})
-  void soDoesOneWhoseClientClosedAtOnce(String command) throws Exception {
+  @CsvSource({"KEYS *,false", "KEYS *,true", "DBSIZE,false", "DBSIZE,true"})
+  void aWalkEndsAtAReset(String command, boolean outputEndsFirst) throws Exception {
     fill(3000);
     holdScans();
     client.send(command + "\r\n");
-    client.socket.close();
     eventually(() -> assertThat(server.store.started).hasValue(8));
+    if (outputEndsFirst) {
+      endOutputAndWait();
+    }
+    client.socket.setSoLinger(true, 0);
+    client.socket.close();
     eventually(() -> assertThat(server.onLoop(server.front::connections)).isZero());
     server.onLoop(() -> server.store.hold(false));
 
@@ -81,24 +65,32 @@ class KeyspaceTest {
     assertThat(server.store.started).hasValue(8);
   }
 
-  /** An open bug: that close sends nothing, and no second byte goes ahead to draw a reset. */
+  /** As when a client times out again and again, and closes each time. */
   @Test
-  void aWalkWhoseClientTakesTheFirstByteAndThenCloses() throws Exception {
+  void walksOfClientsThatHaveClosedLetOthersPassAndThenEnd() throws Exception {
     fill(3000);
     holdScans();
-    client.send("KEYS *\r\n");
-    client.socket.shutdownOutput();
-    awaitFirstByte();
-    assertThat(client.socket.getInputStream().read()).isEqualTo('*');
-    eventually(() -> assertThat(server.store.started).hasValue(8));
-    client.socket.close();
-    Thread.sleep(1000); // Time for a cure to notice. The failure doesn't depend on it.
-    server.onLoop(() -> server.store.hold(false));
-    eventually(() -> assertThat(server.onLoop(server.front::workBytes)).isZero());
+    for (int i = 0; i < 20; i++) {
+      var leaving = server.connect();
+      leaving.call("PING");
+      leaving.send("DBSIZE\r\nSET after" + i + " v\r\n");
+      leaving.socket.close();
+      server.awaitClose();
+    }
+    long work = server.onLoop(server.front::workBytes);
+    client.send("DBSIZE\r\n");
+    eventually(() -> assertThat(server.onLoop(server.front::workBytes)).isGreaterThan(work));
+    int pages = 0;
+    while (client.socket.getInputStream().available() == 0) {
+      pages += server.onLoop(() -> server.store.hold(true));
+    }
 
-    String reason = "pages listed for nobody";
-    KnownBug.expectFailure(
-        reason, () -> assertThat(server.store.started.get() - 8).as(reason).isZero());
+    assertThat(client.reply()).isEqualTo(":3000");
+    assertThat(pages).as("one walk has about 25").isLessThan(100);
+    server.onLoop(() -> server.store.hold(false));
+    eventually(() -> assertThat(server.onLoop(server.front::connections)).isOne());
+    assertThat(server.store.values).hasSize(3020);
+    assertThat(server.onLoop(server.front::workBytes)).isZero();
   }
 
   @ParameterizedTest
@@ -108,8 +100,7 @@ class KeyspaceTest {
     holdScans();
     client.send("KEYS *\r\nDBSIZE\r\n");
     Thread.sleep(pauseMillis);
-    client.socket.shutdownOutput();
-    awaitFirstByte();
+    endOutputAndWait();
     server.onLoop(() -> server.store.hold(false));
 
     assertThat(client.reply().replaceAll("[\\[\\]]", "").split(", ", -1))
@@ -117,17 +108,18 @@ class KeyspaceTest {
     assertThat(client.rest()).isEqualTo(":3000\r\n");
   }
 
-  @Test
-  void aListThatHasBegunIsLeftUnfinishedIfItsWalkFails() throws Exception {
+  /** phpredis and Predis take an error that follows a star or a colon for no keys. */
+  @ParameterizedTest
+  @ValueSource(strings = {"KEYS *", "DBSIZE"})
+  void aSlowWalkThatFailsGetsAWholeError(String command) throws Exception {
     fill(3000);
     holdScans();
-    client.send("KEYS *\r\nPING\r\n");
-    client.socket.shutdownOutput();
-    awaitFirstByte();
+    client.send(command + "\r\nPING\r\n");
+    endOutputAndWait();
     server.store.failures.put(MemoryOperations.SCANS, Failure.REFUSED);
     server.onLoop(() -> server.store.hold(false));
 
-    assertThat(client.rest()).isEqualTo("*-REFUSED not applied: injected");
+    assertThat(client.rest()).isEqualTo("-REFUSED not applied: injected\r\n+PONG\r\n");
   }
 
   @Test
@@ -198,8 +190,9 @@ class KeyspaceTest {
     server.onLoop(() -> server.store.hold(true));
   }
 
-  private void awaitFirstByte() throws Exception {
-    eventually(() -> assertThat(client.socket.getInputStream().available()).isOne());
+  private void endOutputAndWait() throws Exception {
+    client.socket.shutdownOutput();
+    Thread.sleep(400); // The walk is now a slow one.
   }
 
   private void fill(int keys) {

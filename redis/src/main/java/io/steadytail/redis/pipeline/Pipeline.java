@@ -71,6 +71,7 @@ public final class Pipeline {
   private int aloneCalls;
   private @Nullable String whyStopping;
   private boolean holdsWrites;
+  private boolean inputEnded;
   private boolean unheard;
   private boolean abandoned;
 
@@ -446,6 +447,15 @@ public final class Pipeline {
 
   public String whyStopping() {
     return Objects.requireNonNull(whyStopping);
+  }
+
+  public void onInputEnded() {
+    inputEnded = true;
+  }
+
+  /** Until it is sent something, a client that has closed looks like one that still reads. */
+  boolean mayBeUnheard() {
+    return inputEnded;
   }
 
   /** No reply can reach the client any more, so only its writes are worth running. */

@@ -69,15 +69,6 @@ public final class WalkCall extends Call {
     return purpose == Purpose.DELETE;
   }
 
-  /** How the reply of a walk that only reads begins, if it succeeds. */
-  public byte firstByte() {
-    return (byte) (purpose == Purpose.LIST ? '*' : ':');
-  }
-
-  public long startedNanos() {
-    return startedNanos;
-  }
-
   @Override
   void start(Pipeline pipeline) {
     if (pace.hasFailedAfter(arrivedNanos + WAITING_NANOS)) {
@@ -127,7 +118,7 @@ public final class WalkCall extends Call {
   }
 
   /** The partitions before {@code end}, a page at a time. */
-  private final class Stretch implements Outcome<ScanPage> {
+  private final class Stretch implements WalkPace.Step, Outcome<ScanPage> {
     private final Pipeline pipeline;
     private final int end;
     private long cursor;
@@ -141,10 +132,16 @@ public final class WalkCall extends Call {
     }
 
     void goOn() {
-      pace.submit(this::step);
+      pace.submit(this);
     }
 
-    private void step(Runnable ended) {
+    @Override
+    public boolean mayBeForNobody() {
+      return !changesKeys() && pipeline.mayBeUnheard();
+    }
+
+    @Override
+    public void run(Runnable ended) {
       stepEnded = ended;
       if (error == null && pipeline.isStopping()) {
         giveUp(Failure.REFUSED, pipeline.whyStopping());
