@@ -170,10 +170,10 @@ final class Acceptor {
       return ABSTAINS;
     }
     Ballot bar = bar(record.key());
+    Bounds bounds = Bounds.of(record);
+    boolean pinsItsItem = bounds.pin().equals(bounds.proposed());
     boolean allowed =
-        ballot.isAtLeast(bar)
-            && (Stage.of(record.version()) != Stage.PIN
-                || mayPin(record.key(), ballot, Bounds.of(record).pin()));
+        ballot.isAtLeast(bar) && (!pinsItsItem || mayPin(record.key(), ballot, bounds.pin()));
     return allowed ? null : new Body.Outbid(bar.number());
   }
 

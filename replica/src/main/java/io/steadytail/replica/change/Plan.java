@@ -23,9 +23,11 @@ sealed interface Plan {
   /**
    * Some requests would be applied, which their coordinators must confirm first (C3).
    *
+   * @param trace is carried before they are asked, if the key is absent (C11)
    * @param then takes the places of those that were confirmed
    */
-  record Ask(List<Question> questions, Function<BitSet, Steps> then) implements Plan {}
+  record Ask(Body.@Nullable Step trace, List<Question> questions, Function<BitSet, Steps> then)
+      implements Plan {}
 
   /**
    * What the coordinator of one request is asked.

@@ -101,6 +101,7 @@ final class Planner {
       return propose(base, found, draft);
     }
     return new Plan.Ask(
+        found.exists() ? null : trace(draft.result),
         List.copyOf(draft.questions.values()),
         confirmed -> {
           if (confirmed.cardinality() == draft.questions.size()) {
@@ -122,9 +123,18 @@ final class Planner {
     return record.item();
   }
 
+  /**
+   * An open record that leaves the key absent. Once two replicas have it, any two can name the key
+   * to a flush, until a higher ballot has chosen this round's result or ruled it out (C11).
+   */
+  private Body.Step trace(Version result) {
+    Item absent = Item.tombstone(opening.key(), result);
+    return accept(new KeyRecord(opening.ballot(), Stage.PIN, absent, earlierPin(), earlier()));
+  }
+
   private Plan.Steps propose(Item base, Content found, Batch batch) {
     List<Body.Step> steps = new ArrayList<>();
-    Version pin = record == null ? Version.ABSENT : record.pin();
+    Version pin = earlierPin();
     if (found.expires()) {
       pin = base.version();
       steps.add(accept(new KeyRecord(opening.ballot(), Stage.PIN, base, pin, earlier())));
@@ -137,6 +147,10 @@ final class Planner {
     steps.add(accept(proposal));
     steps.add(commit(result, proposal));
     return new Plan.Steps(steps, batch.answers);
+  }
+
+  private Version earlierPin() {
+    return record == null ? Version.ABSENT : record.pin();
   }
 
   private Receipts earlier() {

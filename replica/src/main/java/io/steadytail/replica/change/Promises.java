@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,11 +53,6 @@ final class Promises {
   void add(byte[] key, Promise promise) {
     byKey.putLast(ByteBuffer.wrap(key), promise);
     see(promise.number);
-  }
-
-  @SuppressWarnings("ByteBufferBackingArray")
-  Stream<byte[]> keys() {
-    return byKey.keySet().stream().map(ByteBuffer::array);
   }
 
   void noteExpiry(Item tombstone) {

@@ -210,7 +210,7 @@ final class Proposer {
   private void follow(Planner.Opening opening, List<Waiting> batch, Poll.Quorum promises) {
     switch (planner(opening, promises).plan(requests(batch))) {
       case Plan.Steps plan -> take(opening.ballot(), batch, plan, 0);
-      case Plan.Ask ask -> callRoll(opening.ballot(), batch, ask);
+      case Plan.Ask ask -> leaveTrace(opening.ballot(), batch, ask);
       case Plan.PrepareAgain(Version tombstone) -> {
         knownExpiry = tombstone;
         onTurn();
@@ -226,6 +226,14 @@ final class Proposer {
     }
   }
 
+  private void leaveTrace(Ballot ballot, List<Waiting> batch, Plan.Ask ask) {
+    if (ask.trace() == null) {
+      callRoll(ballot, batch, ask);
+    } else {
+      poll(ballot, ask.trace(), _ -> false, _ -> callRoll(ballot, batch, ask));
+    }
+  }
+
   private void callRoll(Ballot ballot, List<Waiting> batch, Plan.Ask ask) {
     poll = null;
     rollCall =
@@ -237,7 +245,7 @@ final class Proposer {
               // What the others find must not depend on a coordinator that may miss again.
               batch.stream().filter(waiting -> waiting.misses > 0).forEach(queue::addLast);
               Plan.Steps plan = ask.then().apply(confirmed);
-              if (plan.answers().isEmpty() && !closing) {
+              if (plan.answers().isEmpty() && !closing && ask.trace() == null) {
                 next();
               } else {
                 take(ballot, batch, plan, 0);

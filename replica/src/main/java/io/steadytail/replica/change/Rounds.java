@@ -108,11 +108,9 @@ public final class Rounds {
     chamberOf(partition).proposerOf(key).close(true);
   }
 
-  /** The keys whose rounds may not have ended: those lately promised, and those left open. */
+  /** With those of any other voter, they include each absent key that a round may create (C11). */
   public Stream<byte[]> unfinishedKeys(Partition partition) {
-    return Stream.concat(
-        chamberOf(partition).acceptor.promises.keys(),
-        partition.records.open(Integer.MAX_VALUE).stream().map(Entry::key));
+    return partition.records.open(Integer.MAX_VALUE).stream().map(Entry::key);
   }
 
   /** Once in a retry interval, it evicts old promises and closes the records that stay open. */

@@ -9,7 +9,6 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -96,17 +95,50 @@ class FlushScenariosTest extends RoundScene {
     assertEveryPairReads(KEY, null);
   }
 
-  /** An open bug: the other two forget their promises, and have no other trace of the round. */
+  /** The other two have forgotten their promises by then. */
   @Scenario
-  void soIsOneWhoseProposerHasLongBeenAway() throws Exception {
+  void soIsOneWhoseProposerHasLongBeenAway() {
     Gate cut = failAnAppendOnA();
     pass(5000);
     flushWithout(a);
     cut.lift();
     pass(5000);
 
-    String reason = "bytes of a failed write";
-    KnownBug.expectFailure(reason, () -> assertThat(lengthRead(a, b)).as(reason).isEqualTo(-1));
+    assertEveryPairReads(-1);
+  }
+
+  @Scenario
+  void soIsOneOfADeletedKeyThoughTheOtherTwoRestart() {
+    put(KEY);
+    delete(KEY);
+    Gate cut = failAnAppendOnA();
+    awaitSeal(b, c);
+    b.crash();
+    restart(c);
+    b.start();
+    awaitWhole(b, c);
+    flushWithout(a);
+    cut.lift();
+    awaitWhole(a);
+    pass(5000);
+
+    assertEveryPairReads(-1);
+  }
+
+  @Scenario
+  void aRoundThatStallsOnceItIsConfirmedCreatesNoKeyAfterTheFlush() {
+    SimClient writer = newClient();
+    stop(Request.Change.class).from(writer).to(b, c);
+    Gate confirmation = stop(Request.Confirm.class).from(writer);
+    Operation append =
+        writer.change(KEY, List.of(new Command.Append(writer.newValue(KEY, 20))), BRIEF, NOTHING);
+    confirmation.awaitCatch();
+    assertThat(finish(append).result()).isEqualTo(Operation.Result.UNCERTAIN);
+
+    assertThat(flushWithout(a)).containsExactly(KEY);
+    confirmation.deliver();
+    pass(5000);
+    assertEveryPairReads(-1);
   }
 
   /** Returns what then keeps A from its peers. */

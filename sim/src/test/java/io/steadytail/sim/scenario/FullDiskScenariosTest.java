@@ -55,8 +55,11 @@ class FullDiskScenariosTest extends RoundScene {
 
   @Scenario
   void aRoundThatWasChosenIsCommittedOnFullDisks() {
-    Gate lost = stop(VOTED);
+    Gate proposals = stop(PROPOSAL);
     Write append = startAppend(a);
+    proposals.awaitCatch();
+    Gate lost = stop(VOTED);
+    proposals.deliver();
     lost.awaitCatch();
     append.client().crash();
     Gate rounds = stop(PREPARE);
