@@ -88,7 +88,7 @@ final class Planner {
     if (version.isExpiry() && !expired) {
       return new Plan.PrepareAgain(version);
     }
-    Content found = expired ? Content.ABSENT : Content.of(base.value(), base.expiresAtMillis());
+    Content found = expired ? Content.ABSENT : Content.of(base);
     if (isTooLarge(found) || (version.equals(Version.ABSENT) && !eras.hasSettledItsPurges())) {
       return new Plan.Refuse();
     }
@@ -140,9 +140,7 @@ final class Planner {
       steps.add(accept(new KeyRecord(opening.ballot(), Stage.PIN, base, pin, earlier())));
     }
     batch.receipts.trim(mostReceipts, batch.result);
-    Item result =
-        new Item(
-            opening.key(), batch.result, batch.content.expiresAtMillis(), batch.content.value());
+    Item result = batch.content.toItem(opening.key(), batch.result);
     var proposal = new KeyRecord(opening.ballot(), Stage.PROPOSAL, result, pin, batch.receipts);
     steps.add(accept(proposal));
     steps.add(commit(result, proposal));
