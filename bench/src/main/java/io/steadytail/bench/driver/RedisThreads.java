@@ -9,10 +9,13 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A Redis client's threads. They use epoll where it exists, since NIO's timers are too coarse. */
 final class RedisThreads {
@@ -22,9 +25,13 @@ final class RedisThreads {
 
   RedisThreads(RedisSettings settings) {
     this.settings = settings;
+    AtomicInteger started = new AtomicInteger();
+    ThreadFactory threads =
+        task -> new FastThreadLocalThread(task, "redis-" + started.getAndIncrement());
     group =
         new MultiThreadIoEventLoopGroup(
             settings.threads(),
+            threads,
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     for (int i = 0; i < settings.threads(); i++) {
       flushers.add(new RedisFlusher(group.next(), settings.flushGap().toNanos()));

@@ -1,6 +1,8 @@
 package io.steadytail.bench.load;
 
+import io.netty.channel.epoll.Epoll;
 import io.steadytail.bench.result.Kind;
+import io.steadytail.linux.ShortSlices;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 
@@ -53,6 +55,9 @@ final class Arrivals implements Runnable {
 
   @Override
   public void run() {
+    if (Epoll.isAvailable()) {
+      ShortSlices.request();
+    }
     for (int second = reachedSecond; !Thread.currentThread().isInterrupted(); second++) {
       reachedSecond = second;
       sleepUntil(timeline.startOf(second));

@@ -14,6 +14,10 @@ final class CostMeter {
   private final Supplier<List<ProcessHandle>> servers;
   private final Supplier<List<ProcessHandle>> sidecars;
   private final CpuMeter generatorCpu = new CpuMeter(() -> SELF);
+
+  /** Counted before this thread is pinned. */
+  private final int cores = Runtime.getRuntime().availableProcessors();
+
   private final CpuMeter serverCpu;
   private final CpuMeter sidecarCpu;
   private final Map<String, Proc.Sent> sent = new HashMap<>();
@@ -43,7 +47,7 @@ final class CostMeter {
         generator + sidecar,
         server,
         generator,
-        Runtime.getRuntime().availableProcessors(),
+        cores,
         packets.tcp(),
         packets.udp(),
         Proc.since(clientsBefore, clientRuns).switches(),

@@ -25,6 +25,10 @@ record Cores(List<Integer> all, int perNode, int forGateway, int forGenerator) {
         .toList();
   }
 
+  static String format(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
   static String allowed() throws IOException {
     return Proc.field(Path.of("/proc/self/status"), "Cpus_allowed_list");
   }
@@ -37,6 +41,11 @@ record Cores(List<Integer> all, int perNode, int forGateway, int forGenerator) {
     return run(-forGenerator, forGenerator);
   }
 
+  /** The generator's last core, where nothing is timed. */
+  String ofTools() {
+    return run(-1, 1);
+  }
+
   String ofGateway() {
     return forGateway == 0 ? ofGenerator() : run(-forGenerator - forGateway, forGateway);
   }
@@ -46,9 +55,10 @@ record Cores(List<Integer> all, int perNode, int forGateway, int forGenerator) {
   }
 
   private String run(int from, int count) {
-    return IntStream.range(from, from + count)
-        .mapToObj(i -> all.get(Math.floorMod(i, all.size())).toString())
-        .distinct()
-        .collect(Collectors.joining(","));
+    return format(
+        IntStream.range(from, from + count)
+            .mapToObj(i -> all.get(Math.floorMod(i, all.size())))
+            .distinct()
+            .toList());
   }
 }

@@ -74,6 +74,11 @@ public final class Rig implements AutoCloseable {
         .set(Math.round(options.iops * share), Math.round(DISK_BYTES_PER_SECOND * share));
   }
 
+  /** Places this process's threads. Call it once the load runs. */
+  public void pinGenerator() throws IOException {
+    Pinning.apply(Cores.parse(cores.ofGenerator()));
+  }
+
   public Lan lan() {
     return Objects.requireNonNull(lan, "this rig has no caps");
   }
@@ -111,7 +116,8 @@ public final class Rig implements AutoCloseable {
 
   /** Runs an operator's tool at a lower priority than the generator. */
   String runTool(List<String> command) throws IOException, InterruptedException {
-    List<String> words = new ArrayList<>(List.of("nice", "-n", "10"));
+    List<String> words =
+        new ArrayList<>(List.of("nice", "-n", "10", "taskset", "-c", cores.ofTools()));
     words.addAll(command);
     return Shell.call(words);
   }

@@ -97,10 +97,9 @@ final class Conclusion {
         out.resolve(runName + ".svg"),
         Chart.draw(runName, end, windows, panels(), verdict.marks()));
     System.out.println("results in " + out.resolve(runName) + ".{json,svg}");
-    System.out.println("p99/p999 by window: " + brief(windows));
     verdict.findings().forEach(System.out::println);
     System.out.println(summary);
-    System.out.println(verdict.held() ? "PASS" : "FAIL");
+    System.out.println(lastLine(runName, summary, windows));
     return verdict.held();
   }
 
@@ -147,7 +146,28 @@ final class Conclusion {
     verdict.note("the clients' work: for 100 reads", requests.toString());
   }
 
-  /** A star marks a disturbed window. Long runs show only their last windows. */
+  /** The whole run in a line, so that {@code grep -E '^(PASS|FAIL)'} sums up a series. */
+  private String lastLine(String runName, Summary summary, List<Window> windows) {
+    StringJoiner line = new StringJoiner("; ");
+    line.add((verdict.held() ? "PASS " : "FAIL ") + runName + ": " + brief(windows));
+    line.add(
+        "%d ops/s, write p99 %s, CPU %.1f+%.1f"
+            .formatted(
+                summary.total().goodOperations() / Math.max(1, summary.seconds()),
+                Latency.show(summary.all().writeP99Millis()),
+                summary.total().serverMicrosPerOperation(),
+                summary.total().clientMicrosPerOperation()));
+    verdict.marks().forEach(mark -> line.add("%s @%.0f".formatted(mark.label(), mark.second())));
+    verdict.findings().stream()
+        .filter(finding -> finding.state() == Verdict.State.MISSED)
+        .forEach(finding -> line.add(finding.toString()));
+    return line.toString();
+  }
+
+  /**
+   * Read p99/p999 by window, then "!" and the failed requests. A star marks a disturbed window, and
+   * a tilde one in which the host withheld half a core. Long runs show only their last windows.
+   */
   private static String brief(List<Window> windows) {
     return windows.subList(Math.max(0, windows.size() - 36), windows.size()).stream()
         .map(
@@ -155,7 +175,11 @@ final class Conclusion {
                 Latency.show(window.of(Kind.READ).p99Millis())
                     + "/"
                     + Latency.show(window.of(Kind.READ).p999Millis())
-                    + (window.disturbed() ? "*" : ""))
+                    + (window.operations() > window.goodOperations()
+                        ? "!" + (window.operations() - window.goodOperations())
+                        : "")
+                    + (window.disturbed() ? "*" : "")
+                    + (window.cost().stolenSeconds() > window.seconds() / 2.0 ? "~" : ""))
         .collect(Collectors.joining(" "));
   }
 

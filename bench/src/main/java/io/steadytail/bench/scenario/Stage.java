@@ -86,6 +86,10 @@ public final class Stage implements AutoCloseable {
             rate);
     load.ramp(-warmUpSeconds, -warmUpSeconds * 3 / 4, rate);
     history = new History(load, this::sample);
+    if (options.form != Form.CI) {
+      load.sleepUntil(-warmUpSeconds / 3.0); // Until then the compilers need every core.
+      rig.pinGenerator();
+    }
     load.sleepUntil(0);
   }
 
