@@ -5,6 +5,7 @@ import io.steadytail.cluster.join.ClusterName;
 import io.steadytail.cluster.join.Ending;
 import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.lease.Renewal;
 import io.steadytail.cluster.raft.MapLog;
 import io.steadytail.cluster.raft.SeatHolder;
@@ -59,6 +60,7 @@ public final class ControlLane implements Receiver {
       Loop loop,
       Network network,
       Disk disk,
+      SpareMap spare,
       Member self,
       List<Endpoint> seeds,
       ClusterSettings settings,
@@ -72,6 +74,7 @@ public final class ControlLane implements Receiver {
             loop,
             network,
             disk,
+            spare,
             new Links(loop, network, this),
             others,
             others.size() < seeds.size(),
@@ -86,6 +89,7 @@ public final class ControlLane implements Receiver {
             network,
             site.links(),
             identityFile,
+            spare,
             self,
             others,
             settings.name(),
@@ -231,8 +235,7 @@ public final class ControlLane implements Receiver {
             admission.self().withDisk(identity.disk()),
             identity.map(),
             seats.token(),
-            participant != null && participant.isLed(),
-            participant != null && participant.lease().isInForce());
+            participant != null && participant.isLed());
   }
 
   private void describe(Link link) {

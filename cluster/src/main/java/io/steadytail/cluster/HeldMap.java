@@ -3,6 +3,7 @@ package io.steadytail.cluster;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
@@ -29,6 +30,7 @@ final class HeldMap {
 
   private final Loop loop;
   private final SavedFile<Identity> file;
+  private final SpareMap spare;
   private final MapFeed feed;
   private final Consumer<ClusterMap> onChange;
   private Identity identity;
@@ -45,14 +47,21 @@ final class HeldMap {
   /** The followers that have shown a map of this version or a later one. */
   private final Set<Link> upToDate = new HashSet<>();
 
-  HeldMap(Loop loop, SavedFile<Identity> file, Identity identity, Consumer<ClusterMap> onChange) {
+  HeldMap(
+      Loop loop,
+      SavedFile<Identity> file,
+      SpareMap spare,
+      Identity identity,
+      Consumer<ClusterMap> onChange) {
     this.loop = loop;
     this.file = file;
+    this.spare = spare;
     this.identity = identity;
     saved = identity.map();
     this.onChange = onChange;
     feed = new MapFeed(loop);
     feed.publish(identity.map());
+    spare.keep(identity.map());
   }
 
   ClusterMap current() {
@@ -67,15 +76,9 @@ final class HeldMap {
     return feed.latest();
   }
 
-  /**
-   * Takes a map that was committed, if it is newer. One that has forgotten this node doesn't do,
-   * since replicas can't run without a place in it.
-   */
+  /** Takes a map that was committed, if it is newer. */
   void offer(ClusterMap map) {
-    Member listed = map.member(identity.id());
-    if (map.clusterId().equals(current().clusterId())
-        && map.version() > current().version()
-        && (map.named(identity.name()) != null || (listed != null && !listed.isStandIn()))) {
+    if (identity.mayAdopt(map)) {
       replace(map);
     }
   }
@@ -94,6 +97,7 @@ final class HeldMap {
     }
     if (urgent) {
       save();
+      spare.keep(map);
     }
     feed.publish(map);
     onChange.accept(map);
@@ -117,12 +121,19 @@ final class HeldMap {
 
   /** Whether it has that version or a later one, with members that a restart would find too. */
   boolean hasSaved(long version) {
-    return current().version() >= version && saved.members().equals(current().members());
+    return current().version() >= version && hasSavedMembers() && spare.hasMembersOf(current());
   }
 
-  /** Whether it has that version or a later one, and its disk refuses to take it. */
+  /**
+   * Whether it has that version or a later one, and a disk refuses or has yet to take the spare.
+   */
   boolean failsToSave(long version) {
-    return current().version() >= version && file.isFailing();
+    return current().version() >= version
+        && (file.isFailing() || (hasSavedMembers() && !spare.hasMembersOf(current())));
+  }
+
+  private boolean hasSavedMembers() {
+    return saved.members().equals(current().members());
   }
 
   void whenSaved(Runnable task) {

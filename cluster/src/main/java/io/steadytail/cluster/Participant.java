@@ -70,7 +70,7 @@ final class Participant {
     this.file = file;
     self = identity.member();
     ledUntilNanos = site.loop().nowNanos();
-    maps = new HeldMap(site.loop(), file, identity, this::onMap);
+    maps = new HeldMap(site.loop(), file, site.spare(), identity, this::onMap);
     disk = new OwnDisk(site, maps, new DiskHost());
     lease =
         new LeaseKeeper(
@@ -158,7 +158,6 @@ final class Participant {
             log,
             site.settings(),
             condition.silentMillis(),
-            lease::isInForce,
             this::send,
             this::onRoll);
   }

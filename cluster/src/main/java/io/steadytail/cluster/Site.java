@@ -3,6 +3,7 @@ package io.steadytail.cluster;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.join.Ending;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Links;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
@@ -23,6 +24,7 @@ record Site(
     Loop loop,
     Network network,
     Disk disk,
+    SpareMap spare,
     Links links,
     List<Endpoint> seeds,
     boolean isSeed,

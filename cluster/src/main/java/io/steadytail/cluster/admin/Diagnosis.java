@@ -142,7 +142,7 @@ final class Diagnosis {
     IntPredicate runs = census.reports::containsKey;
     IntPredicate numbered =
         node -> requireNonNull(census.reports.get(node)).unnumberedMillis() == null;
-    if (new Electorate(census.map).mayAdmitDisks(runs, numbered, false)) {
+    if (new Electorate(census.map).mayAdmitDisks(runs, numbered)) {
       return "most nodes run, so this ends within seconds unless the network between them is cut";
     }
     List<Integer> silent = census.silent().stream().map(Member::id).toList();

@@ -205,8 +205,8 @@ public final class MapRebuild {
             .filter(node -> answerOf(node).self().disk() >= node.disk())
             .map(Member::id)
             .collect(toSet());
-    boolean leased = running.stream().anyMatch(node -> answerOf(node).leased());
-    return new Electorate(map).mayAdmitDisks(heard::contains, listed::contains, leased);
+
+    return new Electorate(map).mayAdmitDisks(heard::contains, listed::contains);
   }
 
   private IllegalStateException tooFew(String proviso) {

@@ -57,6 +57,7 @@ public final class Admission {
   private final ClusterSearch search;
   private final Links links;
   private final SavedFile<Identity> file;
+  private final SpareMap spare;
   private final List<Endpoint> seeds;
   private final ClusterName name;
   private final long life;
@@ -77,6 +78,7 @@ public final class Admission {
       Network network,
       Links links,
       SavedFile<Identity> file,
+      SpareMap spare,
       Member self,
       List<Endpoint> seeds,
       ClusterName name,
@@ -87,6 +89,7 @@ public final class Admission {
     this.network = network;
     this.links = links;
     this.file = file;
+    this.spare = spare;
     this.self = self;
     this.seeds = new ArrayList<>(seeds);
     this.name = name;
@@ -118,11 +121,9 @@ public final class Admission {
                 "this folder belongs to the cluster '%s', not to '%s'"
                     .formatted(saved.map().name(), name.text()),
                 Ending.REFUSED);
-          } else if (saved.isRemoved()
-              && !(saved.isListed() && saved.member().isPlacedLike(self))) {
-            refuse(Doorman.removedMessage(self.name()), Ending.REMOVED);
           } else {
-            admitUnlessMisplaced(saved);
+            spare.correct(
+                saved, corrected -> admitUnlessRemoved(corrected, !corrected.equals(saved)));
           }
         });
   }
@@ -199,6 +200,17 @@ public final class Admission {
         ? name.allows(charter.map(), self)
             && (search.hasFound(offered) || !charter.founders().isEmpty())
         : clusterId.equals(offered);
+  }
+
+  private void admitUnlessRemoved(Identity saved, boolean corrected) {
+    if (corrected) {
+      file.save(saved);
+    }
+    if (saved.isRemoved() && !(saved.isListed() && saved.member().isPlacedLike(self))) {
+      refuse(Doorman.removedMessage(self.name()), Ending.REMOVED);
+    } else {
+      admitUnlessMisplaced(saved);
+    }
   }
 
   /** Seeds that are down don't hold a start up, but are still heeded when they come. */

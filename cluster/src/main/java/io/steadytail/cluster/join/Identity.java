@@ -27,6 +27,19 @@ public record Identity(
     return new Identity(id, name, map, number, knownDisk);
   }
 
+  /** That of a folder which must be given a number anew. */
+  Identity withoutNumber() {
+    return knowingOf(disk).withDisk(DiskNumber.NONE);
+  }
+
+  /** A map that has forgotten this node doesn't do: replicas can't run without a place in it. */
+  public boolean mayAdopt(ClusterMap other) {
+    Member listed = other.member(id);
+    return other.clusterId().equals(map.clusterId())
+        && other.version() > map.version()
+        && (other.named(name) != null || (listed != null && !listed.isStandIn()));
+  }
+
   public Identity knowingOf(long number) {
     return new Identity(id, name, map, disk, Math.max(knownDisk, number));
   }

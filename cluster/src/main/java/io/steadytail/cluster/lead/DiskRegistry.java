@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 
 /**
  * Gives disks their numbers (R10). Askers repeat their requests.
@@ -34,7 +33,7 @@ final class DiskRegistry {
   private final Network network;
   private final long leadersLife;
   private final Attendance attendance;
-  private final BooleanSupplier leased;
+
   private final Set<Long> livesBeingChecked = new HashSet<>();
 
   /** By id, each member as it was listed when it answered, but with its new number. */
@@ -45,13 +44,11 @@ final class DiskRegistry {
 
   private record Asked(long life, long round) {}
 
-  DiskRegistry(
-      Loop loop, Network network, long leadersLife, Attendance attendance, BooleanSupplier leased) {
+  DiskRegistry(Loop loop, Network network, long leadersLife, Attendance attendance) {
     this.loop = loop;
     this.network = network;
     this.leadersLife = leadersLife;
     this.attendance = attendance;
-    this.leased = leased;
   }
 
   void onRequest(AskNumber request, ClusterMap map) {
@@ -111,7 +108,6 @@ final class DiskRegistry {
     return new Electorate(map)
         .mayAdmitDisks(
             node -> attendance.confirmsAfter(node, round),
-            node -> !attendance.saysUnnumbered(node),
-            leased.getAsBoolean());
+            node -> !attendance.saysUnnumbered(node));
   }
 }

@@ -26,7 +26,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,6 @@ public final class Leader {
       MapLog log,
       ClusterSettings settings,
       Map<Integer, Long> silentMillis,
-      BooleanSupplier leased,
       BiConsumer<Integer, Control> send,
       BiConsumer<Roll, Consumer<Present>> rollCall) {
     this.loop = loop;
@@ -87,7 +85,7 @@ public final class Leader {
     attendance = new Attendance(loop, silentMillis);
     settlement = new Settlement(log.map());
     roster = new Roster(attendance, settlement);
-    disks = new DiskRegistry(loop, network, life, attendance, leased);
+    disks = new DiskRegistry(loop, network, life, attendance);
     plans = new Plans(loop);
     mover = new Mover(loop, attendance, settings.movesPerNode());
     seats = new SeatKeeper(log, attendance, send);

@@ -61,19 +61,13 @@ public final class Electorate {
 
   /**
    * Whether these nodes may take a new disk in. A disk that is not listed can't say what its node
-   * had saved, which may be that the others were given up. So it counts only if no node is missing,
-   * or if it {@link #countsNewDisks is needed} and the others still have their lease.
+   * had saved, which may be that the others were given up. So it counts only if no node is missing.
    *
    * @param isListed whether a node that answers does so from its listed disk
    */
-  public boolean mayAdmitDisks(IntPredicate answers, IntPredicate isListed, boolean leased) {
+  public boolean mayAdmitDisks(IntPredicate answers, IntPredicate isListed) {
     boolean allAnswer = nodes.stream().allMatch(node -> !votes(node) || answers.test(node.id()));
-    return allAnswer || isMajority(countsNewDisks(leased) ? answers : answers.and(isListed));
-  }
-
-  /** Among so few, one dead node and one wiped leave no majority of listed disks. */
-  boolean countsNewDisks(boolean leased) {
-    return leased && voters <= 4;
+    return allAnswer || isMajority(answers.and(isListed));
   }
 
   boolean isMajority(BitSet places) {

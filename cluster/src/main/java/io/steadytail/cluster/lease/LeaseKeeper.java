@@ -222,7 +222,7 @@ public final class LeaseKeeper {
 
   /** A disk that is not listed may have forgotten a later electorate. */
   private void grant() {
-    if (host.isDiskListed() || electorate.countsNewDisks(lease.millisLeft(loop) > 0)) {
+    if (host.isDiskListed()) {
       BitSet granted = (BitSet) tally.granted().clone();
       granted.set(ownPlace);
       tally = new Tally(tally.round(), granted, tally.end());

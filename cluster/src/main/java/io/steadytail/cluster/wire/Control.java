@@ -150,14 +150,9 @@ public sealed interface Control extends Message {
    * @param self with the address and zone that it has now
    * @param map null if it is the asker's
    * @param led whether it has a leader, or should have one any moment
-   * @param leased whether its lease is in force
    */
   record Recalled(
-      Member self,
-      @JsonSetter(nulls = Nulls.SET) @Nullable ClusterMap map,
-      long token,
-      boolean led,
-      boolean leased)
+      Member self, @JsonSetter(nulls = Nulls.SET) @Nullable ClusterMap map, long token, boolean led)
       implements Control {}
 
   /** Offers a seat, with the log to start from. */

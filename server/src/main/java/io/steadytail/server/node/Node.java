@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.client.Coordinator;
 import io.steadytail.cluster.ControlLane;
 import io.steadytail.cluster.LocalNode;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.lease.RenewalCodec;
 import io.steadytail.cluster.wire.ControlCodec;
 import io.steadytail.cluster.wire.SeatState;
@@ -39,11 +40,13 @@ public final class Node {
   private final NodeSettings settings;
   private final Member self;
   private final Lane control;
+  private final Lane firstShard;
   private final NodeListener listener;
   private final Scheduler scheduler;
   private final List<ShardLane> shards = new ArrayList<>();
   private @Nullable ControlLane controlLane;
   private Lease lease = Lease.NONE;
+  private volatile boolean copied;
   private volatile int id = Member.NONE;
   private volatile @Nullable ClusterMap map;
 
@@ -51,6 +54,7 @@ public final class Node {
   public Node(NodeSettings settings, Lane control, List<Lane> lanes, NodeListener listener) {
     this.settings = settings;
     this.control = control;
+    firstShard = lanes.getFirst();
     this.listener = listener;
     self =
         new Member(
@@ -73,6 +77,7 @@ public final class Node {
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */
   public void noteProvenance(Provenance files) {
+    copied = files == Provenance.COPIED;
     shards.forEach(shard -> shard.noteProvenance(files));
   }
 
@@ -172,6 +177,7 @@ public final class Node {
             control.loop(),
             control.network(),
             control.disk(),
+            new SpareMap(control.loop(), firstShard.loop(), firstShard.disk(), copied),
             self,
             settings.seeds(),
             settings.cluster(),

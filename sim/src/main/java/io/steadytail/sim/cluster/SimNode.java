@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.lease.LeaseTerms;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Invariant;
@@ -84,6 +85,12 @@ public final class SimNode {
   /** The last rollback was by copying files, which a node can tell, and not by a snapshot. */
   public void noteCopiedFiles() {
     files = Provenance.COPIED;
+  }
+
+  /** Puts the control folder back, and loses the spare map that would correct it. */
+  public void forgetMapsSince(SimDisk.Snapshot controlFolder) {
+    disks.getFirst().rollBack(controlFolder);
+    disks.get(1).remove(SpareMap.FILE);
   }
 
   /** An operator says, before the next start, that copied files lack nothing. */

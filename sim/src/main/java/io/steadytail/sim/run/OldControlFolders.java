@@ -40,7 +40,11 @@ final class OldControlFolders {
       if (backup.containsKey(node) && !chaos.dice.oneIn(5)) {
         chaos.note("old control folder", node);
         node.crash();
-        node.disks().getFirst().rollBack(backup.get(node));
+        if (!chaos.dice.oneIn(4)) {
+          node.forgetMapsSince(backup.get(node));
+        } else {
+          node.disks().getFirst().rollBack(backup.get(node));
+        }
         chaos.undoLater(node::start);
       } else if (chaos.dice.oneIn(2)) {
         chaos.note("crash that hides a newer map", node);

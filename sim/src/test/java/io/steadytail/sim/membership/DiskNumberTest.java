@@ -58,13 +58,17 @@ class DiskNumberTest {
   }
 
   @Test
-  void aWipedNodeBesideADeadOneNeedsNoOperatorThoughTheMapHasNoQuorum() {
+  void aWipedNodeBesideADeadOneIsTakenInOnceThatIsRemoved() {
     centre.node(1).kill();
     centre.runFor(10);
     node.kill();
     node.wipe();
 
     node.start();
+    centre.runFor(12);
+    assertThat(node.started).isFalse();
+
+    centre.remove(centre.node(1));
     centre.runFor(12);
 
     assertThat(listed().disk()).isGreaterThan(DiskNumber.FIRST);
@@ -203,7 +207,7 @@ class DiskNumberTest {
     long number = listed().disk();
     centre.machines.forEach(Machine::kill);
     for (int i = 0; i < others.size(); i++) {
-      others.get(i).controlDisk.rollBack(old.get(i));
+      others.get(i).forgetMapsSince(old.get(i));
       others.get(i).start();
     }
     centre.runFor(10);

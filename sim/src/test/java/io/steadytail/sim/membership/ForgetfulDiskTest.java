@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.replica.Provenance;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
@@ -29,12 +29,26 @@ class ForgetfulDiskTest {
   }
 
   @Test
-  void norDoesAnOldCopyOfAControlFolder() throws Exception {
+  void norDoesAnOldCopyOfAControlFolder() {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
     SimDisk.Snapshot copy = bystander(centre).controlDisk.snapshot();
 
-    KnownBug.expectFailure(
-        STALE, () -> assertPairStaysOut(centre, node -> node.controlDisk.rollBack(copy)));
+    assertPairStaysOut(centre, node -> node.controlDisk.rollBack(copy));
+  }
+
+  @Test
+  void norAnOldCopyOfAWholeFolder() {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
+    SimDisk.Snapshot shard = bystander(centre).shardDisk.snapshot();
+
+    assertPairStaysOut(
+        centre,
+        node -> {
+          node.controlDisk.rollBack(control);
+          node.shardDisk.rollBack(shard);
+          node.files = Provenance.COPIED;
+        });
   }
 
   /** They need no rebuild to have a leader, and their leases have yet to end. */
@@ -69,8 +83,8 @@ class ForgetfulDiskTest {
   }
 
   @Test
-  void norWhileItStillHasItsLease() throws Exception {
-    KnownBug.expectFailure(STALE, () -> assertSurvivorStaysOut(0));
+  void norWhileItStillHasItsLease() {
+    assertSurvivorStaysOut(0);
   }
 
   @ParameterizedTest

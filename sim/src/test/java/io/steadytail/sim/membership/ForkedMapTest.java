@@ -284,7 +284,7 @@ class ForkedMapTest {
     centre.mayFork = true;
     machines.forEach(Machine::kill);
     for (int i = 0; i < machines.size(); i++) {
-      machines.get(i).controlDisk.rollBack(copies.get(i));
+      machines.get(i).forgetMapsSince(copies.get(i));
       machines.get(i).start();
     }
   }

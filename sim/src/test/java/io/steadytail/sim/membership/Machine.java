@@ -2,8 +2,10 @@ package io.steadytail.sim.membership;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.ClusterName;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.scheduler.SchedulerSettings;
 import io.steadytail.server.node.Lane;
@@ -33,6 +35,9 @@ final class Machine implements NodeListener {
 
   /** Whether it starts with a second lane, as on a machine with more cores. */
   boolean spareLane;
+
+  /** What its next start finds out about its files. */
+  Provenance files = Provenance.OWN;
 
   /** Null while it is stopped. */
   Node node;
@@ -86,6 +91,8 @@ final class Machine implements NodeListener {
             spareLane ? List.of(shard, lane(1, new SimDisk(0))) : List.of(shard),
             this);
     node.maps(0).subscribe(centre::observe);
+    node.noteProvenance(files);
+    files = Provenance.OWN;
     node.start();
   }
 
@@ -103,6 +110,12 @@ final class Machine implements NodeListener {
   void wipe() {
     controlDisk = new SimDisk(centre.world.random().nextLong());
     shardDisk = new SimDisk(centre.world.random().nextLong());
+  }
+
+  /** Puts the control folder back, and loses the spare map that would correct it. */
+  void forgetMapsSince(SimDisk.Snapshot controlFolder) {
+    controlDisk.rollBack(controlFolder);
+    shardDisk.remove(SpareMap.FILE);
   }
 
   void freeze() {

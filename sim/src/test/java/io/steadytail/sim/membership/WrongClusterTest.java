@@ -150,6 +150,8 @@ class WrongClusterTest {
 
     node.start(aliasedSeedsFor(node), List.of());
     centre.runFor(10);
+    centre.remove(centre.node(1));
+    centre.runFor(10);
 
     assertThat(node.started).isTrue();
   }

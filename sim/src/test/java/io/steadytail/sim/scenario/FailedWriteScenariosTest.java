@@ -101,7 +101,7 @@ class FailedWriteScenariosTest extends Scene {
     strandPutsOnA(3);
     unheard.lift();
     setEveryClockBack(1);
-    wipe(b);
+    wipeShards(b);
     awaitWhole(b);
     delete(KEY);
     a.start();
@@ -248,7 +248,7 @@ class FailedWriteScenariosTest extends Scene {
     Gate unheard = stop(Request.Reserve.class).to(c);
     strandPutsOnA(1);
     unheard.lift();
-    wipe(b);
+    wipeShards(b);
     awaitWhole(b);
 
     assertRefused(finish(take(SECOND)));

@@ -22,7 +22,7 @@ class ForgottenRemovalScenariosTest extends Scene {
     backup.forEach(
         (node, folder) -> {
           node.crash();
-          node.disks().getFirst().rollBack(folder);
+          node.forgetMapsSince(folder);
           node.start();
         });
     SimNode later = cluster.addNode();

@@ -40,7 +40,7 @@ class FounderScenariosTest extends Scene {
     apart.lift();
     String value = put(KEY);
     awaitSeal(a, b);
-    wipe(a);
+    wipeShards(a);
     assertThat(read(a, b, KEY)).isEqualTo(value);
     c.start();
 

@@ -400,7 +400,7 @@ class LapsedWriteScenariosTest extends Scene {
   }
 
   private void assertThatCUndoesNothingAfterALosesItsDisk(Gate repair) {
-    wipe(a);
+    wipeShards(a);
     repair.lift();
     awaitWhole(a, b);
     assertThat(saved(appendTo(KEY)).found().valueBytes()).isEqualTo(400);

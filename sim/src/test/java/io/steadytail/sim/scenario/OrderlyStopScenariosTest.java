@@ -102,7 +102,7 @@ class OrderlyStopScenariosTest extends Scene {
     addWitness();
     stopInOrder(c);
     String value = put(KEY);
-    wipe(b);
+    wipeShards(b);
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
   }

@@ -123,7 +123,7 @@ class PairPurgeScenariosTest extends Scene {
     String kept = put("kept");
     delete(KEY);
     awaitPurgeByThePair();
-    wipe(b);
+    wipeShards(b);
 
     assertThat(read(a, b, "kept")).isEqualTo(kept);
     assertThat(read(a, b, KEY)).isNull();
@@ -147,7 +147,7 @@ class PairPurgeScenariosTest extends Scene {
     assertThat(entryOn(a, KEY)).as("the tombstone").isNotNull();
     assertThat(valueOn(b, KEY)).isNotNull();
     Snapshot withTheValue = dataOf(b).snapshot();
-    wipe(b);
+    wipeShards(b);
     repair.lift();
     assertThat(read(a, b, KEY)).isNull();
     awaitWhole(b);

@@ -151,7 +151,13 @@ class RivalMembersScenariosTest extends Scene {
 
   @Scenario
   void oldMembersWaitIfNoMapShowsTheHandoverButTheRollbackWasByCopyingFiles() throws Exception {
-    afterAForgottenHandover(b::noteCopiedFiles, List.of(), () -> assertRefused(tryRead(a, b, KEY)));
+    Runnable copy =
+        () -> {
+          b.noteCopiedFiles();
+          // A copied folder needs a new number from the leader.
+          noLeader.lift();
+        };
+    afterAForgottenHandover(copy, List.of(), () -> assertRefused(tryRead(a, b, KEY)));
   }
 
   /** An open bug: the three are just as if B had been switched off, and nothing had moved. */

@@ -314,6 +314,13 @@ abstract class Scene {
     node.start();
   }
 
+  /** It keeps its disk number, so it starts even while another of three nodes is down. */
+  void wipeShards(SimNode node) {
+    node.crash();
+    node.disks().stream().skip(1).forEach(SimDisk::wipe);
+    node.start();
+  }
+
   void rollBack(SimNode node, SimDisk.Snapshot old) {
     node.crash();
     dataOf(node).rollBack(old);

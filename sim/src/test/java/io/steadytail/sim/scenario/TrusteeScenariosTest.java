@@ -25,7 +25,7 @@ class TrusteeScenariosTest extends Scene {
     assertThat(read(a, c, "before")).isEqualTo(before);
     awaitSeal(a, c);
     String newer = put(KEY);
-    wipe(a);
+    wipeShards(a);
     assertThat(read(a, c, KEY)).isEqualTo(newer);
   }
 

@@ -6,6 +6,7 @@ import io.steadytail.client.Expiry;
 import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.history.Operation;
 import java.time.Duration;
@@ -60,7 +61,7 @@ class TwinScenariosTest extends Scene {
 
   @Scenario
   void itEndsIfItsSuccessorCameInThroughASeal() {
-    b.crash();
+    stop(PeerMessage.class).across(b);
     awaitSeal(a, c);
     replaceFrozenC();
 

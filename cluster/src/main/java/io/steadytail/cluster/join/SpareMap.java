@@ -1,0 +1,66 @@
+package io.steadytail.cluster.join;
+
+import io.steadytail.cluster.wire.Json;
+import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.core.Loop;
+import io.steadytail.core.disk.Disk;
+import io.steadytail.protocol.map.ClusterMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A second copy of the map, kept with a shard's data and saved whenever the members change (R13).
+ *
+ * <p>A node with a disk number is trusted to remember who was given up. With this copy it still
+ * does after its control folder was put back. If the shard's folder is itself known to be a copy,
+ * both may be old, and the node needs a new number.
+ */
+public final class SpareMap {
+  public static final String FILE = "members";
+
+  private final Loop control;
+  private final Loop shard;
+  private final SavedFile<byte[]> file;
+  private final boolean mayBeOld;
+  private @Nullable ClusterMap newest;
+  private @Nullable ClusterMap durable;
+
+  /** Its methods are for the control loop. */
+  public SpareMap(Loop control, Loop shard, Disk shardsDisk, boolean mayBeOld) {
+    this.control = control;
+    this.shard = shard;
+    this.mayBeOld = mayBeOld;
+    file = new SavedFile<>(shard, shardsDisk, FILE, byte[].class);
+  }
+
+  /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
+  void correct(Identity saved, Consumer<Identity> done) {
+    Identity own = mayBeOld ? saved.withoutNumber() : saved;
+    Consumer<byte @Nullable []> merge =
+        json -> {
+          ClusterMap kept = json == null ? null : Json.read(json, ClusterMap.class);
+          newest = kept;
+          durable = kept;
+          done.accept(kept != null && own.mayAdopt(kept) ? own.withMap(kept) : own);
+        };
+    shard.execute(() -> file.load(json -> control.execute(() -> merge.accept(json))));
+  }
+
+  /** Starts to save the map, unless its members are those of the last. */
+  public void keep(ClusterMap map) {
+    if (newest == null || !newest.members().equals(map.members())) {
+      newest = map;
+      // Encoded here, since reads wait for the shard's loop.
+      byte[] json = Json.write(map);
+      shard.execute(
+          () -> {
+            file.save(json);
+            file.whenSaved(() -> control.execute(() -> durable = map));
+          });
+    }
+  }
+
+  public boolean hasMembersOf(ClusterMap map) {
+    return durable != null && durable.members().equals(map.members());
+  }
+}
