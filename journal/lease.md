@@ -67,7 +67,7 @@ When disks got numbers, a newcomer's first number looked like a replacement, and
 The proof takes it that a node which has saved a removal keeps it. An empty folder takes its map from whoever answers first. Two of five nodes were removed and their loss accepted, without force.
 After a power cut they started beside a member that had lost its disk, and it was their third grant: 7 stale reads of 50 on real processes. They also rebuilt the map, and that map won when the others came back.
 
-**The rule** (`Electorate.mayAdmitDisks`). A disk without a number grants nothing. It gets a number, and counts in a rebuild, only in one of three cases.
+**The rule** (`Electorate.mayAdmitDisks`). A disk without a number grants nothing. It gets a number, and counts in a rebuild, only in the first two of these cases. The third was built, and then taken out.
 
 | Case | Why |
 |---|---|
@@ -77,7 +77,7 @@ After a power cut they started beside a member that had lost its disk, and it wa
 
 | Option | Verdict |
 |---|---|
-| Only the first two cases | Safest. Twelve scenarios failed with a version that was nearly so, all of a sealed survivor that refills a wiped disk |
+| Only the first two cases | **Kept.** A dead node beside a wiped one, among three or four, waits for `node remove`. Nothing is lost, since the seal still holds |
 | A lone survivor of three always counts the empty disk | Wrong. We took it that one node of three can be given up only by force. But the other two can remove it while it is cut off and sealed. It then refills the first of them that is wiped, and both serve its old values (`aRemovedSurvivorDoesNotFillAnEmptyDisk`) |
 | The third case at any size | Not built. Five nodes don't need it for one dead node, and a removed pair could use it to renew for ever |
 | The third case only when the number is given | Built first. The rebuild takes 6 s, and a lease that ended meanwhile stopped the cluster. So the disk grants as soon as it has been passed a lease |
@@ -90,10 +90,22 @@ A node whose control disk refuses writes need only hold the map, or a full clust
 **A plain majority always counts.** Five nodes in one zone stopped when two empty nodes in two other zones died, since those outweighed them. We had taken it that majorities must meet.
 The proof needs only that no majority can be given up within the margin, and the heaviest nodes reach a majority of the weight no later than any reach one of the nodes. So both kinds count, and the margin is as it was.
 
+**Why the third case went.** It left two minutes, in which the removed survivor's history could be run through: cut, removal, refill, wipe (`norWhileItStillHasItsLease`). The survivor sees the same there as when one node has died
+and the other is wiped, so it can't serve in one history and wait in the other. A removal that ends a seal could wait out the lease instead. We did not build that: it adds 135 s to an outage, and a second wipe gets round it.
+Eleven scenarios wiped a whole node beside a dead one to test a replica's rules. They now wipe its shards, which is the same to a replica.
+
+**Old control folders** kept their number, and so their vote (`norDoesAnOldCopyOfAControlFolder`).
+
+| Option | Verdict |
+|---|---|
+| The shards keep the version of the last change of members, and a node with an older map grants nothing | The old seats can elect a leader, whose map passes that version without learning anything |
+| **The first shard keeps the map itself** (`SpareMap`) | Built. At a start the node takes it as it would a peer's, so there is no new state to be in. A map is settled only once both copies are saved |
+
+If the whole folder was put back by copying, both are old. The node notices copies, so it gives up its number and asks for another (`norAnOldCopyOfAWholeFolder`).
+The tests of forked maps now delete the spare too, or they would have no fork to test.
+
 **Still open.**
 
-- The third case leaves two minutes, in which the removed survivor's history can be run through: cut, removal, refill, wipe (`norWhileItStillHasItsLease`). To close it, either drop that case, or let a removal that ends a seal wait out the lease.
-- An old copy of a control folder has its number, so it still counts (`norDoesAnOldCopyOfAControlFolder`). The shards could keep the version of the last change of members, and a node with an older map would then count as a new disk.
 - By reading only: a split in the moment between the answers and the commit of a replaced disk's number or of a zone, and a newcomer that most nodes could not save before they restarted.
 
 ## Lineage
@@ -119,5 +131,5 @@ They must serve in the first, or one lost node of three stops the store. So they
 **A machine that is resumed with all its clocks where they stopped.** It can't tell that from not having been stopped, and the only alternative to trusting a clock is a round trip to a majority for every vote.
 It serves until it is told, or until what was left of its lease runs out. It takes two such machines to answer.
 
-**Nodes that forget.** A control folder that is put back to a copy from before a removal grants leases to the removed, until it meets a newer map. With the removed nodes it must be most of the old map, and cut off from the rest.
+**Nodes that forget.** A node whose whole volume is put back to a snapshot from before a removal has the same bytes as one that was switched off then. It grants leases to the removed, until it meets a newer map. With the removed nodes it must be most of the old map, and cut off from the rest.
 That is the history in [rival members](rival-members.md#no-design-cures-the-rest), which now needs most of the old map's nodes, or to be over within one lease.
