@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Two clients of one store, of which one carries the load at a time. */
 public final class Alternating implements Target {
-  private final Target usual;
+  private volatile Target usual;
   private volatile Target current;
 
   public Alternating(Target usual) {
@@ -17,6 +17,14 @@ public final class Alternating implements Target {
   /** Sends the load through another client, or with null through the usual one again. */
   public void divert(@Nullable Target other) {
     current = other == null ? usual : other;
+  }
+
+  /** Makes another client the usual one, and returns the old one for the caller to close. */
+  public Target replace(Target other) {
+    Target old = usual;
+    usual = other;
+    current = other;
+    return old;
   }
 
   @Override

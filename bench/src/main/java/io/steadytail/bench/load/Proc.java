@@ -96,8 +96,9 @@ public final class Proc {
   }
 
   static double stolenSeconds() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
-      return Long.parseLong(lines.findFirst().orElseThrow().split(" +", -1)[8]) / TICKS_PER_SECOND;
+    try {
+      String allCores = Files.readAllLines(Path.of("/proc/stat")).getFirst();
+      return Long.parseLong(allCores.split(" +", -1)[8]) / TICKS_PER_SECOND;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

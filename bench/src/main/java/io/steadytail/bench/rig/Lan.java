@@ -56,6 +56,24 @@ public final class Lan {
     Shell.callLine(inside(node) + neighbour(ROUTER, on ? NOBODY : ROUTER, "eth0"));
   }
 
+  /** Loses so many of a node's packets each way, as they arrive, so that no sender is told. */
+  public void lose(int node, int percent) throws IOException, InterruptedException {
+    loseArrivals("", "port" + node, percent);
+    loseArrivals(inside(node), "eth0", percent);
+  }
+
+  private static void loseArrivals(String where, String device, int percent)
+      throws IOException, InterruptedException {
+    String rules =
+        """
+        add table ip %1$s; \
+        add chain ip %1$s lossy { type filter hook prerouting priority 0; }; \
+        add rule ip %1$s lossy iifname %1$s numgen random mod 100 < %2$d drop\
+        """
+            .formatted(device, percent);
+    Shell.callLine(where + "nft " + (percent == 0 ? "delete table ip " + device : rules));
+  }
+
   private void plugIn(int node) throws IOException, InterruptedException {
     String inside = inside(node);
     Shell.callLine(

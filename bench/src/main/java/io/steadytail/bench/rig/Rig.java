@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,11 @@ public final class Rig implements AutoCloseable {
         .set(Math.round(options.iops * share), Math.round(DISK_BYTES_PER_SECOND * share));
   }
 
+  /** Leaves each of a node's shards one disk write a second, until {@link #capDisk}. */
+  public void slowSyncs(int node) throws IOException {
+    diskCaps.get(node).set(options.iops, layout.coresPerNode(), DISK_BYTES_PER_SECOND);
+  }
+
   /** Places this process's threads. Call it once the load runs. */
   public void pinGenerator() throws IOException {
     Pinning.apply(Cores.parse(cores.ofGenerator()));
@@ -112,6 +118,12 @@ public final class Rig implements AutoCloseable {
     List<String> words = new ArrayList<>(List.of("taskset", "-c", cores.ofGateway()));
     words.addAll(command);
     sidecars.add(startLogged(words, Map.of(), logs.resolve(name + ".log")).toHandle());
+  }
+
+  public void stopOldestSidecar() {
+    ProcessHandle sidecar = sidecars.removeFirst();
+    sidecar.destroy();
+    sidecar.onExit().join();
   }
 
   /** Runs an operator's tool at a lower priority than the generator. */
@@ -162,8 +174,11 @@ public final class Rig implements AutoCloseable {
   }
 
   /** Sends SIGKILL, and waits for the end. */
-  public void kill(int node) throws InterruptedException {
-    release(node).destroyForcibly().waitFor();
+  public void kill(int... nodes) throws InterruptedException {
+    for (Process killed :
+        IntStream.of(nodes).mapToObj(n -> release(n).destroyForcibly()).toList()) {
+      killed.waitFor();
+    }
   }
 
   /** Sends SIGTERM, and waits for the end. */
@@ -185,11 +200,15 @@ public final class Rig implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    children.close();
     try {
+      for (int node = 0; node < diskCaps.size(); node++) {
+        capDisk(node, 1); // A process can't end while its writes wait.
+      }
+      children.close();
       for (DiskCap cap : diskCaps) {
         cap.close();
       }
+      diskCaps.clear();
       Shell.call(List.of("rm", "-rf", data.toString()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

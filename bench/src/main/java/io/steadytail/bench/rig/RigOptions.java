@@ -27,6 +27,14 @@ public final class RigOptions {
   @Option(names = "--nodes", description = "Default: the rig's.")
   int nodes;
 
+  @Option(names = "--zones", description = "Zones that the nodes are dealt to (default: one each).")
+  public int zones;
+
+  @Option(
+      names = "--build",
+      description = "The folder of another build, to run the nodes and the gateway.")
+  public @Nullable Path build;
+
   @Option(names = "--spares", description = "Places for nodes that join in a later scenario.")
   int spares;
 

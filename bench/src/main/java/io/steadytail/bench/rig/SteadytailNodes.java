@@ -27,16 +27,15 @@ import org.jspecify.annotations.Nullable;
 /** A Steadytail cluster on a rig, run with the same commands that an operator would use. */
 public final class SteadytailNodes {
   private static final int HTTP_OFFSET = 300;
-  private static final int GATEWAY_OFFSET = 299;
 
-  /** Sixteen nodes of sixteen shards fit below the gateway's port. */
+  /** Sixteen nodes of sixteen shards fit below the gateways' ports. */
   private static final int SHARD_PORT_STEP = 16;
 
   private final Rig rig;
   private final @Nullable Secrets secrets;
   private final AdminClient admin;
   private final Map<String, String> settings;
-  private final String launcher = Rig.launcher();
+  private int gateways;
 
   /** Founds the cluster. {@code settings} are lines for each node's configuration. */
   public SteadytailNodes(Rig rig, Map<String, String> settings)
@@ -114,8 +113,9 @@ public final class SteadytailNodes {
     Map<String, String> lines = new LinkedHashMap<>();
     lines.put("cluster", "bench");
     lines.put("name", name(node));
-    // A zone each, so that six nodes share a failure's work as evenly as sixty in three zones do.
-    lines.put("zone", "zone-" + node);
+    // With a zone each, six nodes share a failure's work as evenly as sixty in three zones do.
+    int zones = rig.options().zones;
+    lines.put("zone", "zone-" + (zones > 0 ? node % zones : node));
     lines.put("data", rig.folder(node).toString());
     lines.put("listen", host(node));
     lines.put("http-listen", host(node));
@@ -137,26 +137,35 @@ public final class SteadytailNodes {
         config, lines.entrySet().stream().map(e -> e.getKey() + " = " + e.getValue()).toList());
     rig.start(
         node,
-        List.of(launcher, "server", "--config", config.toString()),
+        List.of(launcher(), "server", "--config", config.toString()),
         Map.of("STEADYTAIL_JAVA_OPTS", rig.options().jvm));
   }
 
-  /** The address of a gateway beside the generator, which the first call starts. */
+  /** The address of the newest gateway, once it listens. This starts one if there is none. */
   public InetSocketAddress gateway() throws IOException, InterruptedException {
-    int port = rig.options().port + GATEWAY_OFFSET;
-    List<String> command = commandLine("gateway", "--port", "" + port);
+    if (gateways == 0) {
+      startGateway();
+    }
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), gatewayPort());
+    awaitListening(address);
+    return address;
+  }
+
+  /** Starts one more gateway beside the generator. */
+  public void startGateway() throws IOException, InterruptedException {
+    gateways++;
+    List<String> command = commandLine("gateway", "--port", "" + gatewayPort());
     if (rig.options().gatewayCores > 0) {
       command.addAll(List.of("--threads", "" + rig.options().gatewayCores));
     }
     if (secrets != null) {
       command.add("--allow-anonymous");
     }
-    if (rig.sidecars().isEmpty()) {
-      rig.startSidecar("gateway", command);
-    }
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-    awaitListening(address);
-    return address;
+    rig.startSidecar("gateway", command);
+  }
+
+  private int gatewayPort() {
+    return rig.options().port + HTTP_OFFSET - gateways;
   }
 
   /**
@@ -172,8 +181,13 @@ public final class SteadytailNodes {
     return rig.runTool(commandLine(words));
   }
 
+  private String launcher() {
+    Path build = rig.options().build;
+    return build == null ? Rig.launcher() : "" + build.toAbsolutePath().resolve("bin/steadytail");
+  }
+
   private List<String> commandLine(String... words) {
-    List<String> command = new ArrayList<>(List.of(launcher));
+    List<String> command = new ArrayList<>(List.of(launcher()));
     command.addAll(List.of(words));
     command.addAll(reach());
     return command;

@@ -20,6 +20,7 @@ final class Lost implements Scenario {
     stage.nodes().command("node", "remove", "--no-wait", SteadytailNodes.name(VICTIM));
     stage.deadline("three copies", decided, 180, stage::isHealthy);
     int end = stage.pass(stage.time(20, 10, 1));
+    stage.requireNoFailedRequest(0, end);
     double copied =
         stage.history.rise(calm, end, Stat.MOVE_BYTES)
             + stage.history.rise(calm, end, Stat.REPAIR_BYTES);

@@ -26,7 +26,6 @@ final class Pause implements Scenario {
     int healed = stage.mark("healed");
     stage.pass(stage.time(30, 15, 2));
     stage.deadline("whole", healed, 180, stage::isHealthy);
-    long failed = stage.between(0, stage.now()).failedReads();
-    stage.verdict.always("no failed read", failed == 0, "" + failed);
+    stage.requireNoFailedRead(0, stage.now());
   }
 }

@@ -1,6 +1,5 @@
 package io.steadytail.bench.scenario;
 
-import io.steadytail.bench.result.Window;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,8 +29,6 @@ final class Peak implements Scenario {
     Storm.outage(stage, stage.time(60, 30, 5));
     int end = stage.pass(stage.windowEndAfter(stage.now() + stage.time(20, 10, 1)) - stage.now());
     stage.endAt(end);
-    Window all = stage.between(from, end);
-    long failed = all.operations() - all.goodOperations();
-    stage.verdict.always("no failed request", failed == 0, "" + failed);
+    stage.requireNoFailedRequest(from, end);
   }
 }

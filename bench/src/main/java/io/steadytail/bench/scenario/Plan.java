@@ -15,6 +15,17 @@ public record Plan(Layout layout, int keys, int rate, int cacheMib, int resident
         : new Plan(new Layout(6, spares, 2, 6, true), 4_000_000, 120_000, 0, 1536);
   }
 
+  Plan withNodes(int nodes) {
+    Layout resized =
+        new Layout(
+            nodes,
+            layout.spares(),
+            layout.coresPerNode(),
+            layout.generatorCores(),
+            layout.capped());
+    return new Plan(resized, keys, rate, cacheMib, residentMib);
+  }
+
   /** No generator on the same machine can swamp a Slice, so this has a quarter of its cores. */
   static Plan swampable(Form form) {
     Plan slice = slice(form, 0);

@@ -198,6 +198,17 @@ public final class Stage implements AutoCloseable {
         && nodes().isHealthy();
   }
 
+  void requireNoFailedRequest(int from, int to) throws InterruptedException {
+    Window all = between(from, to);
+    long failed = all.operations() - all.goodOperations();
+    verdict.always("no failed request", failed == 0, "" + failed);
+  }
+
+  void requireNoFailedRead(int from, int to) throws InterruptedException {
+    long failed = between(from, to).failedReads();
+    verdict.always("no failed read", failed == 0, "" + failed);
+  }
+
   /** Leaves some seconds out of the read objective. */
   void waive(int from, int to) {
     waived.set(from, to);

@@ -26,16 +26,20 @@ public final class DiskCap implements AutoCloseable {
 
   /** The limits are for a second, and for reads and writes apart. */
   public void set(long operations, long bytes) throws IOException {
+    set(operations, operations, bytes);
+  }
+
+  public void set(long reads, long writes, long bytes) throws IOException {
     if (VERSION_1) {
       for (String way : List.of("blkio.throttle.read", "blkio.throttle.write")) {
         Files.writeString(group.resolve(way + "_bps_device"), disk + " " + bytes);
-        Files.writeString(group.resolve(way + "_iops_device"), disk + " " + operations);
       }
+      Files.writeString(group.resolve("blkio.throttle.read_iops_device"), disk + " " + reads);
+      Files.writeString(group.resolve("blkio.throttle.write_iops_device"), disk + " " + writes);
     } else {
       Files.writeString(
           group.resolve("io.max"),
-          "%s rbps=%d wbps=%d riops=%d wiops=%d"
-              .formatted(disk, bytes, bytes, operations, operations));
+          "%s rbps=%d wbps=%d riops=%d wiops=%d".formatted(disk, bytes, bytes, reads, writes));
     }
   }
 
