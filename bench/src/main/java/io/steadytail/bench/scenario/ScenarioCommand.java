@@ -123,6 +123,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         new Debt(),
         new Storm(),
         new Lost(),
+        new Rebuild(),
         new Grow(),
         new Pause(),
         new Brownout(),
