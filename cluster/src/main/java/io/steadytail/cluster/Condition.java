@@ -11,6 +11,7 @@ import io.steadytail.cluster.wire.Json;
 import io.steadytail.cluster.wire.Note;
 import io.steadytail.cluster.wire.Outlook;
 import io.steadytail.core.Release;
+import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.map.Member;
@@ -195,6 +196,7 @@ final class Condition {
         !wasStarted || (isDraining() && !awaitsARebuild()),
         shards.stream().anyMatch(ShardStatus::isOutOfService),
         sickness != Trouble.NONE && !sickness.stopsLog(),
+        outlook != null && outlook.movesLeft() != 0 ? site.node().strain() : Strain.NONE,
         behind,
         starved,
         leftOut,

@@ -1,5 +1,6 @@
 package io.steadytail.cluster;
 
+import io.steadytail.core.pace.Strain;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.LossOrder;
@@ -39,6 +40,8 @@ public interface LocalNode {
 
   /** Whether a cache is still being filled after the start. */
   boolean isWarming();
+
+  Strain strain();
 
   /** Counters for {@code status}, as a record that becomes JSON. */
   void figures(Consumer<Record> done);

@@ -1,9 +1,11 @@
 package io.steadytail.scheduler;
 
 import io.steadytail.core.pace.Cost;
+import io.steadytail.core.pace.Strain;
 import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,12 +34,17 @@ final class Controller {
   private volatile Orders orders;
   private volatile long holdNanos;
   private long windowStartNanos;
+
+  /** Of the last windows, the newest first. */
+  private final Strain[] strains = new Strain[8];
+
   private @Nullable Wait suffering;
   private Consumer<Map<Resource, Long>> limitsChanged = limits -> {};
   private Map<Resource, Long> savedLimits = Map.of();
 
   Controller(SchedulerSettings settings) {
     this.settings = settings;
+    Arrays.fill(strains, Strain.NONE);
     planner = new Planner(settings, budget, device);
     orders =
         new Orders(
@@ -55,6 +62,12 @@ final class Controller {
 
   boolean isHoldingCompaction() {
     return holdNanos > 0;
+  }
+
+  synchronized Strain strain() {
+    Strain[] sorted = strains.clone();
+    Arrays.sort(sorted);
+    return sorted[sorted.length / 2];
   }
 
   synchronized int addShard() {
@@ -124,6 +137,11 @@ final class Controller {
     }
     planner.plan(demand, shards.size());
     ladder.moveToward(demand.needed);
+    System.arraycopy(strains, 0, strains, 1, strains.length - 1);
+    strains[0] =
+        ladder.step().includes(Shedding.HEDGES)
+            ? Strain.OVERLOADED
+            : suffering != null ? Strain.SLOW : Strain.NONE;
     issueOrders();
     window.clear();
     saveLimits();

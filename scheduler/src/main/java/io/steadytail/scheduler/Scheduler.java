@@ -3,6 +3,7 @@ package io.steadytail.scheduler;
 import io.steadytail.core.Loop;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.core.pace.Pacer;
+import io.steadytail.core.pace.Strain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,10 @@ public final class Scheduler {
   /** Runs no compaction for a time, to show what debt does. Zero releases it. */
   public void holdCompaction(Duration time) {
     controller.holdCompaction(time.toNanos());
+  }
+
+  public Strain strain() {
+    return controller.strain();
   }
 
   public SchedulerStats stats() {

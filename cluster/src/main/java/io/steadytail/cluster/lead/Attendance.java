@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.steadytail.cluster.wire.Control.Present;
 import io.steadytail.cluster.wire.Note;
 import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Strain;
 import io.steadytail.replica.Dispute;
 import java.time.Duration;
 import java.util.HashSet;
@@ -164,6 +165,11 @@ final class Attendance {
   boolean saysUnfit(int node) {
     Note note = note(node);
     return note != null && note.unfit();
+  }
+
+  Strain strain(int node) {
+    Note note = note(node);
+    return note == null ? Strain.NONE : note.strain();
   }
 
   boolean saysUnnumbered(int node) {

@@ -31,6 +31,8 @@ final class Mover {
   private final Attendance attendance;
   private final int movesPerNode;
   private final Map<Integer, Long> swappedAtNanos = new HashMap<>();
+  private final MovePace starts = new MovePace();
+  private final MovePace swaps = new MovePace();
 
   Mover(Loop loop, Attendance attendance, int movesPerNode) {
     this.loop = loop;
@@ -40,6 +42,8 @@ final class Mover {
 
   /** The placements that should change now. Without a plan, no new move begins. */
   SortedMap<Integer, Placement> decide(ClusterMap map, @Nullable List<List<Integer>> plan) {
+    starts.refill(loop.nowNanos(), map.placements().size(), attendance::strain);
+    swaps.refill(loop.nowNanos(), map.placements().size(), attendance::strain);
     SortedMap<Integer, Placement> changes = new TreeMap<>();
     Slots rebuilding = new Slots();
     Slots balancing = new Slots();
@@ -71,7 +75,9 @@ final class Mover {
       boolean rebuilds = map.isRemoved(move.leaver());
       Slots slots = rebuilds ? rebuilding : balancing;
       // Balancing yields on every node that has a lost copy to restore.
-      if (slots.hasRoomFor(map, move) && (rebuilds || !rebuilding.involve(move))) {
+      if (slots.hasRoomFor(map, move)
+          && (rebuilds || !rebuilding.involve(move))
+          && tryTake(starts, map, move)) {
         slots.take(move);
         changes.put(partition, move);
       }
@@ -95,7 +101,13 @@ final class Mover {
         || holders.stream().anyMatch(node -> isSilentFor(move, node, COPY_PATIENCE))) {
       return move.aborted();
     }
-    return done && isSound(map, partition, move) ? move.swapped() : null;
+    return done && isSound(map, partition, move) && tryTake(swaps, map, move)
+        ? move.swapped()
+        : null;
+  }
+
+  private static boolean tryTake(MovePace pace, ClusterMap map, Placement move) {
+    return pace.tryTake(running(map, move.holders()), map.isRemoved(move.leaver()));
   }
 
   private boolean mustUndoSwap(ClusterMap map, int partition, Placement move) {

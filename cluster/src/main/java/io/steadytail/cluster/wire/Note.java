@@ -2,6 +2,7 @@ package io.steadytail.cluster.wire;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.steadytail.core.pace.Strain;
 import io.steadytail.replica.Dispute;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param unfit it is starting, or about to stop, so no move should rely on it
  * @param sick it can't store, and so counts as silent (R12)
  * @param full it lacks only room, and so can still hand partitions over
+ * @param strain how its requests fare, while there are moves to pace
  * @param behind partitions that are not whole there, but for the starved ones
  * @param starved partitions that lack only what there was no room for. Moves may be their cure
  * @param leftOut by peer that the leader hears, the partitions that go on without it
@@ -32,6 +34,7 @@ public record Note(
     boolean unfit,
     boolean sick,
     boolean full,
+    Strain strain,
     NavigableSet<Integer> behind,
     NavigableSet<Integer> starved,
     SortedMap<Integer, NavigableSet<Integer>> leftOut,
@@ -46,6 +49,7 @@ public record Note(
   public boolean saysNothing() {
     return !unfit
         && !sick
+        && strain == Strain.NONE
         && behind.isEmpty()
         && starved.isEmpty()
         && leftOut.isEmpty()

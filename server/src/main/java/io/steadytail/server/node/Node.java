@@ -10,6 +10,7 @@ import io.steadytail.cluster.lease.RenewalCodec;
 import io.steadytail.cluster.wire.ControlCodec;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
+import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
@@ -328,6 +329,11 @@ public final class Node {
     @Override
     public boolean isWarming() {
       return Node.this.isWarming();
+    }
+
+    @Override
+    public Strain strain() {
+      return scheduler.strain();
     }
 
     @Override

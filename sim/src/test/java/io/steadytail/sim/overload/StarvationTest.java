@@ -5,6 +5,8 @@ import static io.steadytail.sim.overload.StarvedCluster.failures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -14,7 +16,6 @@ import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,12 +27,9 @@ class StarvationTest {
 
   /** See journal/bugs/moves-starve-conditional-writes.md. */
   @Test
-  void growingFailsNoRequest() throws Exception {
+  void growingFailsNoRequest() {
     assertThat(failures(busyWhileJoining(0))).isZero();
-
-    long failed = failures(busyWhileJoining(4));
-    KnownBug.expectFailure(
-        "failed requests", () -> assertThat(failed).as("failed requests").isZero());
+    assertThat(failures(busyWhileJoining(4))).as("failed requests").isZero();
   }
 
   @Test
@@ -109,7 +107,22 @@ class StarvationTest {
       starved.cluster.addNode();
     }
     starved.pass(16);
+    for (int seconds = 0; !isEven(starved.cluster.map()); seconds++) {
+      assertThat(seconds).as("further seconds of moving").isLessThan(30);
+      starved.pass(1);
+    }
+    starved.pass(2);
     return calls;
+  }
+
+  private static boolean isEven(ClusterMap map) {
+    int share = 3 * map.placements().size() / map.members().size();
+    return map.placements().stream().allMatch(each -> each.phase() == Placement.Phase.STABLE)
+        && map.members().keySet().stream()
+            .allMatch(
+                node ->
+                    map.placements().stream().filter(each -> each.members().contains(node)).count()
+                        >= share);
   }
 
   private static void keepCalling(StarvedCluster starved, SimClient client, List<Operation> calls) {
