@@ -68,17 +68,15 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThan(4 * 2_000 * 3 / 4);
   }
 
-  /** An open bug: see journal/bugs/crowd-swamps-replicas.md. */
   @Test
-  void soIsABurstThatComesAllAtOnce() throws Exception {
+  void soIsABurstThatComesAllAtOnce() {
     Crowd crowd = new Crowd(12);
     crowd.offer(200, 1, () -> crowd.put(_ -> {}));
     crowd.limitLogsTo(5_000);
     crowd.burst(8_000);
 
     assertThat(crowd.served).isGreaterThan(4_000);
-    KnownBug.expectFailure(
-        "uncertain writes", () -> assertThat(crowd.uncertain).as("uncertain writes").isZero());
+    assertThat(crowd.uncertain).as("uncertain writes").isZero();
   }
 
   /** Such syncs are too quick to be taken for a queue. The third windowful has too little time. */
@@ -255,15 +253,13 @@ class CrowdTest {
     assertThat(crowd.served).isGreaterThan(16 * WRITES_A_SECOND * 3 / 4);
   }
 
-  /** An open bug: see journal/bugs/long-link-saves-no-write.md. */
   @Test
-  void aLargeCrowdsSpikeThatQueuesInTheNetworkIsSavedOrRefused() throws Exception {
+  void aLargeCrowdsSpikeThatQueuesInTheNetworkIsSavedOrRefused() {
     assertThat(spikeOfALargeCrowd(false).uncertain).as("with the queue in the nodes").isZero();
 
     Crowd crowd = spikeOfALargeCrowd(true);
     assertThat(crowd.refused).isPositive();
-    KnownBug.expectFailure(
-        "uncertain writes", () -> assertThat(crowd.uncertain).as("uncertain writes").isZero());
+    assertThat(crowd.uncertain).as("uncertain writes").isZero();
   }
 
   @Test

@@ -32,6 +32,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
   /** A node that has just started or woken hears the other clocks within this. */
   private static final long CLOCKS_PATIENCE_NANOS = 300 * MILLI;
 
+  /** Any step may meet a hiccup. With a short timeout, a quarter of it must do. */
+  private static final long LEAST_LEFT_NANOS = 100 * MILLI;
+
   /** Enough for any read that is only chasing a hot key. Later requests back off. */
   private static final int PROMPT_ASKS = 4;
 
@@ -141,9 +144,20 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return leftNanos(now) > nanos || current == null || !current.route.requests.areLimited(now);
   }
 
-  /** The same for the queues of the replicas' logs. */
-  final boolean hasTimeToStore(long now) {
-    return current == null || leftNanos(now) >= current.route.stores.freshDueNanos(now);
+  /**
+   * The one rule for "too late". Ask it before the point of no return, after which a failure would
+   * be uncertain: the time left must cover the steps that remain, at what a step may now take.
+   *
+   * @return false if it has refused the operation
+   */
+  final boolean hasTimeFor(int steps, long now) {
+    long leftNanos = leftNanos(now);
+    if (leftNanos < Math.min((deadlineNanos - startNanos) / 4, LEAST_LEFT_NANOS)) {
+      fail(Failure.REFUSED, "the replicas answered too near the deadline");
+    } else if (current != null && leftNanos < current.route.nanosFor(steps, now)) {
+      fail(Failure.REFUSED, Entrance.OVERLOADED);
+    }
+    return !done;
   }
 
   /** Since it began, less its wait to be admitted. */
@@ -378,6 +392,10 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
       return true;
     }
     Route route = seats.route;
+    // A write that would be refused at its last step is refused now, when that costs nothing.
+    if (storesSmallValue() && !hasTimeFor(weight(), now)) {
+      return false;
+    }
     if (storePlace == null && storesSmallValue()) {
       if (!context.storeEntrance.admits(seats, route.stores, now)) {
         return false;

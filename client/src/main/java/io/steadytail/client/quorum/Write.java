@@ -36,10 +36,6 @@ public final class Write extends Operation<Boolean> {
   private static final int STEPS = 3;
   private static final int STORES_IN_FLIGHT = 1024;
 
-  /** With less than a quarter of its time left, or than this, it would likely end uncertain. */
-  private static final long MOST_MARGIN_NANOS = 100_000_000;
-
-  private final long marginNanos;
   private final byte[] key;
   private final byte @Nullable [] value;
   private final Expiry expiry;
@@ -53,7 +49,6 @@ public final class Write extends Operation<Boolean> {
 
   private @Nullable Item item;
   private int era;
-  private long learningNanos;
   private boolean existed;
   private boolean reserving;
   private boolean sent;
@@ -71,7 +66,6 @@ public final class Write extends Operation<Boolean> {
     this.value = value;
     this.expiry = expiry;
     prompt = outcome.holdsUpReads();
-    marginNanos = Math.min(leftNanos(context.loop.nowNanos()) / 4, MOST_MARGIN_NANOS);
   }
 
   /** A null value deletes. */
@@ -263,27 +257,8 @@ public final class Write extends Operation<Boolean> {
   private boolean mayGoOn(long now) {
     if (!isAwaited()) {
       fail(Failure.REFUSED, Outcome.GONE);
-    } else if (!sent && leftNanos(now) < Math.max(marginNanos, quickerStepNanos(now))) {
-      fail(Failure.REFUSED, "the replicas gave the key's version too near the deadline");
-    } else if (!sent && !(hasTimeInQueue(nanosToSave(now), now) && hasTimeToStore(now))) {
-      fail(Failure.REFUSED, Entrance.OVERLOADED);
     }
-    return !isDone();
-  }
-
-  /** A pause slows one step. What slowed both, such as a long link, will slow the store too. */
-  private long quickerStepNanos(long now) {
-    return Math.min(learningNanos, atWorkNanos(now) - learningNanos);
-  }
-
-  /** What the rest may take. A queue that grew from one step to the next may grow as much again. */
-  private long nanosToSave(long now) {
-    if (item == null) {
-      return atWorkNanos(now);
-    }
-    long reservingNanos = atWorkNanos(now) - learningNanos;
-    double growth = (double) reservingNanos / Math.max(1, learningNanos);
-    return (long) (reservingNanos * Math.clamp(2 * growth, 2, 6));
+    return !isDone() && (sent || hasTimeFor(1, now));
   }
 
   /** A life starts at the time, and a delete answers whether the key existed (R7). */
@@ -304,7 +279,6 @@ public final class Write extends Operation<Boolean> {
       Version version = new Version(basis.counter(), context.newWriter(), 0);
       item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
       era = basis.era();
-      learningNanos = atWorkNanos(now);
       existed = basis.existed();
       startOver();
     }

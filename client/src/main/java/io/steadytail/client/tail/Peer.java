@@ -188,6 +188,8 @@ public final class Peer {
       stores.follow(requests);
       stores.record(call.tookNanos, now);
     } else if (reply instanceof Reply.Reserved) {
+      requests.record(call.tookNanos, now);
+      stores.follow(requests);
       stores.widenForLink(requests, call.tookNanos, now);
     }
     if (call.caller != null) {
@@ -226,6 +228,7 @@ public final class Peer {
             && !held.load().shortOfDisk()
             && loop.keepsUp());
     requests.record(waitNanos, now);
+    stores.follow(requests);
     if (reply instanceof Reply.Held) {
       condition.waited(call, waitNanos, now);
       patience.record(waitNanos);

@@ -61,6 +61,11 @@ public final class Route {
     return own != ReplicaChoice.NONE;
   }
 
+  /** What so many steps may now take, of which the last waits for the logs. */
+  public long nanosFor(int steps, long now) {
+    return Math.max(requests.nanosFor(steps, now), stores.nanosFor(1, now));
+  }
+
   public int size() {
     return voters.length;
   }

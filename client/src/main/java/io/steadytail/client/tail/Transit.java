@@ -31,12 +31,8 @@ final class Transit {
   /** One slow turn of this client's loop, before its requests left, can pass for a round or two. */
   private static final int SURE_ROUNDS = 4;
 
-  /** A queue that is excused grows by far more than a sixteenth in this time. */
-  private static final long STEADY_NANOS = 1_000 * MILLI;
-
+  private boolean inNetwork;
   private long nanos;
-  private long levelNanos;
-  private long levelSinceNanos;
   private int roundsShown;
   private long shownNanos;
   private long doubtNanos;
@@ -55,9 +51,9 @@ final class Transit {
     return roundsShown == SURE_ROUNDS ? nanos(now) : 0;
   }
 
-  /** Whether the delay has stayed the same for so long that it is the link's own. */
-  boolean isSteady(long now) {
-    return sureNanos(now) > 0 && now - levelSinceNanos >= STEADY_NANOS;
+  /** Whether most replies of the last round waited at neither end. */
+  boolean isInNetwork() {
+    return inNetwork;
   }
 
   boolean isDoubted(long now) {
@@ -71,11 +67,7 @@ final class Transit {
 
   /** {@code targetNanos} is the queue that the window would leave standing. */
   void endRound(long quickestNanos, long latestNanos, double targetNanos, long now) {
-    if (!Window.isAbout(quickestNanos, levelNanos)) {
-      levelNanos = quickestNanos;
-      levelSinceNanos = now;
-    }
-    boolean inNetwork = lead > 0;
+    inNetwork = lead > 0;
     lead = 0;
     if (!inNetwork || isDoubted(now)) {
       roundsShown = 0;

@@ -47,6 +47,7 @@ final class Window {
    * @param targetNanos the queue that is left standing, so that the shard never runs out of work
    * @param wholeTargetNanos the most for all the steps of one operation
    * @param longestBaseNanos the longest delay that its own replies can show to be no queue
+   * @param swing see {@link StepTime#worstNanos}
    * @param heedsSlowest whether a round's slowest reply counts too, once a queue stands. A node
    *     that is short of CPU answers in bursts
    * @param showsTransit whether its replies wait for nothing but the network and the loops
@@ -57,19 +58,21 @@ final class Window {
       long targetNanos,
       long wholeTargetNanos,
       long longestBaseNanos,
+      int swing,
       boolean heedsSlowest,
       boolean showsTransit) {
     /** What waits here can still be refused, so a burst may be tried. */
     static final Tuning REQUESTS =
-        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, NONE, false, true);
+        new Tuning(Double.POSITIVE_INFINITY, 3, 60 * MILLI, 360 * MILLI, NONE, 1, false, true);
 
     /** A value that is late leaves its write uncertain, so this one starts small: at 64 writes. */
     static final Tuning STORES =
-        new Tuning(192, 24, 150 * MILLI, 450 * MILLI, FIRST_BASE_NANOS, true, false);
+        new Tuning(192, 24, 150 * MILLI, 450 * MILLI, FIRST_BASE_NANOS, 2, true, false);
   }
 
   private final Tuning tuning;
   private final Transit transit;
+  private final StepTime step = new StepTime();
   private int open;
   private int waiting;
   private double usualWeight = 1;
@@ -134,27 +137,23 @@ final class Window {
    * How long a reply may take for the queue that the last one showed, or zero if it showed none.
    */
   long dueNanos(long now) {
-    return dueNanos(baseNanos, now);
-  }
-
-  private long dueNanos(long unqueuedNanos, long now) {
-    long queueNanos = latestNanos - unqueuedNanos;
+    long queueNanos = latestNanos - baseNanos;
     return queueNanos >= LEAST_QUEUE_NANOS && now - heardNanos < MEMORY_NANOS
         ? latestNanos + queueNanos
         : 0;
   }
 
   /**
-   * The same, but zero once that queue has had time to drain. Only a new request can tell then. A
-   * queue that is too short to limit anything counts too, but only as far as a whole round bore it
-   * out, since one slow reply may tell of a pause that is over. A transit may yet prove to be a
-   * queue, so it counts as one here until it is steady.
+   * What so many steps may take, of which one is at its worst. Several steps even each other out,
+   * unless a queue stands.
    */
-  long freshDueNanos(long now) {
-    long dueNanos = now - heardNanos < latestNanos ? dueNanos(unqueuedNanos(now), now) : 0;
-    return Math.max(
-        isLimited(now) ? dueNanos : Math.min(dueNanos, ROUND_SPREAD * lastRoundNanos),
-        transit.isSteady(now) ? 0 : 2 * transit.nanos(now) - baseNanos);
+  long nanosFor(int steps, long now) {
+    long likelyNanos = step.likelyNanos(now);
+    long worstNanos = step.worstNanos(transit.isInNetwork() ? 1 : tuning.swing(), now);
+    if (steps > 1 && !isLimited(now)) {
+      worstNanos = likelyNanos + likelyNanos / 8;
+    }
+    return (steps - 1) * likelyNanos + worstNanos;
   }
 
   /** An operation was refused, since it had waited in line too long or would have. */
@@ -203,14 +202,22 @@ final class Window {
 
   /** No reply is quicker than those of a queue that its request passes first. */
   void follow(Window earlier) {
-    baseNanos = Math.max(baseNanos, earlier.baseNanos);
+    if (earlier.baseNanos > baseNanos) {
+      baseNanos = earlier.baseNanos;
+      if (limited && isAbout(latestNanos, baseNanos)) {
+        release(); // What it took for its queue was the link.
+      }
+      widen(baseNanos);
+    }
   }
 
   /** A long link holds more at once. A reply that takes just what the quickest did shows one. */
   void widenForLink(Window earlier, long tookNanos, long now) {
     boolean steady = Math.abs(tookNanos - earlier.baseNanos) < earlier.baseNanos / 16;
-    long linkNanos =
-        Math.max(steady ? earlier.baseNanos : 0, earlier.limited ? 0 : transit.sureNanos(now));
+    widen(Math.max(steady ? earlier.baseNanos : 0, earlier.limited ? 0 : transit.sureNanos(now)));
+  }
+
+  private void widen(long linkNanos) {
     if (!limited && linkNanos > 0) {
       limit = Math.max(limit, tuning.firstLimit() * linkNanos / SHORT_LINK_NANOS);
     }
@@ -218,6 +225,15 @@ final class Window {
 
   /** Hears what a reply took. */
   void record(long delayNanos, long now) {
+    adapt(delayNanos, now);
+    // Until a queue stands, a slow reply may tell of a pause that is over.
+    step.record(
+        delayNanos,
+        limited ? delayNanos : Math.min(delayNanos, ROUND_SPREAD * lastRoundNanos),
+        now);
+  }
+
+  private void adapt(long delayNanos, long now) {
     latestNanos = delayNanos;
     heardNanos = now;
     baseNanos = Math.min(baseNanos, delayNanos);
@@ -287,7 +303,11 @@ final class Window {
       limited = true;
     } else if (wasFull) {
       // A write's later steps add to the queue only rounds later, so growth is damped.
-      limit *= Math.min(MOST_GROWTH, Math.sqrt(ratio));
+      double spare =
+          tuning.heedsSlowest()
+              ? targetNanos(used) / Math.max(1, slowestNanos - unqueuedNanos(now))
+              : ratio;
+      limit *= Math.clamp(Math.sqrt(spare), 1, MOST_GROWTH);
       changedNanos = now;
     }
     wasFull = false;

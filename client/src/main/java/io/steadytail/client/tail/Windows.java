@@ -55,9 +55,9 @@ public final class Windows {
     return ofQuorum(Window::dueNanos, now);
   }
 
-  /** See {@link Window#freshDueNanos}. */
-  public long freshDueNanos(long now) {
-    return ofQuorum(Window::freshDueNanos, now);
+  /** See {@link Window#nanosFor}. */
+  public long nanosFor(int steps, long now) {
+    return ofQuorum((window, at) -> window.nanosFor(steps, at), now);
   }
 
   /**
