@@ -48,8 +48,7 @@ It demands all that it did of a removed partner, of a newcomer, and of any key w
 
 ## Left open
 
-- **An idle shard hides a snapshot of any age.** C's cursor moves only with B's log, so a snapshot from after the last write before C left looks like a power cut. `aSnapshotFromLongBeforeTheThirdLeftOnAnIdleShard` is expected to fail.
-  A record in each idle log every few seconds would cure it. It would cost a sync a shard, and a listing and a saved cursor for each partition, which `Repair` now skips when idle.
+- An idle shard hid a snapshot of any age. That is [now cured](idle-snapshots.md).
 - By reading only: if B is a snapshot, and A purged a later delete, the key returns. And if A's disk is an old copy, it is sifted on B's and C's word.
 - By reading only: `node adopt --force` is the operator's word that a copy is not old, and records no loss if that is false.
 

@@ -65,5 +65,5 @@ In each row the nodes have the same disks, clocks and messages in both histories
 | A restart of the whole cluster | Originals that were copied without a hand-over, or two adopted copies of each | Serving after a restart |
 
 The first row covers any snapshot that is later than what C last saved of B's log, and earlier than B's leaving C out. On a shard that takes writes, by the default intervals, that is the seconds around C's departure.
-On an idle one it reaches back to the last write, since C's cursor moves only with B's log. That part could be cured, and [is open](accepting-a-snapshot.md#left-open).
+On an idle one it used to reach back to the last write. [Pulses](idle-snapshots.md) cured that.
 A store with a witness outside these nodes could narrow the first two rows. None can close them, short of a write to that witness in every write, which makes it a replica.

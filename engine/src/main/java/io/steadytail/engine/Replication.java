@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -62,6 +63,32 @@ public final class Replication {
   /** Whether it did so at any time, though damage may since have taken some of what it held. */
   public boolean hasEverReached(Position position) {
     return parts.catalog.hasEverReached(position, parts.memtable.sequence());
+  }
+
+  /** Saves the next pulse, and those heard. That needs no free space, and leaves the log alone. */
+  public void pulse(Consumer<Pulse> saved) {
+    long opening = parts.catalog.opening();
+    var next = new Pulse(opening, parts.catalog.pulses.merge(opening, 1, Math::addExact));
+    parts.catalog.save(() -> saved.accept(next));
+  }
+
+  /** Whether this store's history has a pulse. */
+  public boolean hasSaved(Pulse pulse) {
+    return pulse.count() <= parts.catalog.pulses.getOrDefault(pulse.opening(), 0);
+  }
+
+  /** Notes another store's pulse. */
+  public void hear(Pulse pulse) {
+    parts.catalog.pulsesHeard.merge(pulse.opening(), pulse.count(), Math::max);
+  }
+
+  public int pulsesHeard(long opening) {
+    return parts.catalog.pulsesHeard.getOrDefault(opening, 0);
+  }
+
+  /** Forgets what was heard of any other opening. */
+  public void keepPulsesOf(Set<Long> openings) {
+    parts.catalog.pulsesHeard.keySet().retainAll(openings);
   }
 
   /** Up to {@code limit} entries whose current sequence number is past one, oldest first. */

@@ -1,5 +1,7 @@
 package io.steadytail.replica;
 
+import io.steadytail.engine.Pulse;
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.catchup.CatchUp;
 import io.steadytail.replica.catchup.Repair;
@@ -140,7 +142,7 @@ final class Replica {
       partition.shard.store().replication().raiseLossMark(partition.id, lossMark);
     }
     if (knowsLastLoss) {
-      checkForRollback(peer.cursor());
+      checkForRollback(peer.cursor(), peer.presence().pulsesHeard());
     }
     if (peer.reserved() > state.reserved()) {
       state.reserve(peer.reserved());
@@ -241,12 +243,14 @@ final class Replica {
     }
   }
 
-  /** A peer's cursor past the end of our history shows that this disk is an old copy. */
-  private void checkForRollback(Cursor intoUs) {
+  /** A cursor or a pulse past the end of our history shows that this disk is an old copy. */
+  private void checkForRollback(Cursor intoUs, int pulsesHeard) {
+    Replication history = partition.shard.store().replication();
+    var heard = new Pulse(intoUs.position().opening(), pulsesHeard);
     if (!partition.isWhole()
         && (!state.isBad() || state.isOnlyCopied())
         && intoUs.fenceRank() >= state.caughtUpRank()
-        && !partition.shard.store().replication().hasReached(intoUs.position())) {
+        && !(history.hasReached(intoUs.position()) && history.hasSaved(heard))) {
       state.markBad();
       partition.save();
       startOver();

@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param pairPurgesAt the share of the index from which a sealed pair purges without the third
  * @param receipts how many coordinators' last conditional writes a key remembers; at most 1,024
  * @param reservationBytes the heap for a shard's open reservations, and again for stranded ones
+ * @param pulseInterval how often a shard saves a pulse, by which peers tell the age of its disk
  */
 public record ReplicaSettings(
     Duration pingInterval,
@@ -28,7 +29,8 @@ public record ReplicaSettings(
     int missingKeysBudget,
     double pairPurgesAt,
     int receipts,
-    int reservationBytes) {
+    int reservationBytes,
+    Duration pulseInterval) {
 
   /** With room for some 80,000 reservations of each kind. */
   public ReplicaSettings(
@@ -53,10 +55,19 @@ public record ReplicaSettings(
         missingKeysBudget,
         pairPurgesAt,
         receipts,
-        16 << 20);
+        16 << 20,
+        repairInterval.multipliedBy(2));
   }
 
   public ReplicaSettings withReservationBytes(int bytes) {
+    return with(bytes, pulseInterval);
+  }
+
+  public ReplicaSettings withPulseInterval(Duration interval) {
+    return with(reservationBytes, interval);
+  }
+
+  private ReplicaSettings with(int bytes, Duration betweenPulses) {
     return new ReplicaSettings(
         pingInterval,
         retryInterval,
@@ -68,7 +79,8 @@ public record ReplicaSettings(
         missingKeysBudget,
         pairPurgesAt,
         receipts,
-        bytes);
+        bytes,
+        betweenPulses);
   }
 
   public static ReplicaSettings defaults() {

@@ -48,6 +48,7 @@ public final class Shard implements ShardReplicas, Receiver {
   private final RebuildForecast forecast;
   private final Healer healer;
   private final OwnFitness fitness;
+  private final Pulses pulses;
 
   private @Nullable Holdings holdings;
   private int partitionCount;
@@ -82,6 +83,7 @@ public final class Shard implements ShardReplicas, Receiver {
     this.forecast = new RebuildForecast(shard);
     this.healer = new Healer(shard);
     this.fitness = new OwnFitness(shard);
+    this.pulses = new Pulses(shard);
     network.listen(this);
   }
 
@@ -327,6 +329,7 @@ public final class Shard implements ShardReplicas, Receiver {
     if (slice == 0) {
       fitness.tick(replicas);
       shard.peers().tick();
+      pulses.tick(replicas);
       shard.debt().tick();
       healer.tick();
       Objects.requireNonNull(holdings).tick();

@@ -11,6 +11,7 @@ import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Pulse;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Stamp;
@@ -81,7 +82,8 @@ class PeerCodecFuzzTest {
                 false,
                 true,
                 11,
-                new Acceptance(12, true, List.of(3), List.of(1, 4))),
+                new Acceptance(12, true, List.of(3), List.of(1, 4)),
+                13),
             new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5),
             new Fence(1, 0, 3));
     Stream<Message> exchanges =
@@ -113,7 +115,7 @@ class PeerCodecFuzzTest {
     Stream<Message> others =
         Stream.of(
             new PeerMessage.Ping(1, 2),
-            new PeerMessage.Pong(2, 5, List.of(3, 4), Fitness.FULL, 6),
+            new PeerMessage.Pong(2, 5, List.of(3, 4), Fitness.FULL, 6, new Pulse(7, 8)),
             new PeerMessage.Claim(1, 7, 8, 6, 2),
             new PeerMessage.Verdict(8, true),
             new PeerMessage.Displaced(6, "host:7000"),

@@ -25,6 +25,8 @@ public final class Catalog {
   public final ManifestFiles files;
   public final List<Run> runs = new ArrayList<>();
   public final Map<Integer, Long> lossMarks = new TreeMap<>();
+  public final Map<Long, Integer> pulses = new TreeMap<>();
+  public final Map<Long, Integer> pulsesHeard = new TreeMap<>();
   public Checkpoint checkpoint = Checkpoint.START;
   public boolean lostKeys;
 
@@ -69,6 +71,8 @@ public final class Catalog {
     }
     runs.addAll(manifest.runs());
     lossMarks.putAll(manifest.lossMarks());
+    pulses.putAll(manifest.pulses());
+    pulsesHeard.putAll(manifest.pulsesHeard());
   }
 
   public Label label() {
@@ -87,6 +91,7 @@ public final class Catalog {
   /** After damage, no earlier position counts as reached: each opening takes the next odd id. */
   public void voidOpenings() {
     openings.replaceAll(Catalog::voided);
+    pulses.clear();
     List<Long> ids = unnamed.stream().map(id -> id + VOIDING_STEP).toList();
     unnamed.clear();
     unnamed.addAll(ids);
@@ -139,7 +144,7 @@ public final class Catalog {
     return new Position(position.opening() + VOIDING_STEP, position.sequence());
   }
 
-  private long opening() {
+  public long opening() {
     return openings.getLast().opening();
   }
 
@@ -154,6 +159,7 @@ public final class Catalog {
             .findFirst()
             .orElseThrow();
     openings.remove(forgotten);
+    pulses.remove(forgotten.opening());
     unnamed.remove(forgotten.opening());
   }
 
@@ -172,6 +178,8 @@ public final class Catalog {
         runs,
         segments.get(),
         keysPerPartition.getAsInt(),
-        lossMarks);
+        lossMarks,
+        pulses,
+        pulsesHeard);
   }
 }

@@ -24,6 +24,8 @@ import java.util.zip.CRC32C;
  * @param segments by number
  * @param keysPerPartition the mean, which only tells an opening how large to make its tables
  * @param lossMarks by partition, for those that have one
+ * @param pulses the count of each of this store's openings, by its id
+ * @param pulsesHeard the same for the openings of its peers
  */
 public record Manifest(
     Label label,
@@ -35,7 +37,9 @@ public record Manifest(
     List<Run> runs,
     List<SegmentInfo> segments,
     int keysPerPartition,
-    Map<Integer, Long> lossMarks) {
+    Map<Integer, Long> lossMarks,
+    Map<Long, Integer> pulses,
+    Map<Long, Integer> pulsesHeard) {
   public static final int MAX_SEGMENT_BYTES = 64 << 20;
   public static final int MAX_BYTES = 64 << 20;
 
@@ -78,7 +82,7 @@ public record Manifest(
   }
 
   public ByteBuffer encode() {
-    int rows = openings.size() + runs.size() + segments.size();
+    int rows = openings.size() + runs.size() + segments.size() + pulses.size() + pulsesHeard.size();
     // One loss marks many partitions at once, and the file can't grow much on a full disk.
     Map<Long, BitSet> marked = new TreeMap<>();
     lossMarks.forEach((id, mark) -> marked.computeIfAbsent(mark, _ -> new BitSet()).set(id));
@@ -110,6 +114,10 @@ public record Manifest(
           byte[] bits = ids.toByteArray();
           out.putLong(mark).putInt(bits.length).put(bits);
         });
+    for (Map<Long, Integer> counts : List.of(pulses, pulsesHeard)) {
+      out.putInt(counts.size());
+      counts.forEach((opening, count) -> out.putLong(opening).putInt(count));
+    }
     return out.putInt(checksum(out)).flip();
   }
 
@@ -144,6 +152,8 @@ public record Manifest(
       List<SegmentInfo> segments = decodeSegments(in, nextNumber);
       int keysPerPartition = label.format() < 3 ? 0 : intIn(in, 0, Integer.MAX_VALUE);
       Map<Integer, Long> lossMarks = label.format() < 5 ? Map.of() : decodeLossMarks(in);
+      Map<Long, Integer> pulses = label.format() < 5 ? Map.of() : decodePulses(in);
+      Map<Long, Integer> pulsesHeard = label.format() < 5 ? Map.of() : decodePulses(in);
       require(checksum(in) == in.getInt(), "torn manifest");
       return new Manifest(
           label,
@@ -155,7 +165,9 @@ public record Manifest(
           runs,
           segments,
           keysPerPartition,
-          lossMarks);
+          lossMarks,
+          pulses,
+          pulsesHeard);
     } catch (BufferUnderflowException _) {
       throw new MalformedException("the manifest is cut short");
     }
@@ -185,6 +197,14 @@ public record Manifest(
       BitSet.valueOf(bits).stream().forEach(partition -> marks.put(partition, mark));
     }
     return marks;
+  }
+
+  private static Map<Long, Integer> decodePulses(ByteBuffer in) throws MalformedException {
+    Map<Long, Integer> counts = new TreeMap<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      counts.put(in.getLong(), intIn(in, 1, Integer.MAX_VALUE));
+    }
+    return counts;
   }
 
   private static long sequence(ByteBuffer in) throws MalformedException {

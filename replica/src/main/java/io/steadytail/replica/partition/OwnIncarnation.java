@@ -126,6 +126,7 @@ public final class OwnIncarnation {
 
   Presence presenceFor(int receiver) {
     boolean fenced = fencedAttempt == partition.attempt();
+    long opening = partition.state.cursorInto(receiver).position().opening();
     return new Presence(
         life(),
         fenced,
@@ -133,7 +134,8 @@ public final class OwnIncarnation {
         partition.state.isSetAside(),
         (!fenced || stalled) && partition.sources().stream().anyMatch(this::isLongSilent),
         partition.reservations.proven(),
-        partition.accepted.held());
+        partition.accepted.held(),
+        partition.shard.store().replication().pulsesHeard(opening));
   }
 
   public boolean isLongSilent(int node) {

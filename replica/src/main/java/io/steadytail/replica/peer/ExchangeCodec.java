@@ -115,7 +115,8 @@ final class ExchangeCodec {
             .setReachesReceiver(presence.reachesReceiver())
             .setSetAside(presence.setAside())
             .setUnheard(presence.unheard())
-            .setProven(presence.proven());
+            .setProven(presence.proven())
+            .setPulsesHeard(presence.pulsesHeard());
     Acceptance acceptance = presence.acceptance();
     if (acceptance.mark() > 0) {
       out.setAcceptance(
@@ -144,6 +145,7 @@ final class ExchangeCodec {
         presence.getSetAside(),
         presence.getUnheard(),
         presence.getProven(),
-        presence.hasAcceptance() ? read(presence.getAcceptance()) : Acceptance.NONE);
+        presence.hasAcceptance() ? read(presence.getAcceptance()) : Acceptance.NONE,
+        presence.getPulsesHeard());
   }
 }

@@ -2,6 +2,7 @@ package io.steadytail.replica.peer;
 
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Pulse;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -215,6 +216,10 @@ public final class Peer implements Receiver {
 
   public Endpoint endpoint() {
     return endpoint;
+  }
+
+  Pulse pulse() {
+    return pong == null ? Pulse.NONE : pong.pulse();
   }
 
   void markUsed() {

@@ -3,6 +3,7 @@ package io.steadytail.replica.peer;
 import static io.steadytail.protocol.net.Protobuf.twin;
 
 import io.netty.buffer.ByteBuf;
+import io.steadytail.engine.Pulse;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Protobuf;
@@ -87,6 +88,8 @@ public final class PeerCodec implements Codec {
         .addAllSilentNodes(pong.silentNodes())
         .setFitness(twin(pong.fitness(), PeerProto.Fitness::valueOf))
         .setLife(pong.life())
+        .setOpening(pong.pulse().opening())
+        .setPulses(pong.pulse().count())
         .build();
   }
 
@@ -96,7 +99,8 @@ public final class PeerCodec implements Codec {
         pong.getWallMillis(),
         List.copyOf(pong.getSilentNodesList()),
         twin(pong.getFitness(), Fitness::valueOf),
-        pong.getLife());
+        pong.getLife(),
+        new Pulse(pong.getOpening(), pong.getPulses()));
   }
 
   private static PeerProto.Claim write(Claim claim) {

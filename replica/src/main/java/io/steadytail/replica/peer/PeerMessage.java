@@ -1,5 +1,6 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.engine.Pulse;
 import io.steadytail.protocol.net.Message;
 import java.util.List;
 
@@ -14,9 +15,15 @@ public sealed interface PeerMessage extends Message {
    * @param pingSentNanos repeats the ping's, which bounds how old the clock reading is
    * @param silentNodes whom it would go on without: they step aside, or have long been silent
    * @param life new at each start, and the same as in its bids
+   * @param pulse the last that its disk has saved
    */
   record Pong(
-      long pingSentNanos, long wallMillis, List<Integer> silentNodes, Fitness fitness, long life)
+      long pingSentNanos,
+      long wallMillis,
+      List<Integer> silentNodes,
+      Fitness fitness,
+      long life,
+      Pulse pulse)
       implements PeerMessage {}
 
   /**

@@ -1,6 +1,7 @@
 package io.steadytail.replica.peer;
 
 import io.steadytail.core.Loop;
+import io.steadytail.engine.Pulse;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
@@ -34,6 +35,7 @@ public final class Peers {
 
   private List<Integer> silentNodes = List.of();
   private Fitness ownFitness = Fitness.WELL;
+  private Pulse ownPulse = Pulse.NONE;
   private long storedNanos;
 
   /**
@@ -139,8 +141,17 @@ public final class Peers {
     ownFitness = fitness;
   }
 
+  public void setOwnPulse(Pulse saved) {
+    ownPulse = saved;
+  }
+
+  /** The last that each peer has shown. */
+  public List<Pulse> pulses() {
+    return byShard.values().stream().map(Peer::pulse).filter(pulse -> pulse.count() > 0).toList();
+  }
+
   public Pong pong(PeerMessage.Ping ping) {
-    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life());
+    return new Pong(ping.sentNanos(), loop.wallMillis(), silentNodes, ownFitness, life(), ownPulse);
   }
 
   public PeerMessage.Verdict judge(PeerMessage.Claim claim) {

@@ -11,6 +11,8 @@ package io.steadytail.replica.peer;
  *     through to a member
  * @param proven it holds each version up to this counter that any member has or can yet be sent
  * @param acceptance the loss that it may go on after, or {@link Acceptance#NONE}
+ * @param pulsesHeard how many it knows the receiver to have saved, in the opening that its cursor
+ *     names
  */
 public record Presence(
     long life,
@@ -19,7 +21,8 @@ public record Presence(
     boolean setAside,
     boolean unheard,
     long proven,
-    Acceptance acceptance) {
+    Acceptance acceptance,
+    int pulsesHeard) {
   /** Whether it can't come back for now. */
   public boolean mute() {
     return setAside || unheard;

@@ -99,7 +99,7 @@ final class RecoveryTest {
           seal == Seal.IN_ESCROW ? new Escrow(D, 1, true) : null,
           Cursor.START,
           Incarnations.NONE,
-          new Presence(life, true, true, false, false, 0, Acceptance.NONE),
+          new Presence(life, true, true, false, false, 0, Acceptance.NONE, 0),
           new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE),
           unconfirmed());
     }

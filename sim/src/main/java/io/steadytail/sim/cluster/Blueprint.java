@@ -64,7 +64,9 @@ public record Blueprint(
             oneOf(random, 0, 1, 1, 1),
             oneOf(random, 0, 1, 64, 64),
             // Room for three, or for all.
-            oneOf(random, 700, 1 << 20, 1 << 20, 1 << 20));
+            oneOf(random, 700, 1 << 20, 1 << 20, 1 << 20),
+            // A snapshot from since the last pulse passes for a restart, and must be tried too.
+            Duration.ofMillis(pingMillis % 2 == 0 ? 6000 : 5 * pingMillis));
     return new Blueprint(
         nodes,
         oneOf(random, 1, 1, 1, 2),
@@ -101,6 +103,12 @@ public record Blueprint(
   public Blueprint withReservationBytes(int bytes) {
     ReplicaSettings bounded = replica.withReservationBytes(bytes);
     return new Blueprint(nodes, maxShards, throughCodecs, cluster, bounded, engine, scheduler);
+  }
+
+  /** No pulse shows a snapshot's age, as none does if it is from the last few seconds. */
+  public Blueprint withRarePulses() {
+    ReplicaSettings rare = replica.withPulseInterval(Duration.ofHours(1));
+    return new Blueprint(nodes, maxShards, throughCodecs, cluster, rare, engine, scheduler);
   }
 
   public Blueprint withCluster(ClusterSettings settings) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 
@@ -139,9 +138,9 @@ class OldCopyScenariosTest extends Scene {
     awaitWhole(a, b, c);
   }
 
-  /** C's cursor moves only with B's log, so it shows nothing of the time since the last write. */
+  /** C's cursor moves only with B's log, so only B's pulse shows the time since the last write. */
   @Scenario
-  void aSnapshotFromLongBeforeTheThirdLeftOnAnIdleShard() throws Exception {
+  void aSnapshotFromLongBeforeTheThirdLeftOnAnIdleShard() {
     put(KEY);
     pass(1000);
     Snapshot old = dataOf(b).snapshot();
@@ -156,9 +155,9 @@ class OldCopyScenariosTest extends Scene {
     List.of(a, b, c).forEach(SimNode::start);
     pass(5000);
 
-    String promise = "replicas that serve";
-    KnownBug.expectFailure(
-        promise, () -> assertThat(List.of(a, b, c)).as(promise).noneMatch(SimNode::isWhole));
+    assertThat(List.of(a, b, c)).as("replicas that serve").noneMatch(SimNode::isWhole);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
   }
 
   @Scenario

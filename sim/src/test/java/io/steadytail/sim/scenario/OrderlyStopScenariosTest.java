@@ -8,6 +8,7 @@ import io.steadytail.protocol.net.Message;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
@@ -21,6 +22,12 @@ class OrderlyStopScenariosTest extends Scene {
   private Gate claimsOfB;
   private List<Gate> aroundB;
   private String newest;
+
+  /** These rules must hold against snapshots that nobody notices. */
+  @Override
+  Blueprint blueprint() {
+    return super.blueprint().withRarePulses();
+  }
 
   @Scenario
   void aPeerMayRestartTheMomentThatANodeHasStopped() {

@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
@@ -27,6 +28,12 @@ class RivalMembersScenariosTest extends Scene {
   private SimNode y;
   private SimNode z;
   private Gate noLeader;
+
+  /** These rules must hold against snapshots that nobody notices. */
+  @Override
+  Blueprint blueprint() {
+    return super.blueprint().withRarePulses();
+  }
 
   @BeforeEach
   void addThreeNodesAndStopTheRealMap() {
