@@ -8,6 +8,7 @@ import io.steadytail.bench.result.Chart.Panel;
 import io.steadytail.bench.result.Kind;
 import io.steadytail.bench.result.Latency;
 import io.steadytail.bench.result.Summary;
+import io.steadytail.bench.result.Table;
 import io.steadytail.bench.result.Window;
 import io.steadytail.bench.scenario.Verdict.Finding;
 import io.steadytail.bench.watch.History;
@@ -26,6 +27,7 @@ import java.util.StringJoiner;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Ends a run: judges what every scenario must hold, and writes the result and the chart. */
@@ -96,6 +98,10 @@ final class Conclusion {
     Files.writeString(
         out.resolve(runName + ".svg"),
         Chart.draw(runName, end, windows, panels(), verdict.marks()));
+    Files.write(
+        stage.logs.resolve("seconds.txt"),
+        Stream.concat(Stream.of(Table.HEADING), stage.load.seconds(0, end).stream().map(Table::row))
+            .toList());
     System.out.println("results in " + out.resolve(runName) + ".{json,svg}");
     verdict.findings().forEach(System.out::println);
     System.out.println(summary);

@@ -51,6 +51,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     Layout layout = options.rig.adjust(widens ? plan.layout().forCrowd() : plan.layout());
     scenario.shape(options.workload);
     options.workload.complete(plan.keys());
+    scenario.prepare(options.rig);
     if (!Relaunch.isDone()) {
       return Relaunch.run(options.rig, layout, arguments);
     }
@@ -129,6 +130,9 @@ public final class ScenarioCommand implements Callable<Integer> {
         new Brownout(),
         new Overload(),
         new Rolling(),
+        new Upgrade(),
+        new Zone(),
+        new Gray(),
         new HotKey(),
         new Conditional(),
         new Peak(),
