@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
@@ -33,9 +34,15 @@ final class Conditionals {
       case OVERFLOW -> throw new WrongValueException("the sum is out of range");
       case TOO_LARGE ->
           throw new WrongValueException("a conditional write takes values of at most 1 MiB");
-      case WRONG_TYPE ->
-          throw new WrongValueException("the key holds a " + answer.before().type().redisName());
+      case WRONG_TYPE -> throw WrongValueException.holding(answer.before().type());
     };
+  }
+
+  static byte @Nullable [] stringOf(Operations.@Nullable Found found) {
+    if (found != null && found.type() != ValueType.STRING) {
+      throw WrongValueException.holding(found.type());
+    }
+    return found == null ? null : found.value();
   }
 
   static byte @Nullable [] oldValue(Answer answer) {

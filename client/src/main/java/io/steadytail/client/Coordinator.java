@@ -3,6 +3,7 @@ package io.steadytail.client;
 import io.steadytail.client.quorum.Context;
 import io.steadytail.client.quorum.Read;
 import io.steadytail.client.quorum.Scan;
+import io.steadytail.client.quorum.WatchedRead;
 import io.steadytail.client.quorum.Write;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
@@ -80,6 +81,12 @@ public final class Coordinator implements Operations {
     } else {
       Read.start(context, key, false, 1, background, deadlineNanos, heard);
     }
+  }
+
+  @Override
+  public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+    WatchedRead.start(
+        context, Sizes.checkKey(key), withValue, background, deadlineNanos, noted(outcome, false));
   }
 
   @Override

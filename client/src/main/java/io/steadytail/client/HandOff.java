@@ -39,6 +39,18 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
         (on, heard) -> on.read(key, withValue, deadlineNanos, heard));
   }
 
+  @Override
+  public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+    submit(
+        Sizes.checkKey(key),
+        1,
+        0,
+        Kind.READ,
+        deadlineNanos,
+        outcome,
+        (on, heard) -> on.watch(key, withValue, deadlineNanos, heard));
+  }
+
   void readAll(List<byte[]> keys, long deadlineNanos, Outcome<List<byte @Nullable []>> outcome) {
     List<byte[]> checked = keys.stream().map(Sizes::checkKey).toList();
     this.<List<byte @Nullable []>>submit(

@@ -3,6 +3,7 @@ package io.steadytail.client;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.core.ValueType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,7 +55,7 @@ final class MultiRead {
 
     @Override
     public void succeeded(@Nullable Found found) {
-      values.set(index, found == null ? null : found.value());
+      values.set(index, found == null || found.type() != ValueType.STRING ? null : found.value());
       finished++;
       start();
     }

@@ -5,7 +5,9 @@ import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Watch;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public interface Operations {
   /** Succeeds with null if the key is absent. */
   void read(byte[] key, boolean withValue, long deadlineNanos, Outcome<@Nullable Found> outcome);
+
+  /** The same, with what {@link Command.IfUnchanged} needs to notice any later write. */
+  void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome);
 
   /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
   void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome);
@@ -117,6 +122,16 @@ public interface Operations {
     }
   }
 
-  /** One step of a scan. */
-  record ScanPage(List<byte[]> keys, long nextCursor) {}
+  /** A key as it was when a watch began. {@code found} is null if it was absent. */
+  record Watched(Watch watch, @Nullable Found found) {}
+
+  /** One step of a scan, with each key's type. */
+  record ScanPage(List<byte[]> keys, List<ValueType> types, long nextCursor) {
+    public List<byte[]> keysOf(ValueType type) {
+      return IntStream.range(0, keys.size())
+          .filter(i -> types.get(i) == type)
+          .mapToObj(keys::get)
+          .toList();
+    }
+  }
 }

@@ -4,10 +4,12 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.latency.Latencies;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.quorum.Time;
 import java.time.Duration;
 import java.util.List;
@@ -77,16 +79,14 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   public CompletableFuture<byte @Nullable []> getAsync(byte[] key) {
-    var promise =
-        new Promise<@Nullable Found, byte @Nullable []>(
-            found -> found == null ? null : found.value());
+    var promise = new Promise<@Nullable Found, byte @Nullable []>(Conditionals::stringOf);
     operations.read(key, true, deadline(), promise);
     return promise.future;
   }
 
   /**
-   * Returns the value with its expiry, or null if the key is absent. It is refused if the replicas'
-   * clocks disagree on what is left of the value's life.
+   * Returns the value with its type and expiry, or null if the key is absent. It is refused if the
+   * replicas' clocks disagree on what is left of the value's life.
    */
   public @Nullable Found lookUp(byte[] key) {
     return this.<@Nullable Found>await(view -> view.lookUpAsync(key));
@@ -106,7 +106,8 @@ public final class SteadytailClient implements AutoCloseable {
   }
 
   /**
-   * Returns each key's value, or null, in order. The keys are read one by one, not as a snapshot.
+   * Returns each key's string, or null if it has none, in order. The keys are read one by one, not
+   * as a snapshot.
    */
   public List<byte @Nullable []> getAll(List<byte[]> keys) {
     return await(view -> view.getAllAsync(keys));
@@ -248,6 +249,35 @@ public final class SteadytailClient implements AutoCloseable {
     return apply(key, new Command.Append(suffix.clone()), answer -> answer.after().valueBytes());
   }
 
+  /** Runs an operation of {@link Hashes}, {@link Sets}, {@link SortedSets} or {@link Geo}. */
+  public <T> T run(byte[] key, Op<T> op) {
+    return await(view -> view.runAsync(key, op));
+  }
+
+  public <T> CompletableFuture<T> runAsync(byte[] key, Op<T> op) {
+    if (Commands.onlyLook(op.commands)) {
+      var promise = new Promise<@Nullable Found, T>(op::lookAt);
+      operations.read(key, true, deadline(), promise);
+      return promise.future;
+    }
+    var promise = new Promise<List<Answer>, T>(op::resultOf);
+    operations.change(key, op.commands, deadline(), promise);
+    return promise.future;
+  }
+
+  /**
+   * Reads the key, for an {@link Op#ifUnchanged} that is to apply only if no write comes between.
+   */
+  public Watched watch(byte[] key) {
+    return await(view -> view.watchAsync(key));
+  }
+
+  public CompletableFuture<Watched> watchAsync(byte[] key) {
+    var promise = new Promise<Watched, Watched>(watched -> watched);
+    operations.watch(key, true, deadline(), promise);
+    return promise.future;
+  }
+
   /**
    * Runs commands on one key, in order and at one instant, and returns an answer for each. Nobody
    * may change the commands' or the answers' arrays, even afterwards.
@@ -367,7 +397,7 @@ public final class SteadytailClient implements AutoCloseable {
     public void succeeded(T result) {
       try {
         future.complete(convert.apply(result));
-      } catch (WrongValueException | RefusedException unusable) {
+      } catch (RuntimeException unusable) {
         future.completeExceptionally(unusable);
       }
     }

@@ -56,7 +56,7 @@ class ScanTest {
   @ParameterizedTest
   @ValueSource(longs = {-1, Long.MAX_VALUE, 8L << 48})
   void aCursorPastTheEndEndsTheScan(long cursor) {
-    assertThat(page(cursor, 10).success()).isEqualTo(new ScanPage(List.of(), 0));
+    assertThat(page(cursor, 10).success()).isEqualTo(new ScanPage(List.of(), List.of(), 0));
   }
 
   private List<String> scanAll(int count) {

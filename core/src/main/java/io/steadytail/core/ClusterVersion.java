@@ -14,11 +14,14 @@ public final class ClusterVersion {
    */
   public static final int FIRST = 1;
 
+  /** Also release 0.4.0: hashes, sets, sorted sets and {@code WATCH}. */
+  public static final int TYPES = 2;
+
   /** The lowest that this release can run at. */
   public static final int OLDEST = FIRST;
 
   /** What {@code upgrade finish} raises a cluster of this release to. */
-  public static final int NEWEST = FIRST;
+  public static final int NEWEST = TYPES;
 
   private ClusterVersion() {}
 }

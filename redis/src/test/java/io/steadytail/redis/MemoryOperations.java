@@ -7,15 +7,18 @@ import io.steadytail.client.Operations;
 import io.steadytail.client.quorum.ScanCursor;
 import io.steadytail.core.Loop;
 import io.steadytail.core.ValueType;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +53,9 @@ final class MemoryOperations implements Operations {
   private final Loop loop;
   private int running;
 
+  /** By the identity of a value's array. */
+  private final Map<Object, ValueType> types = new WeakHashMap<>();
+
   /** While it is set, operations on keys that begin with "slow" wait in it. */
   private List<Runnable> held;
 
@@ -64,15 +70,32 @@ final class MemoryOperations implements Operations {
 
   @Override
   public void read(byte[] key, boolean withValue, long deadline, Outcome<Found> outcome) {
-    later(
-        text(key),
-        outcome,
-        () -> {
-          byte[] value = values.get(text(key));
-          long expiresAt = expiries.getOrDefault(text(key), 0L);
-          outcome.succeeded(
-              value == null ? null : Found.at(0, value, value.length, expiresAt, ValueType.STRING));
-        });
+    later(text(key), outcome, () -> outcome.succeeded(found(key)));
+  }
+
+  /** There are no versions here, so every watched write aborts. */
+  @Override
+  public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+    var watch = new Watch(Version.ABSENT, false, 0);
+    later(text(key), outcome, () -> outcome.succeeded(new Watched(watch, found(key))));
+  }
+
+  private Found found(byte[] key) {
+    Content held = contentOf(key);
+    return held.exists()
+        ? Found.at(0, held.value(), held.valueBytes(), held.expiresAtMillis(), held.type())
+        : null;
+  }
+
+  private Content contentOf(byte[] key) {
+    byte[] value = values.get(text(key));
+    return value == null
+        ? Content.ABSENT
+        : new Content(
+            value,
+            value.length,
+            expiries.getOrDefault(text(key), 0L),
+            types.getOrDefault(value, ValueType.STRING));
   }
 
   @Override
@@ -96,11 +119,8 @@ final class MemoryOperations implements Operations {
         key,
         outcome,
         () -> {
-          var applied =
-              Commands.apply(
-                  commands,
-                  Content.of(values.get(text(key)), expiries.getOrDefault(text(key), 0L)),
-                  0);
+          var applied = Commands.apply(commands, contentOf(key), 0);
+          types.put(applied.result().value(), applied.result().type());
           values.compute(text(key), (_, _) -> applied.result().value());
           outcome.succeeded(applied.answers());
         });
@@ -146,7 +166,10 @@ final class MemoryOperations implements Operations {
     while (next < PARTITIONS && keys.size() < count) {
       keys.addAll(byPartition.getOrDefault(next++, List.of()));
     }
-    return new ScanPage(keys, next == PARTITIONS ? 0 : ScanCursor.startOf(next));
+    return new ScanPage(
+        keys,
+        keys.stream().map(key -> contentOf(key).type()).toList(),
+        next == PARTITIONS ? 0 : ScanCursor.startOf(next));
   }
 
   int running() {

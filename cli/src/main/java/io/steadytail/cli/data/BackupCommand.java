@@ -85,6 +85,6 @@ public final class BackupCommand implements Subcommand {
     }
     byte[] value = Objects.requireNonNull(found.value());
     valueBytes.updateAndGet(mean -> mean + (value.length - mean) / 8);
-    return Optional.of(new Entry(key, value, found.expiresAtMillis()));
+    return Optional.of(new Entry(key, value, found.expiresAtMillis(), found.type()));
   }
 }

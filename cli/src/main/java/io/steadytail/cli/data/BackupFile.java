@@ -2,6 +2,8 @@ package io.steadytail.cli.data;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.collection.Table;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -29,23 +31,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header  "STDYBKUP", format:4, cluster id:16, check:4
- * entry   key length:2, value length:4, expiry in Unix ms or zero:8, key, value, check:4
+ * entry   key length:2, type:1, value length:3, expiry in Unix ms or zero:8, key, value, check:4
  * end     -1:2, check:4
  * </pre>
  *
  * Each check is the CRC32C of every byte before it, so entries that were dropped or reordered show
- * as well as flipped bits.
+ * as well as flipped bits. Format 1 is the same, with only strings, whose type is zero.
  */
 final class BackupFile {
   private static final long MAGIC = 0x5354_4459_424b_5550L;
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int END = -1;
   private static final int BUFFER_BYTES = 1 << 20;
 
   private BackupFile() {}
 
   /** One key. */
-  record Entry(byte[] key, byte[] value, long expiresAtMillis) {}
+  record Entry(byte[] key, byte[] value, long expiresAtMillis, ValueType type) {}
 
   /** Writes under another name, so that a file with the backup's name is always whole. */
   static final class Writer implements Closeable {
@@ -73,7 +75,7 @@ final class BackupFile {
     void add(Entry entry) {
       try {
         out.writeShort(entry.key.length);
-        out.writeInt(entry.value.length);
+        out.writeInt(entry.type.pack(entry.value.length));
         out.writeLong(entry.expiresAtMillis);
         out.write(entry.key);
         out.write(entry.value);
@@ -174,7 +176,7 @@ final class BackupFile {
       int format = in.readInt();
       clusterId = new UUID(in.readLong(), in.readLong());
       readCheck();
-      if (format != FORMAT) {
+      if (format < 1 || format > FORMAT) {
         throw new CommandFailure(file + " has format " + format + ", which needs a newer release");
       }
     }
@@ -186,14 +188,20 @@ final class BackupFile {
         requireIntact(in.read() < 0);
         return null;
       }
-      int valueBytes = in.readInt();
+      int packed = in.readInt();
       long expiresAtMillis = in.readLong();
       requireIntact(keyBytes >= 0 && keyBytes <= Limits.MAX_KEY_BYTES);
-      requireIntact(valueBytes >= 0 && valueBytes <= Limits.MAX_VALUE_BYTES);
-      var entry = new Entry(new byte[keyBytes], new byte[valueBytes], expiresAtMillis);
+      requireIntact(packed >= 0 && ValueType.isPacked(packed));
+      var entry =
+          new Entry(
+              new byte[keyBytes],
+              new byte[ValueType.lengthOf(packed)],
+              expiresAtMillis,
+              ValueType.of(packed));
       in.readFully(entry.key);
       in.readFully(entry.value);
       readCheck();
+      requireIntact(Table.isValue(entry.type, entry.value));
       entries++;
       return entry;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.core.ValueType;
 import java.io.IOException;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -15,8 +16,8 @@ import redis.clients.jedis.Jedis;
 import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.exceptions.JedisException;
 
-/** Copies a running Redis's strings, as ordinary background writes. */
-@Command(name = "import", description = "Copy strings and their expiry from a running Redis.")
+/** Copies a running Redis's keys, as ordinary background writes. */
+@Command(name = "import", description = "Copy keys and their expiry from a running Redis.")
 public final class ImportCommand implements Subcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private RedisOptions source = new RedisOptions();
@@ -83,11 +84,14 @@ public final class ImportCommand implements Subcommand {
     loader.finish();
     System.out.println("Imported " + copier.progress.summary());
     if (copier.others.count > 0) {
-      System.out.println("Left out " + copier.others.describe("that are not strings"));
+      System.out.println("Left out " + copier.others.describe("of types that Steadytail lacks"));
     }
     if (copier.large.count > 0) {
       throw new CommandFailure(
-          "left out " + copier.large.describe("of over 1 KiB, or with values of over 4 MiB"));
+          "left out "
+              + copier.large.describe(
+                  "of over 1 KiB, or with values of over 4 MiB"
+                      + " (1 MiB or 65,535 members for a collection)"));
     } else if (servers.evicted() > 0 && !allowEvictions) {
       throw new CommandFailure(
           ("the source evicted %,d keys, perhaps during the import, so the copy may lack some."
@@ -124,8 +128,8 @@ public final class ImportCommand implements Subcommand {
     }
 
     @Override
-    public void string(byte[] key, byte[] value, RedisSource.Life life) {
-      loader.put(key, value, life::now);
+    public void value(byte[] key, ValueType type, byte[] value, RedisSource.Life life) {
+      loader.put(key, type, value, life::now);
       progress.add(key, value);
       progress.show(
           Math.min(0.99, (progress.keys() + others.count + large.count) / (expected + 1.0)));

@@ -4,7 +4,13 @@ import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.change.Command.Restore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +43,21 @@ final class Loader {
   }
 
   /** Waits for room, but not for the write. {@code expiry} is asked at each attempt. */
-  void put(byte[] key, byte[] value, Supplier<Expiry> expiry) {
+  void put(byte[] key, ValueType type, byte[] value, Supplier<Expiry> expiry) {
+    Function<SteadytailClient, CompletableFuture<Boolean>> attempt =
+        client -> write(client, key, type, value, expiry.get());
+    int bytes = key.length + value.length;
     int taken = 1 + value.length / PLACE_BYTES;
     take(taken);
     var _ =
         patience
-            .start(key.length + value.length, client -> client.putAsync(key, value, expiry.get()))
+            .start(bytes, attempt)
             .whenComplete(
                 (_, refusal) -> {
                   if (refusal == null) {
                     places.release(taken);
                   } else {
-                    Thread.startVirtualThread(() -> repeat(key, value, expiry, taken));
+                    Thread.startVirtualThread(() -> repeat(attempt, bytes, taken));
                   }
                 });
   }
@@ -66,14 +75,35 @@ final class Loader {
     }
   }
 
-  private void repeat(byte[] key, byte[] value, Supplier<Expiry> expiry, int taken) {
+  private static CompletableFuture<Boolean> write(
+      SteadytailClient client, byte[] key, ValueType type, byte[] value, Expiry expiry) {
+    if (type == ValueType.STRING) {
+      return client.putAsync(key, value, expiry).thenApply(_ -> true);
+    }
+    // A conditional write can't replace a large string.
+    return client
+        .changeAsync(key, List.of(new Restore(type, value, Expiry.lifeOf(expiry))))
+        .thenCompose(
+            answers ->
+                answers.getFirst().isDone()
+                    ? CompletableFuture.completedFuture(true)
+                    : client
+                        .deleteAsync(key)
+                        .thenCompose(_ -> write(client, key, type, value, expiry)));
+  }
+
+  private static boolean await(CompletableFuture<Boolean> write) {
     try {
-      patience.insist(
-          () -> key.length + value.length,
-          client -> {
-            client.put(key, value, expiry.get());
-            return true;
-          });
+      return write.join();
+    } catch (CompletionException wrapped) {
+      throw wrapped.getCause() instanceof RuntimeException cause ? cause : wrapped;
+    }
+  }
+
+  private void repeat(
+      Function<SteadytailClient, CompletableFuture<Boolean>> attempt, int bytes, int taken) {
+    try {
+      patience.insist(() -> bytes, client -> await(attempt.apply(client)));
     } catch (RuntimeException last) {
       failure = last;
     } finally {

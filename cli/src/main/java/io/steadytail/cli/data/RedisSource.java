@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,7 @@ import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.params.ScanParams;
 
-/** Reads the strings of one running Redis server, and changes nothing there. */
+/** Reads the keys of one running Redis server, and changes nothing there. */
 final class RedisSource {
   private static final int PAGE_KEYS = 1000;
 
@@ -31,7 +32,7 @@ final class RedisSource {
 
   /** Hears of each key at least once. */
   interface Sink {
-    void string(byte[] key, byte[] value, Life life);
+    void value(byte[] key, ValueType type, byte[] value, Life life);
 
     void otherType(byte[] key);
 
@@ -68,12 +69,13 @@ final class RedisSource {
     keys.forEach(key -> connection.sendCommand(Command.STRLEN, key));
     List<Object> lengths = connection.getMany(keys.size());
     long mostBytes = Math.min(BATCH_BYTES, RedisServers.freeBytes(redis) / SHARES_OF_FREE_MEMORY);
+    List<byte[]> others = new ArrayList<>();
     List<byte[]> batch = new ArrayList<>();
     long bytes = 0;
     for (int i = 0; i < keys.size(); i++) {
       byte[] key = keys.get(i);
       if (isWrongType(lengths.get(i))) {
-        sink.otherType(key);
+        others.add(key);
       } else if (key.length > Limits.MAX_KEY_BYTES
           || (Long) lengths.get(i) > Limits.MAX_VALUE_BYTES) {
         sink.tooLarge(key);
@@ -87,6 +89,7 @@ final class RedisSource {
         bytes = 0;
       }
     }
+    new RedisCollections(connection, sink).read(others, mostBytes);
   }
 
   /** A transaction for each key, so that a value never gets the expiry of another. */
@@ -110,14 +113,14 @@ final class RedisSource {
         if (value.length > Limits.MAX_VALUE_BYTES) {
           sink.tooLarge(keys.get(i));
         } else {
-          sink.string(keys.get(i), value, new Life(ttlMillis, heardNanos));
+          sink.value(keys.get(i), ValueType.STRING, value, new Life(ttlMillis, heardNanos));
         }
       }
     }
   }
 
   /** Throws any other error. */
-  private static boolean isWrongType(Object reply) {
+  static boolean isWrongType(Object reply) {
     boolean wrong =
         reply instanceof JedisDataException error
             && String.valueOf(error.getMessage()).startsWith("WRONGTYPE");
@@ -127,7 +130,7 @@ final class RedisSource {
     return wrong;
   }
 
-  private static Object checked(Object reply) {
+  static Object checked(Object reply) {
     if (reply instanceof JedisDataException error) {
       throw error;
     }

@@ -66,7 +66,7 @@ public final class RestoreCommand implements Subcommand {
           .entries()
           .forEach(
               entry -> {
-                loader.put(entry.key(), entry.value(), () -> expiryOf(entry));
+                loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry));
                 progress.add(entry.key(), entry.value());
                 progress.show((double) progress.keys() / total);
               });

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.BackupFile.Entry;
+import io.steadytail.core.ValueType;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -24,8 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupFileTest {
   private static final List<Entry> ENTRIES =
       List.of(
-          new Entry(new byte[0], new byte[0], 0),
-          new Entry(new byte[] {0, -1}, new byte[] {1, 2, 3}, 1_900_000_000_000L));
+          new Entry(new byte[0], new byte[0], 0, ValueType.STRING),
+          new Entry(
+              new byte[] {0, -1}, new byte[] {1, 2, 3}, 1_900_000_000_000L, ValueType.STRING));
 
   @TempDir Path folder;
   private Path file;

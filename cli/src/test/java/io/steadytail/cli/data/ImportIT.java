@@ -8,6 +8,7 @@ import io.steadytail.client.ClientSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -72,7 +73,7 @@ class ImportIT {
           batch.set(key(i), value(i), i % 2 == 0 ? new SetParams() : new SetParams().pxAt(LATER));
         }
       }
-      redis.hset("a hash", "field", "value");
+      redis.lpush("a list", "value");
       redis.select(1);
       redis.set("elsewhere", "1");
       assertThat(cluster.run("import", source(port)).failed()).contains("--overwrite");
@@ -86,7 +87,10 @@ class ImportIT {
       copy.waitFor();
       assertThat(cluster.dir.resolve("commands.log"))
           .content()
-          .contains("Imported 20,000 keys", "1 keys that are not strings, such as 'a hash'", "db1");
+          .contains(
+              "Imported 20,000 keys",
+              "1 keys of types that Steadytail lacks, such as 'a list'",
+              "db1");
       assertThat(copy.exitValue()).isZero();
       for (int i = 0; i < KEYS; i++) {
         var found = client.lookUp(key(i));
@@ -166,7 +170,7 @@ class ImportIT {
       var sink =
           new RedisSource.Sink() {
             @Override
-            public void string(byte[] key, byte[] value, RedisSource.Life life) {
+            public void value(byte[] key, ValueType type, byte[] value, RedisSource.Life life) {
               long copied = ((Expiry.After) life.now()).millis();
               earlyMillis.add(redis.pttl(key) - copied);
             }
@@ -216,7 +220,7 @@ class ImportIT {
   void aBackupIsRestoredFromAPipe() throws Exception {
     Path file = dir.resolve("backup");
     try (var writer = new BackupFile.Writer(file, new UUID(1, 2))) {
-      writer.add(new BackupFile.Entry(bytes("piped"), value(2), 0));
+      writer.add(new BackupFile.Entry(bytes("piped"), value(2), 0, ValueType.STRING));
       writer.finish();
     }
     String script = "cat \"$2\" | \"$0\" restore --dir \"$1\" $3 /dev/stdin";

@@ -102,6 +102,8 @@ final class Diagnosis {
       case OLD_ERA -> "found the write too old";
       case BAD_VERSION -> "found the version implausible";
       case UNRESERVED -> "has changed its fence";
+      case NOT_UPGRADED ->
+          "takes no hashes, sets or WATCH until 'steadytail upgrade finish' has run";
       case TOO_OLD -> "has an answer that this client is too old for: upgrade the client";
       case FORBIDDEN -> "forbids it";
     };

@@ -5,6 +5,7 @@ import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tally.Votes;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Keys;
@@ -26,7 +27,9 @@ final class Listing extends Operation<Listing.Page> {
    * @param live those that both voters hold alive, at one version
    * @param disputed those on which they differ or are unsure, which a read must settle
    */
-  record Page(List<byte[]> live, List<byte[]> disputed, ScanMark next) {}
+  record Page(List<Key> live, List<byte[]> disputed, ScanMark next) {}
+
+  record Key(byte[] bytes, ValueType type) {}
 
   private final int partition;
   private final ScanMark from;
@@ -118,7 +121,7 @@ final class Listing extends Operation<Listing.Page> {
           } else if (!agree(match, listed)) {
             page.disputed().add(listed.key());
           } else if (listed.state() == State.LIVE) {
-            page.live().add(listed.key());
+            page.live().add(new Key(listed.key(), listed.type()));
           }
         }
       }

@@ -83,6 +83,13 @@ public final class Read extends Operation<@Nullable Found> {
     }
   }
 
+  void startHeardBy(Listener listener) {
+    long now = context.loop.nowNanos();
+    context.hedges.earn(now);
+    onReply = listener;
+    start(now);
+  }
+
   /**
    * A conditional write's read (C3). Two replicas admit the write before any is asked for a value.
    *

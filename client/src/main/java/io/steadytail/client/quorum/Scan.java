@@ -5,6 +5,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.quorum.Reply.Keys;
 import io.steadytail.protocol.quorum.ScanMark;
 import java.util.ArrayList;
@@ -27,12 +28,12 @@ public final class Scan implements Outcome<Listing.Page> {
   private final boolean background;
   private final long deadlineNanos;
   private final Outcome<ScanPage> outcome;
-  private final List<byte[]> keys = new ArrayList<>();
+  private final List<Listing.Key> keys = new ArrayList<>();
 
   /**
    * The keys past {@link #position}, where so many share a hash that a listing ended among them.
    */
-  private final List<byte[]> unfinished = new ArrayList<>();
+  private final List<Listing.Key> unfinished = new ArrayList<>();
 
   private long position;
   private int listings;
@@ -72,12 +73,19 @@ public final class Scan implements Outcome<Listing.Page> {
     if (partitions == 0 && position != 0) {
       outcome.failed(Failure.REFUSED, "there is no cluster map yet");
     } else if (partitions > 0 && partition >= partitions) {
-      outcome.succeeded(new ScanPage(keys, 0));
+      outcome.succeeded(pageUpTo(0));
     } else if (position != 0 && (keys.size() >= wanted || listings >= MOST_LISTINGS)) {
-      outcome.succeeded(new ScanPage(keys, ScanCursor.at(position)));
+      outcome.succeeded(pageUpTo(ScanCursor.at(position)));
     } else {
       list(ScanMark.startOf(position % Keys.END));
     }
+  }
+
+  private ScanPage pageUpTo(long cursor) {
+    return new ScanPage(
+        keys.stream().map(Listing.Key::bytes).toList(),
+        keys.stream().map(Listing.Key::type).toList(),
+        cursor);
   }
 
   private void list(ScanMark from) {
@@ -111,7 +119,7 @@ public final class Scan implements Outcome<Listing.Page> {
   public void succeeded(Listing.Page page) {
     if (toDelete) {
       // A read could find a key absent and leave a failed write to create it later.
-      page.live().addAll(page.disputed());
+      page.disputed().forEach(key -> page.live().add(new Listing.Key(key, ValueType.STRING)));
       moveOn(page);
     } else {
       new Dispute(page).settle();
@@ -122,7 +130,7 @@ public final class Scan implements Outcome<Listing.Page> {
   @Override
   public void failed(Failure failure, String reason) {
     if (listings > 0 && position != 0) {
-      outcome.succeeded(new ScanPage(keys, ScanCursor.at(position)));
+      outcome.succeeded(pageUpTo(ScanCursor.at(position)));
     } else {
       outcome.failed(failure, reason);
     }
@@ -152,7 +160,7 @@ public final class Scan implements Outcome<Listing.Page> {
               @Override
               public void succeeded(@Nullable Found found) {
                 if (found != null) {
-                  page.live().add(key);
+                  page.live().add(new Listing.Key(key, found.type()));
                 }
                 settled();
               }

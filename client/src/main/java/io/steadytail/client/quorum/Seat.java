@@ -58,6 +58,7 @@ final class Seat implements Call.Caller {
         || declined == Reason.INDEX_FULL
         || declined == Reason.OLD_ERA
         || declined == Reason.TOO_OLD
+        || declined == Reason.NOT_UPGRADED
         || declined == Reason.BAD_VERSION;
   }
 

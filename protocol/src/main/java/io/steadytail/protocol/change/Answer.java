@@ -1,5 +1,8 @@
 package io.steadytail.protocol.change;
 
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.collection.ResultWire;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,5 +36,10 @@ public record Answer(
 
   public boolean isDone() {
     return status == Status.DONE;
+  }
+
+  /** The reply of a {@link Command.Typed} that was not aborted. */
+  public Result result() {
+    return ResultWire.decode(Objects.requireNonNull(reply, "only typed commands have results"));
   }
 }

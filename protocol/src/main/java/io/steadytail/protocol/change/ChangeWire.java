@@ -13,6 +13,7 @@ import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Look;
 import io.steadytail.protocol.change.Command.Put;
 import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.net.Wire;
 import java.math.BigDecimal;
 import java.util.List;
@@ -27,7 +28,11 @@ public final class ChangeWire {
   private static final int ADD_DECIMAL = 5;
   private static final int APPEND = 6;
   private static final int IF_UNCHANGED = 7;
+  private static final int TYPED = 8;
+  private static final int RESTORE = 9;
 
+  private static final Verb[] VERBS = Verb.values();
+  private static final ValueType[] TYPES = ValueType.values();
   private static final When[] WHENS = When.values();
   private static final Life.Kind[] LIVES = Life.Kind.values();
 
@@ -83,6 +88,16 @@ public final class ChangeWire {
       case Add add -> out.writeByte(ADD).writeLong(add.amount()).writeBoolean(add.creates());
       case AddDecimal add -> writeDecimal(out.writeByte(ADD_DECIMAL), add.amount());
       case Append append -> Wire.writeValue(out.writeByte(APPEND), append.suffix());
+      case Command.Typed typed ->
+          Wire.writeList(
+              out.writeByte(TYPED).writeByte(typed.verb().ordinal()).writeLong(typed.seed()),
+              typed.words(),
+              Wire::writeValue);
+      case Command.Restore restore -> {
+        Wire.writeValue(
+            out.writeByte(RESTORE).writeByte(restore.type().ordinal()), restore.value());
+        writeLife(out, restore.life());
+      }
       case Command.IfUnchanged(Watch watch, int commands) -> {
         Wire.writeVersion(out.writeByte(IF_UNCHANGED), watch.version());
         out.writeBoolean(watch.exists()).writeInt(watch.era()).writeInt(commands);
@@ -106,6 +121,13 @@ public final class ChangeWire {
       case ADD -> new Add(in.readLong(), in.readBoolean());
       case ADD_DECIMAL -> new AddDecimal(readDecimal(in));
       case APPEND -> new Append(readOperand(in));
+      case TYPED -> {
+        Verb verb = VERBS[in.readUnsignedByte()];
+        long seed = in.readLong();
+        yield new Command.Typed(verb, Wire.readList(in, ChangeWire::readOperand), seed);
+      }
+      case RESTORE ->
+          new Command.Restore(TYPES[in.readUnsignedByte()], readOperand(in), readLife(in));
       case IF_UNCHANGED ->
           new Command.IfUnchanged(
               new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt()), in.readInt());

@@ -1,6 +1,12 @@
 package io.steadytail.protocol.change;
 
+import io.steadytail.core.ClusterVersion;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.collection.Table;
+import io.steadytail.protocol.collection.Verb;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +40,16 @@ public sealed interface Command {
     return false;
   }
 
+  /** The cluster version from which it may be proposed. */
+  default int since() {
+    return ClusterVersion.FIRST;
+  }
+
+  /** Whether it can only read, so that a quorum read answers it. */
+  default boolean onlyLooks() {
+    return false;
+  }
+
   /** The expiry that it gives the key. */
   default Life life() {
     return Life.KEEP;
@@ -55,6 +71,11 @@ public sealed interface Command {
     }
 
     @Override
+    public int since() {
+      return ClusterVersion.TYPES;
+    }
+
+    @Override
     public boolean readsValue() {
       return false;
     }
@@ -67,6 +88,11 @@ public sealed interface Command {
 
   /** Changes nothing. */
   record Look(boolean readsValue) implements Command {
+    @Override
+    public boolean onlyLooks() {
+      return true;
+    }
+
     @Override
     public boolean mayGrow() {
       return false;
@@ -204,6 +230,83 @@ public sealed interface Command {
     @Override
     public int weight() {
       return 32;
+    }
+  }
+
+  /**
+   * A command on a hash, a set or a sorted set. Its {@link Answer#result} is what Redis would
+   * reply.
+   *
+   * @param words those that follow the key in Redis
+   * @param seed of its random choices, if it makes any
+   */
+  record Typed(Verb verb, List<byte[]> words, long seed) implements Command {
+    @Override
+    public boolean readsValue() {
+      return true;
+    }
+
+    @Override
+    public int bytes() {
+      long bytes = 0;
+      for (byte[] word : words) {
+        bytes += Integer.BYTES + word.length;
+      }
+      return (int) Math.min(bytes, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int weight() {
+      return verb.isHeavy() ? 16 : 1;
+    }
+
+    @Override
+    public boolean mayGrow() {
+      return verb.mayGrow();
+    }
+
+    @Override
+    public boolean usuallyChanges() {
+      return verb.usuallyChanges();
+    }
+
+    @Override
+    public int since() {
+      return ClusterVersion.TYPES;
+    }
+
+    @Override
+    public boolean onlyLooks() {
+      return !verb.writes();
+    }
+
+    /** The reply of one that only looks. */
+    public Result lookAt(Content content) {
+      return verb.run(words, seed, content.tableOf(verb.type()));
+    }
+  }
+
+  /** Replaces the key with a collection's stored bytes, as a backup has them. */
+  record Restore(ValueType type, byte[] value, Life life) implements Command {
+    public Restore {
+      if (!Table.isValue(type, value)) {
+        throw new IllegalArgumentException("these bytes are no " + type.redisName());
+      }
+    }
+
+    @Override
+    public boolean readsValue() {
+      return false;
+    }
+
+    @Override
+    public int bytes() {
+      return value.length;
+    }
+
+    @Override
+    public int since() {
+      return ClusterVersion.TYPES;
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.steadytail.protocol.change;
 
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.protocol.change.Command.Add;
 import io.steadytail.protocol.change.Command.AddDecimal;
@@ -9,6 +10,9 @@ import io.steadytail.protocol.change.Command.Delete;
 import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Look;
 import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.collection.ResultWire;
+import io.steadytail.protocol.collection.Table;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +47,10 @@ public final class Commands {
 
   public static boolean readValue(List<Command> commands) {
     return commands.stream().anyMatch(Command::readsValue);
+  }
+
+  public static boolean onlyLook(List<Command> commands) {
+    return commands.stream().allMatch(Command::onlyLooks);
   }
 
   /** Whether some life is given as a duration, so that they can't run without the time. */
@@ -81,6 +89,7 @@ public final class Commands {
     Content content = base;
     boolean changed = false;
     int toAbort = 0;
+    Table table = null; // While it is open, it stands for the content's value.
     for (Command command : commands) {
       var step = new Step(content, nowMillis);
       Answer answer;
@@ -91,14 +100,21 @@ public final class Commands {
           && (changed || !unchanged.test(guard.watch()))) {
         toAbort = guard.commands();
         answer = step.not(Status.ABORTED);
+      } else if (command instanceof Command.Typed typed) {
+        ValueType type = typed.verb().type();
+        table = table == null ? content.tableOf(type) : table;
+        answer = step.run(typed, content.suits(type) ? table : null);
       } else {
         answer = step.run(command);
+        table = answer.isDone() && !(command instanceof Expire) ? null : table;
       }
       answers.add(answer);
       changed |= answer.isDone();
       content = answer.after();
+      table = content.exists() ? table : null;
     }
-    return new Applied(answers, content);
+    return new Applied(
+        answers, changed && table != null ? content.withValue(table.value()) : content);
   }
 
   /** The same on a base whose version is not known, so that every watch aborts. */
@@ -107,8 +123,39 @@ public final class Commands {
   }
 
   private record Step(Content before, long now) {
+    /** The table is null if the key holds another type. */
+    Answer run(Command.Typed typed, @Nullable Table table) {
+      Result result = typed.verb().run(typed.words(), typed.seed(), table);
+      if (table == null) {
+        return replying(Status.WRONG_TYPE, before, result);
+      }
+      if (!table.isChanged() || result instanceof Result.Problem) {
+        table.rollBack();
+        return replying(Status.SKIPPED, before, result);
+      }
+      if (!table.isWithinLimits()) {
+        table.rollBack();
+        return replying(Status.TOO_LARGE, before, new Result.Problem(Table.TOO_LARGE));
+      }
+      table.commit();
+      var after = new Content(null, table.valueBytes(), before.expiresAtMillis(), table.type());
+      return replying(Status.DONE, table.size() == 0 ? Content.ABSENT : after, result);
+    }
+
+    private Answer replying(Status status, Content after, Result result) {
+      return new Answer(status, before, after, now, ResultWire.encode(result));
+    }
+
     Answer run(Command command) {
+      boolean takesAString =
+          command instanceof Append || (command.readsValue() && !command.onlyLooks());
+      if (takesAString && !before.suits(ValueType.STRING)) {
+        return not(Status.WRONG_TYPE);
+      }
       return switch (command) {
+        case Command.Typed unused -> throw new AssertionError("it runs on a table");
+        case Command.Restore(ValueType type, byte[] value, Life life) ->
+            live(new Content(value, value.length, 0, type), life);
         case Look unused -> not(Status.SKIPPED);
         case Command.IfUnchanged unused -> not(Status.SKIPPED);
         case Put put ->

@@ -3,6 +3,8 @@ package io.steadytail.protocol.change;
 import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.collection.Table;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,5 +55,17 @@ public record Content(
 
   public Item toItem(byte[] key, Version version) {
     return new Item(key, version, expiresAtMillis, value, type);
+  }
+
+  /** Empty if the key is absent, and null if it holds another type. */
+  @Nullable Table tableOf(ValueType wanted) {
+    if (!suits(wanted)) {
+      return null;
+    }
+    return new Table(
+        wanted,
+        exists()
+            ? Objects.requireNonNull(value, "a command that reads the value is given it")
+            : null);
   }
 }

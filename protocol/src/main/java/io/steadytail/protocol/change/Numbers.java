@@ -14,6 +14,9 @@ public final class Numbers {
   /** About the range of a double. It bounds what one addition costs a replica's loop. */
   private static final int MOST_DIGITS = 309;
 
+  /** No longer text counts as a number. */
+  public static final int MAX_BYTES = 4 * MOST_DIGITS;
+
   static final BigDecimal OUT_OF_RANGE = BigDecimal.ONE.scaleByPowerOfTen(MOST_DIGITS);
 
   private Numbers() {}
@@ -34,7 +37,7 @@ public final class Numbers {
 
   /** Null unless the bytes are a decimal number, with or without an exponent, that is in range. */
   public static @Nullable BigDecimal decimal(byte[] bytes) {
-    if (bytes.length > 4 * MOST_DIGITS) {
+    if (bytes.length > MAX_BYTES) {
       return null;
     }
     try {
@@ -61,7 +64,7 @@ public final class Numbers {
     return rounded.stripTrailingZeros().toPlainString().getBytes(ISO_8859_1);
   }
 
-  static boolean isInRange(BigDecimal number) {
+  public static boolean isInRange(BigDecimal number) {
     return number.scale() <= 2 * MOST_DIGITS
         && (long) number.precision() - number.scale() <= MOST_DIGITS;
   }

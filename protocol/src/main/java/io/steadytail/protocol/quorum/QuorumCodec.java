@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of {@link Request} and {@link Reply}: big-endian fields, with flags in one byte.
  *
- * <p>Every cluster version so far has this one layout. A later one gets its own through {@link
- * #forLinkVersion}, and what an older link can't carry is declined as {@link Reason#TOO_OLD}. A
- * constant travels as its place in its enum, so new ones go last. Whatever is unknown is refused.
+ * <p>Every cluster version so far has this one layout, and what an older link can't carry is
+ * declined as {@link Reason#TOO_OLD}. A constant travels as its place in its enum, so new ones go
+ * last. Whatever is unknown is refused.
  */
 public final class QuorumCodec implements Codec {
   private static final int READ = 1;

@@ -185,6 +185,8 @@ public sealed interface Reply extends Message {
      * The answer needs a later version than the link's, as for a kind of value that the client's
      * release lacks. This is sent in its place, so that nothing is misread.
      */
-    TOO_OLD
+    TOO_OLD,
+    /** The command is off until the cluster version rises. */
+    NOT_UPGRADED
   }
 }

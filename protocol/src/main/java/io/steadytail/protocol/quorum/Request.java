@@ -1,6 +1,7 @@
 package io.steadytail.protocol.quorum;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Bulky;
@@ -69,6 +70,12 @@ public sealed interface Request extends Message {
    * @param prompt whether reads wait behind it, so that it is worth an earlier commit
    */
   record Write(long id, Item item, int era, long fence, boolean prompt) implements Request, Bulky {
+    public Write {
+      if (item.type() != ValueType.STRING) {
+        throw new IllegalArgumentException("only a conditional write can store a collection");
+      }
+    }
+
     @Override
     public byte @Nullable [] value() {
       return item.value();

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.core.Limits;
+import io.steadytail.protocol.change.Numbers;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** A command's words, the name first. A word that doesn't fit ends in {@link Rejected}. */
@@ -22,6 +25,10 @@ final class Arguments {
 
   byte[] bytes(int index) {
     return words[index];
+  }
+
+  List<byte[]> from(int index) {
+    return Arrays.asList(Arrays.copyOfRange(words, index, words.length));
   }
 
   String text(int index) {
@@ -48,6 +55,14 @@ final class Arguments {
       // Rejected below, along with forms such as "+1" and "01".
     }
     throw new Rejected("ERR value is not an integer or out of range");
+  }
+
+  long positive(int index, String error) {
+    Long number = Numbers.integer(words[index]);
+    if (number == null || number <= 0) {
+      throw new Rejected(error);
+    }
+    return number;
   }
 
   byte[] key(int index) {

@@ -77,7 +77,8 @@ final class ChangeCommands {
               : new Expire(Expiry.lifeOf(WriteCommands.expiryOf(words, unit, amount)), 0, true);
     } catch (Rejected badTime) {
       // Redis looks for the key first.
-      return ReadCommands.look(words, false, found -> found == null ? Resp.NIL : badTime.reply());
+      return ReadCommands.look(
+          words, false, found -> found == null ? Resp.NIL : ifString(found, badTime.reply()));
     }
     return call(words, new Atom(expire, ChangeCommands::oldValue));
   }
@@ -128,11 +129,15 @@ final class ChangeCommands {
   static Call addDecimal(Arguments words) {
     BigDecimal amount = Numbers.decimal(words.bytes(2));
     if (amount == null && Numbers.isInfinite(words.bytes(2))) {
-      return ReadCommands.look(words, true, ChangeCommands::infiniteSum);
+      return ReadCommands.look(words, true, found -> ifString(found, infiniteSum(found)));
     } else if (amount == null) {
-      throw new Rejected(NOT_A_FLOAT);
+      return ReadCommands.look(words, false, found -> ifString(found, Resp.error(NOT_A_FLOAT)));
     }
     return call(words, new Atom(new AddDecimal(amount), answer -> new Resp.Bulk(newValue(answer))));
+  }
+
+  private static Resp ifString(@Nullable Found found, Resp reply) {
+    return ReadCommands.isString(found) ? reply : Atom.WRONG_TYPE;
   }
 
   /** Redis takes infinity for a number, and objects only to the sum. */

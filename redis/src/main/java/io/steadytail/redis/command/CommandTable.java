@@ -4,6 +4,7 @@ import static io.steadytail.protocol.net.Rights.ADMIN;
 import static io.steadytail.protocol.net.Rights.READ;
 import static io.steadytail.protocol.net.Rights.WRITE;
 
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.redis.command.Command.Handler;
 import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Call;
@@ -11,7 +12,6 @@ import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Every command that has a name here, including those that are refused with a reason. */
 public final class CommandTable {
-  private static final List<String> UNSUPPORTED_WRITES =
-      List.of("copy", "msetnx", "rename", "renamenx", "setbit", "setrange", "watch");
 
   private final Map<String, Command> byName = new LinkedHashMap<>();
   private final Resp described;
@@ -68,6 +66,17 @@ public final class CommandTable {
     write("append", 3, Keys.FIRST, ChangeCommands::append);
     write("eval", -3, Keys.OF_SCRIPT, KnownScripts::eval);
 
+    for (Verb verb : Verb.values()) {
+      Handler plan = (session, words) -> TypedCommands.plan(verb, session, words);
+      add(
+          new Command(
+              verb.redisName(), verb.arity(), Keys.FIRST, verb.writes() ? WRITE : READ, plan));
+    }
+    for (String name : List.of("sinter", "sunion", "sdiff")) {
+      read(name, -2, Keys.ALL, TypedCommands::combine);
+    }
+    write("zmpop", -4, Keys.SECOND, TypedCommands::popFromFirst);
+
     add(new Command("hello", -1, Keys.NONE, null, ConnectionCommands::hello));
     add(new Command("auth", -2, Keys.NONE, null, ConnectionCommands::auth));
     anonymous("quit", -1, (session, _) -> session.quit());
@@ -76,6 +85,8 @@ public final class CommandTable {
     local("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
     local("select", 2, (_, words) -> ConnectionCommands.select(words));
     add(new Command("client", -2, Keys.NONE, READ, ClientCommands::plan));
+    add(new Command("watch", -2, Keys.ALL, WRITE, Session::watch));
+    local("unwatch", 1, (session, _) -> session.unwatch());
     local("multi", 1, (session, _) -> session.beginTransaction());
     add(new Command("exec", 1, Keys.NONE, READ, (session, _) -> session.exec()));
     local("discard", 1, (session, _) -> session.discard());
@@ -90,13 +101,12 @@ public final class CommandTable {
     local("command", -1, (_, words) -> command(words));
 
     // Cluster clients send only commands that COMMAND lists, so these must be listed to be heard.
-    for (String name : UNSUPPORTED_WRITES) {
+    for (Unsupported kind : Unsupported.values()) {
       Handler refuse =
-          (_, _) -> {
-            throw Rejected.unlikeRedis(
-                "ERR " + name.toUpperCase(Locale.ROOT) + " is not supported");
+          (_, words) -> {
+            throw kind.refusalOf(words);
           };
-      add(new Command(name, -2, Keys.FIRST, WRITE, refuse));
+      kind.commands().forEach(name -> add(new Command(name, -1, Keys.FIRST, READ, refuse)));
     }
     local("randomkey", 1, (_, _) -> Resp.error("ERR RANDOMKEY is not supported; use SCAN"));
     described = new Resp.Array(byName.values().stream().map(Command::describe).toList());

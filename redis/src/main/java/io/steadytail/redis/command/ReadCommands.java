@@ -2,8 +2,10 @@ package io.steadytail.redis.command;
 
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Item;
-import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.collection.Glob;
 import io.steadytail.protocol.quorum.Time;
+import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.KeyFilter;
@@ -27,7 +29,8 @@ final class ReadCommands {
   private ReadCommands() {}
 
   static Call get(Arguments words) {
-    return new ReadCall(words.keys(), true, found -> valueOf(found[0]));
+    return new ReadCall(
+        words.keys(), true, found -> isString(found[0]) ? valueOf(found[0]) : Atom.WRONG_TYPE);
   }
 
   static Call mget(Arguments words) {
@@ -44,7 +47,7 @@ final class ReadCommands {
         found -> {
           Found only = found[0];
           byte[] value = only == null ? new byte[0] : Objects.requireNonNull(only.value());
-          return new Resp.Bulk(slice(value, first, last));
+          return isString(only) ? new Resp.Bulk(slice(value, first, last)) : Atom.WRONG_TYPE;
         });
   }
 
@@ -65,7 +68,10 @@ final class ReadCommands {
   }
 
   static Call strlen(Arguments words) {
-    return describe(words, Resp.of(0), found -> Resp.of(found.valueBytes()));
+    return describe(
+        words,
+        Resp.of(0),
+        found -> isString(found) ? Resp.of(found.valueBytes()) : Atom.WRONG_TYPE);
   }
 
   /**
@@ -92,7 +98,8 @@ final class ReadCommands {
   }
 
   static Call type(Arguments words) {
-    return describe(words, new Resp.Status("none"), _ -> new Resp.Status("string"));
+    return describe(
+        words, new Resp.Status("none"), found -> new Resp.Status(found.type().redisName()));
   }
 
   static Call timeLeft(Arguments words, int unitMillis) {
@@ -112,12 +119,12 @@ final class ReadCommands {
     long cursor = cursorOf(words);
     long count = 10;
     int pattern = 0;
-    boolean strings = true;
+    String typeName = null;
     for (int i = 2; i < words.count(); i += 2) {
       switch (i + 1 < words.count() ? words.keyword(i) : "") {
         case "match" -> pattern = i + 1;
         case "count" -> count = words.integer(i + 1);
-        case "type" -> strings = words.keyword(i + 1).equals("string");
+        case "type" -> typeName = words.keyword(i + 1);
         default -> throw Rejected.syntax();
       }
       if (count < 1) {
@@ -125,8 +132,9 @@ final class ReadCommands {
       }
     }
     KeyFilter wanted = pattern == 0 ? KeyFilter.ALL : patternOf(words.bytes(pattern));
-    return strings
-        ? new ScanCall(cursor, (int) Math.min(count, MAX_SCAN_COUNT), wanted)
+    ValueType type = typeName == null ? null : ValueType.ofRedisName(typeName);
+    return typeName == null || type != null
+        ? new ScanCall(cursor, (int) Math.min(count, MAX_SCAN_COUNT), wanted, type)
         : Call.answered(Resp.array(Resp.of("0"), Resp.EMPTY));
   }
 
@@ -143,8 +151,8 @@ final class ReadCommands {
   }
 
   static KeyFilter patternOf(byte[] pattern) {
-    if (pattern.length > Limits.MAX_KEY_BYTES) {
-      throw new Rejected("ERR pattern is over the limit of 1 KiB");
+    if (pattern.length > Glob.MAX_BYTES) {
+      throw new Rejected(Glob.TOO_LONG);
     }
     return new KeyFilter(() -> new Glob(pattern), pattern.length);
   }
@@ -175,7 +183,14 @@ final class ReadCommands {
     return new Resp.Array(values);
   }
 
+  /** An absent key suits any command. */
+  static boolean isString(@Nullable Found found) {
+    return found == null || found.type() == ValueType.STRING;
+  }
+
   private static Resp valueOf(@Nullable Found found) {
-    return found == null ? Resp.NIL : new Resp.Bulk(Objects.requireNonNull(found.value()));
+    return found == null || !isString(found)
+        ? Resp.NIL
+        : new Resp.Bulk(Objects.requireNonNull(found.value()));
   }
 }

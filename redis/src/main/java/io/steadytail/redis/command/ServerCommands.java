@@ -3,6 +3,7 @@ package io.steadytail.redis.command;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.steadytail.core.Limits;
+import io.steadytail.protocol.collection.Glob;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;

@@ -1,5 +1,6 @@
 package io.steadytail.redis.command;
 
+import io.steadytail.core.Limits;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.Failures;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What one connection has said about itself. It turns requests into calls, in their order. */
 public final class Session {
   private static final Set<String> HEARD_IN_TRANSACTION =
-      Set.of("multi", "exec", "discard", "quit", "reset");
+      Set.of("multi", "exec", "discard", "quit", "reset", "watch");
 
   /** How a web page's request begins. Its body could be read as inline commands. */
   private static final Set<String> HTTP_WORDS = Set.of("post", "host:");
@@ -41,6 +42,7 @@ public final class Session {
   private @Nullable Rights rights;
   private BooleanSupplier standing = () -> true;
   private @Nullable Transaction transaction;
+  private @Nullable Watching watching;
   private boolean ended;
 
   public Session(Host host, long id, InetSocketAddress local, Visitor visitor) {
@@ -120,6 +122,7 @@ public final class Session {
     } else if (!command.accepts(words.count())) {
       if (keyword.equals("exec")) {
         transaction = null;
+        watching = null;
         throw new Rejected(
             "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
       }
@@ -198,11 +201,29 @@ public final class Session {
     standing = () -> true;
   }
 
+  Call watch(Arguments words) {
+    if (transaction != null) {
+      throw new Rejected("ERR Command 'watch' not allowed inside a transaction");
+    }
+    if (watching == null) {
+      // A key that is too long is refused next, and must leave a watch that has failed.
+      watching =
+          new Watching(words.bytes(1).length > Limits.MAX_KEY_BYTES ? new byte[0] : words.bytes(1));
+    }
+    return watching.plan(words.keys());
+  }
+
+  Resp unwatch() {
+    watching = null;
+    return Resp.OK;
+  }
+
   Resp beginTransaction() {
     if (transaction != null) {
       return Resp.error("ERR MULTI calls can not be nested");
     }
-    transaction = new Transaction();
+    transaction = new Transaction(watching);
+    watching = null;
     return Resp.OK;
   }
 
@@ -237,6 +258,7 @@ public final class Session {
     resp3 = false;
     name = null;
     transaction = null;
+    watching = null;
     signOut();
     return new Resp.Status("RESET");
   }

@@ -1,9 +1,12 @@
 package io.steadytail.redis.command;
 
+import io.steadytail.protocol.change.Command.IfUnchanged;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.ChangeCall;
+import io.steadytail.redis.pipeline.ReadCall;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,12 +30,22 @@ final class Transaction {
   private static final int MAX_BYTES = 2 << 20;
 
   private final List<Atom> atoms = new ArrayList<>();
+  private final @Nullable Watching watching;
   private byte @Nullable [] key;
   private int weight;
   private int valuesShown;
   private long commandBytes;
   private int heldBytes;
   private @Nullable Resp abortedBy;
+
+  Transaction(@Nullable Watching watching) {
+    this.watching = watching;
+    if (watching != null) {
+      key = watching.key;
+      weight = 1;
+      abortedBy = watching.isOverstretched() ? DISCARDED : null;
+    }
+  }
 
   private static Rejected notOnOneKey() {
     return Rejected.unlikeRedis(
@@ -50,7 +63,8 @@ final class Transaction {
       if (!rejected.isAsInRedis() || command.keys() == Command.Keys.OF_SCRIPT) {
         throw rejected;
       }
-      return queue(ReadCommands.look(words, false, _ -> rejected.reply()));
+      byte[][] its = {words.key(Math.min(command.keys().first, words.count() - 1))};
+      return queue(new ReadCall(its, false, _ -> rejected.reply()));
     }
   }
 
@@ -74,7 +88,7 @@ final class Transaction {
           || commandBytes > MAX_BYTES) {
         throw Rejected.unlikeRedis(
             "ERR a transaction takes at most 2 MiB and 1,024 commands, of which 8 return a value"
-                + " and an APPEND counts as 32");
+                + " and count as 16 if it is a collection's; an APPEND counts as 32");
       }
       atoms.add(atom);
     }
@@ -100,6 +114,23 @@ final class Transaction {
     if (abortedBy != null) {
       return Call.answered(abortedBy);
     }
+    if (watching != null) {
+      return execIfUnchanged(watching.key, watching.watch());
+    }
     return key == null ? Call.answered(Resp.EMPTY) : ChangeCall.of(key, atoms, Resp.Array::new);
+  }
+
+  private Call execIfUnchanged(byte[] watched, @Nullable Watch watch) {
+    if (watch == null) {
+      return Call.answered(Resp.NO_LIST);
+    }
+    atoms.addFirst(new Atom(new IfUnchanged(watch, atoms.size()), _ -> Resp.OK));
+    return ChangeCall.of(
+        watched,
+        atoms,
+        replies ->
+            replies.getFirst().equals(Resp.OK)
+                ? new Resp.Array(replies.subList(1, replies.size()))
+                : Resp.NO_LIST);
   }
 }

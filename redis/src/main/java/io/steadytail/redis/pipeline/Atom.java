@@ -3,6 +3,7 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.redis.resp.Resp;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -10,20 +11,24 @@ import java.util.function.ToLongFunction;
 /**
  * A Redis command on one key, as a step of a conditional write.
  *
- * @param format sees only answers that are done or skipped
+ * @param format sees only answers that are done or skipped, or that bring their own reply
  */
 public record Atom(Command command, Function<Answer, Resp> format) {
   public static final String TOO_LARGE = "ERR a conditional write takes values of at most 1 MiB";
 
-  public static final Resp WRONG_TYPE =
-      Resp.error("WRONGTYPE Operation against a key holding the wrong kind of value");
+  public static final Resp WRONG_TYPE = Resp.error(Verb.WRONG_TYPE);
+
+  private static final int WORD_BYTES = 24;
 
   /** One whose reply is an integer. */
   public static Atom counting(Command command, ToLongFunction<Answer> count) {
     return new Atom(command, answer -> Resp.of(count.applyAsLong(answer)));
   }
 
-  Resp reply(Answer answer) {
+  public Resp reply(Answer answer) {
+    if (answer.reply() != null) {
+      return format.apply(answer);
+    }
     return switch (answer.status()) {
       case DONE, SKIPPED -> format.apply(answer);
       case NOT_AN_INTEGER -> Resp.error("ERR value is not an integer or out of range");
@@ -50,6 +55,12 @@ public record Atom(Command command, Function<Answer, Resp> format) {
     return bytes > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
+  /** The memory of its operands. */
+  int heldBytes() {
+    return command.bytes()
+        + (command instanceof Command.Typed typed ? WORD_BYTES * typed.words().size() : 0);
+  }
+
   /** Whether the reply may hold the key's value. */
   public boolean showsValue() {
     return switch (command) {
@@ -57,7 +68,13 @@ public record Atom(Command command, Function<Answer, Resp> format) {
       case Command.Put put -> put.returnsOld();
       case Command.Delete delete -> delete.returnsOld();
       case Command.Expire expire -> expire.returnsOld();
-      case Command.Add _, Command.AddDecimal _, Command.Append _, Command.IfUnchanged _ -> false;
+      case Command.Add _,
+          Command.AddDecimal _,
+          Command.Append _,
+          Command.IfUnchanged _,
+          Command.Restore _ ->
+          false;
+      case Command.Typed typed -> typed.verb().showsRows();
     };
   }
 }

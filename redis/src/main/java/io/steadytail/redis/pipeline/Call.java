@@ -10,7 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One command, from its arrival until its reply is written. */
 public abstract sealed class Call
-    permits Call.Answered, Call.Deferred, ChangeCall, KeyByKey, ScanCall, SetCall, WalkCall {
+    permits Call.Answered,
+        Call.Deferred,
+        ChangeCall,
+        KeyByKey,
+        ScanCall,
+        SetCall,
+        WalkCall,
+        WatchCall {
   static final byte[][] NO_KEYS = {};
   private static final int[] NO_SLOTS = {};
 

@@ -46,7 +46,7 @@ public final class ChangeCall extends Call {
     commands = new ArrayList<>(commandsOf(atoms));
     commandWeight = Commands.weight(commands);
     commandBytes = Commands.bytes(commands);
-    heldBytes += bytesOf(atoms) + (int) commandBytes;
+    heldBytes += bytesOf(atoms);
   }
 
   public static Call of(byte[] key, Atom atom) {
@@ -58,7 +58,7 @@ public final class ChangeCall extends Call {
    */
   public static Call of(byte[] key, List<Atom> atoms, Function<List<Resp>, Resp> join) {
     List<Command> commands = commandsOf(atoms);
-    if (!commands.stream().allMatch(Command.Look.class::isInstance)) {
+    if (!Commands.onlyLook(commands)) {
       return new ChangeCall(key, atoms, join);
     }
     var read =
@@ -68,7 +68,7 @@ public final class ChangeCall extends Call {
             found -> join.apply(replies(atoms, look(commands, found[0]))));
     read.heldBytes += bytesOf(atoms);
     read.showsExpiry = true;
-    read.copies = valuesShownBy(atoms);
+    read.works = read.withValues;
     return read;
   }
 
@@ -173,7 +173,7 @@ public final class ChangeCall extends Call {
   }
 
   private static int bytesOf(List<Atom> atoms) {
-    return LIST_BYTES + ATOM_BYTES * atoms.size();
+    return LIST_BYTES + atoms.stream().mapToInt(atom -> ATOM_BYTES + atom.heldBytes()).sum();
   }
 
   private static int valuesShownBy(List<Atom> atoms) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCall extends KeyByKey {
   private static final int MAX_REPLY_BYTES = 32 << 20;
 
+  /** Stands for a value whose reply has been worked out, so that its memory is free. */
+  private static final Found SPENT = new Found(null, 0, 0, -1);
+
   final boolean withValues;
   private final Function<@Nullable Found[], Resp> format;
   private final @Nullable Found[] found;
@@ -24,9 +27,13 @@ public final class ReadCall extends KeyByKey {
   /** Whether the reply may depend on the key's expiry as well as on its value. */
   boolean showsExpiry;
 
-  /** How often the reply may hold each value. */
-  int copies = 1;
+  /** The same command in a transaction, unless that only looks at a string. */
+  private @Nullable Atom atom;
 
+  /** Whether the reply is worked out from the only key's value, and so may have any size. */
+  boolean works;
+
+  private @Nullable Resp worked;
   private int valueBytes;
   private long crowdedOutBytes;
   private @Nullable Resp error;
@@ -37,6 +44,15 @@ public final class ReadCall extends KeyByKey {
     this.withValues = withValues;
     this.format = format;
     this.found = new Found[keys.length];
+  }
+
+  /** A read of a collection. */
+  public static ReadCall working(byte[] key, Atom atom, Function<@Nullable Found, Resp> work) {
+    var read = new ReadCall(new byte[][] {key}, true, found -> work.apply(found[0]));
+    read.atom = atom;
+    read.works = true;
+    read.heldBytes += atom.heldBytes();
+    return read;
   }
 
   @Override
@@ -74,6 +90,9 @@ public final class ReadCall extends KeyByKey {
 
   @Override
   public @Nullable Atom asAtom() {
+    if (atom != null) {
+      return atom;
+    }
     // An atom must not keep this call, whose copy of the key nobody counts any more.
     Function<@Nullable Found[], Resp> reply = format;
     return keys.length == 1
@@ -96,7 +115,8 @@ public final class ReadCall extends KeyByKey {
   }
 
   private boolean keep(Pipeline pipeline, int index, Found result) {
-    int bytes = withValues ? copies * result.valueBytes() : 0;
+    Resp early = works ? replyTo(result) : null;
+    int bytes = early != null ? early.maxBytes() : withValues ? result.valueBytes() : 0;
     if (valueBytes + bytes > MAX_REPLY_BYTES) {
       error = Resp.error("ERR reply is over the limit of 32 MiB; ask for fewer keys at once");
       return false;
@@ -105,7 +125,8 @@ public final class ReadCall extends KeyByKey {
       return false;
     }
     valueBytes += bytes;
-    found[index] = result;
+    worked = early;
+    found[index] = early == null ? result : SPENT;
     return true;
   }
 
@@ -115,7 +136,7 @@ public final class ReadCall extends KeyByKey {
       for (Found each : found) {
         pipeline.traffic().count(each == null ? Traffic.Event.MISSES : Traffic.Event.HITS);
       }
-      pipeline.finish(this, format.apply(found));
+      pipeline.finish(this, worked == null ? format.apply(found) : worked);
       return;
     }
     // Keys that it did not get to need room too. Doubling keeps the attempts few.

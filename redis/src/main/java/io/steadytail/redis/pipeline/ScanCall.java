@@ -3,16 +3,22 @@ package io.steadytail.redis.pipeline;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.core.ValueType;
 import io.steadytail.redis.resp.Resp;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a scan. It may name any key, so it runs alone in its connection. */
 public final class ScanCall extends Call {
   private final long cursor;
   private final int count;
   private final KeyFilter wanted;
+  private final @Nullable ValueType type;
 
-  public ScanCall(long cursor, int count, KeyFilter wanted) {
+  /** A null type stands for all. */
+  public ScanCall(long cursor, int count, KeyFilter wanted, @Nullable ValueType type) {
     super(NO_KEYS, false);
+    this.type = type;
     this.cursor = cursor;
     this.count = count;
     this.wanted = wanted;
@@ -38,9 +44,9 @@ public final class ScanCall extends Call {
         new Outcome<ScanPage>() {
           @Override
           public void succeeded(ScanPage page) {
+            List<byte[]> listed = type == null ? page.keys() : page.keysOf(type);
             Resp keys =
-                new Resp.Array(
-                    page.keys().stream().filter(wanted.forOnePage()).map(Resp::of).toList());
+                new Resp.Array(listed.stream().filter(wanted.forOnePage()).map(Resp::of).toList());
             Resp next = Resp.of(Long.toUnsignedString(page.nextCursor()));
             pipeline.count(ScanCall.this, keys.maxBytes());
             pipeline.finish(ScanCall.this, Resp.array(next, keys));

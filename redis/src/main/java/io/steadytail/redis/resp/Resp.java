@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** A reply, which can be written in either version of the protocol. */
 public sealed interface Resp {
   Resp OK = new Status("OK");
-  Resp NIL = new Nil();
+  Resp NIL = new Nil('$');
+  Resp NO_LIST = new Nil('*');
   Resp EMPTY = new Array(List.of());
 
   /** Room for a type, a number and two line ends. */
@@ -94,11 +95,11 @@ public sealed interface Resp {
     }
   }
 
-  /** No value. */
-  record Nil() implements Resp {
+  /** No value. RESP2 has one for strings and one for lists. */
+  record Nil(char oldType) implements Resp {
     @Override
     public void write(ByteBuf out, boolean resp3) {
-      writeLine(out, resp3 ? '_' : '$', resp3 ? "" : "-1");
+      writeLine(out, resp3 ? '_' : oldType, resp3 ? "" : "-1");
     }
 
     @Override
@@ -174,6 +175,56 @@ public sealed interface Resp {
     @Override
     public int maxBytes() {
       return maxBytesOf(items);
+    }
+  }
+
+  /** A number with a fraction, which RESP2 sends as a string. */
+  record Decimal(String digits) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      if (resp3) {
+        writeLine(out, ',', digits);
+      } else {
+        new Bulk(digits.getBytes(ISO_8859_1)).write(out, false);
+      }
+    }
+
+    @Override
+    public int maxBytes() {
+      return FRAMING_BYTES + digits.length();
+    }
+  }
+
+  /** A set, which RESP2 sends as a list. */
+  record Members(List<Resp> items) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, resp3 ? '~' : '*', items.size());
+      writeAll(out, items, resp3);
+    }
+
+    @Override
+    public int maxBytes() {
+      return maxBytesOf(items);
+    }
+  }
+
+  /** A list of lists of two, which RESP2 flattens. */
+  record Couples(List<Resp> items) implements Resp {
+    @Override
+    public void write(ByteBuf out, boolean resp3) {
+      writeNumber(out, '*', items.size() / (resp3 ? 2 : 1));
+      for (int i = 0; i < items.size(); i++) {
+        if (resp3 && i % 2 == 0) {
+          writeNumber(out, '*', 2);
+        }
+        items.get(i).write(out, resp3);
+      }
+    }
+
+    @Override
+    public int maxBytes() {
+      return maxBytesOf(items) + 2 * items.size();
     }
   }
 

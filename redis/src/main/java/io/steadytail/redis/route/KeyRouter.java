@@ -78,6 +78,21 @@ public final class KeyRouter implements Operations {
   }
 
   @Override
+  public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+    Neighbour owner = ownerOf(key);
+    if (owner == null) {
+      home.coordinator.watch(key, withValue, deadlineNanos, outcome);
+    } else {
+      new Trip<>(owner, outcome) {
+        @Override
+        void start() {
+          owner.coordinator.watch(key, withValue, deadlineNanos, this);
+        }
+      }.leave();
+    }
+  }
+
+  @Override
   public void put(
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Neighbour owner = ownerOf(key);

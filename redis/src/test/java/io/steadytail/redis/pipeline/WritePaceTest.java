@@ -135,6 +135,11 @@ class WritePaceTest {
     private long freeAtNanos;
 
     @Override
+    public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void put(
         byte[] key, byte[] value, Expiry expiry, long deadline, Outcome<Boolean> outcome) {
       long now = loop.nowNanos();

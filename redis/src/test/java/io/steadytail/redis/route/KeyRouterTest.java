@@ -147,6 +147,11 @@ class KeyRouterTest {
     }
 
     @Override
+    public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void put(
         byte[] key, byte[] bytes, Expiry expiry, long deadline, Outcome<Boolean> outcome) {
       calls++;

@@ -103,7 +103,7 @@ public final class HeldRecords {
           work,
           shard.now() + 10 * shard.settings().retryInterval().toNanos(),
           value -> {
-            found.accept(new Item(key, entry.version(), entry.expiresAtMillis(), value));
+            found.accept(entry.with(value));
             reading.endOne(value != null);
           });
     }

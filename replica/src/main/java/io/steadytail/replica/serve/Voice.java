@@ -1,6 +1,7 @@
 package io.steadytail.replica.serve;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.quorum.Load;
@@ -85,6 +86,7 @@ final class Voice {
         floor,
         reserved,
         time,
-        load);
+        load,
+        entry == null ? ValueType.STRING : entry.type());
   }
 }

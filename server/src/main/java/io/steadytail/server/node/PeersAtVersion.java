@@ -6,10 +6,13 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.PeerMessage;
 
 /**
- * The replicas' network, which hears no peer whose release lacks the cluster version.
+ * The replicas' network, which hears no peer whose release lacks the cluster version, and no
+ * command that is ahead of it.
  *
  * <p>A node that is put back to an old disk has lost its pledge with it, and so may be running the
  * older release when the version rises. Until it hears of that and ends, it must count as down: it
@@ -38,6 +41,11 @@ final class PeersAtVersion implements Network {
     network.listen(new Screen(receiver));
   }
 
+  private boolean isAhead(Request.Change change) {
+    return clusterVersion < ClusterVersion.NEWEST
+        && change.commands().stream().anyMatch(command -> command.since() > clusterVersion);
+  }
+
   private final class Screen implements Receiver {
     private final Receiver replicas;
 
@@ -47,7 +55,9 @@ final class PeersAtVersion implements Network {
 
     @Override
     public void onMessage(Link link, Message message) {
-      if (!(message instanceof PeerMessage) || link.versions().newest() >= clusterVersion) {
+      if (message instanceof Request.Change change && isAhead(change)) {
+        link.send(new Reply.Declined(change.id(), Reply.Reason.NOT_UPGRADED));
+      } else if (!(message instanceof PeerMessage) || link.versions().newest() >= clusterVersion) {
         replicas.onMessage(link, message);
       }
     }

@@ -1,4 +1,4 @@
-package io.steadytail.redis.command;
+package io.steadytail.protocol.collection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

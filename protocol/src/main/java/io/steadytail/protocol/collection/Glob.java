@@ -1,5 +1,6 @@
-package io.steadytail.redis.command;
+package io.steadytail.protocol.collection;
 
+import io.steadytail.core.Limits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * <p>It tracks every possible position at once as a bit, so no pattern can stall the loop by
  * backtracking.
  */
-final class Glob implements Predicate<byte[]> {
+public final class Glob implements Predicate<byte[]> {
+  public static final int MAX_BYTES = Limits.MAX_KEY_BYTES;
+  public static final String TOO_LONG = "ERR pattern is over the limit of 1 KiB";
+
   /** The bytes that each step accepts. Position n means that n steps are matched. */
   private final List<BitSet> steps = new ArrayList<>();
 
@@ -24,7 +28,7 @@ final class Glob implements Predicate<byte[]> {
 
   private final boolean matchesEmpty;
 
-  Glob(byte[] pattern) {
+  public Glob(byte[] pattern) {
     // In Redis no other run of stars does.
     matchesEmpty = pattern.length == 0 || (pattern.length == 1 && pattern[0] == '*');
     starred = new long[pattern.length / 64 + 1];

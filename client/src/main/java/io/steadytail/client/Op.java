@@ -1,0 +1,138 @@
+package io.steadytail.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Watched;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.collection.Verb;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something to do to one key, at one instant, by {@link SteadytailClient#run}. One that only reads
+ * is a quorum read, and any other is a conditional write. It keeps copies of its arrays, and may be
+ * run many times.
+ *
+ * @param <T> what it returns
+ */
+public final class Op<T> {
+  final List<Command> commands;
+  private final Function<List<Answer>, T> convert;
+
+  private Op(List<Command> commands, Function<List<Answer>, T> convert) {
+    this.commands = commands;
+    this.convert = convert;
+  }
+
+  /** Replaces the key with a string. It returns whether the key existed. */
+  public static Op<Boolean> put(byte[] value, Expiry expiry) {
+    return of(
+        Conditionals.put(value, Expiry.lifeOf(expiry), Command.When.ALWAYS, false),
+        answer -> answer.before().exists());
+  }
+
+  /** Returns whether the key existed. */
+  public static Op<Boolean> delete() {
+    return of(new Command.Delete(null, false), Answer::isDone);
+  }
+
+  /** Returns whether the key exists. */
+  public static Op<Boolean> expire(Expiry expiry) {
+    return of(new Command.Expire(Expiry.lifeOf(expiry), 0, false), Answer::isDone);
+  }
+
+  /**
+   * Any command on a collection, by Redis's words after the key. A word is an array, or else is
+   * taken as text.
+   */
+  public static Op<Result> command(Verb verb, List<?> words) {
+    return command(verb, words, 0);
+  }
+
+  static Op<Result> command(Verb verb, List<?> words, long seed) {
+    var typed = new Command.Typed(verb, words.stream().map(Op::bytesOf).toList(), seed);
+    return new Op<>(List.of(typed), answers -> checked(answers.getFirst()));
+  }
+
+  /**
+   * Does this and then the next, and returns the next's result. As in Redis, one that fails does
+   * not undo or stop the other.
+   */
+  public <R> Op<R> then(Op<R> next) {
+    return with(next, (first, second) -> second);
+  }
+
+  /** The same, with a result made of both. */
+  public <U, R> Op<R> with(Op<U> next, BiFunction<T, U, R> join) {
+    int own = commands.size();
+    return new Op<>(
+        Stream.concat(commands.stream(), next.commands.stream()).toList(),
+        answers ->
+            join.apply(
+                resultOf(answers.subList(0, own)),
+                next.resultOf(answers.subList(own, answers.size()))));
+  }
+
+  /** Also gives the key an expiry. */
+  public Op<T> expiring(Expiry expiry) {
+    return with(expire(expiry), (result, exists) -> result);
+  }
+
+  /** Does nothing, and returns nothing, if the key may have been written since it was watched. */
+  public Op<Optional<T>> ifUnchanged(Watched watched) {
+    Command guard = new Command.IfUnchanged(watched.watch(), commands.size());
+    return new Op<>(
+        Stream.concat(Stream.of(guard), commands.stream()).toList(),
+        answers ->
+            answers.getFirst().status() == Answer.Status.ABORTED
+                ? Optional.empty()
+                : Optional.of(resultOf(answers.subList(1, answers.size()))));
+  }
+
+  /** What it would return on the watched value. Nothing is sent or changed. */
+  public T on(Watched watched) {
+    return lookAt(watched.found());
+  }
+
+  <R> Op<R> map(Function<T, R> next) {
+    return new Op<>(commands, convert.andThen(next));
+  }
+
+  T resultOf(List<Answer> answers) {
+    return convert.apply(answers);
+  }
+
+  T lookAt(@Nullable Found found) {
+    return resultOf(
+        Commands.apply(commands, found == null ? Content.ABSENT : found.content(), 0).answers());
+  }
+
+  private static <T> Op<T> of(Command command, Function<Answer, T> convert) {
+    return new Op<>(
+        List.of(command), answers -> convert.apply(Conditionals.checked(answers.getFirst())));
+  }
+
+  private static byte[] bytesOf(Object word) {
+    return word instanceof byte[] bytes ? bytes.clone() : word.toString().getBytes(UTF_8);
+  }
+
+  private static Result checked(Answer answer) {
+    if (answer.status() == Answer.Status.WRONG_TYPE) {
+      throw WrongValueException.holding(answer.before().type());
+    }
+    Result result = answer.result();
+    if (result instanceof Result.Problem(String message)) {
+      throw new WrongValueException(message.substring(message.indexOf(' ') + 1));
+    }
+    return result;
+  }
+}

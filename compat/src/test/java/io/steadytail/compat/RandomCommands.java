@@ -1,0 +1,157 @@
+package io.steadytail.compat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/**
+ * Seeded commands on collections, sound and faulty, from the shapes in {@code typed-shapes.txt}.
+ */
+final class RandomCommands {
+  private static final List<String> NUMBERS =
+      List.of(
+          "0",
+          "1",
+          "2",
+          "3",
+          "-1",
+          "-2",
+          "7",
+          "100",
+          "9223372036854775807",
+          "-9223372036854775808");
+  private static final List<String> SCORES =
+      List.of(
+          "0",
+          "1",
+          "2",
+          "2",
+          "-1.5",
+          "0.25",
+          "3e2",
+          "1e21",
+          "5e18",
+          "1.5e-7",
+          "inf",
+          "-inf",
+          "+inf",
+          ".5",
+          "16384.0078125");
+  private static final List<String> ODDITIES =
+      List.of(
+          "\"\"",
+          "x",
+          "nan",
+          "1e400000",
+          "01",
+          "1.5",
+          "-",
+          "(",
+          "nx",
+          "count",
+          "limit",
+          "withscores",
+          "rev",
+          "2",
+          "-3");
+
+  private final Random random;
+  private final List<String> shapes;
+
+  RandomCommands(long seed) throws IOException {
+    random = new Random(seed);
+    shapes = RealServer.script("typed-shapes.txt");
+  }
+
+  /** One command, or a transaction's. */
+  List<String> next() {
+    String shape = pick(shapes);
+    String family = shape.substring(0, 1);
+    // A range by name is undefined where scores differ, and so is a search where they are no
+    // places.
+    boolean strays = random.nextInt(12) == 0 && !family.equals("l") && !family.equals("g");
+    String key = (strays ? pick(List.of("h", "s", "z", "k")) : family) + random.nextInt(3);
+    if (random.nextInt(10) > 0) {
+      return List.of(fill(shape, key));
+    }
+    List<String> own = shapes.stream().filter(each -> each.startsWith(family)).toList();
+    List<String> lines = new ArrayList<>();
+    lines.add("MULTI");
+    random.ints(random.nextInt(8), 0, own.size()).forEach(i -> lines.add(fill(own.get(i), key)));
+    lines.add("EXEC");
+    return lines;
+  }
+
+  private String fill(String shape, String key) {
+    List<String> parts = List.of(shape.split(" "));
+    List<String> words = new ArrayList<>();
+    for (String part : parts.subList(2, parts.size())) {
+      String chosen = pick(List.of(part.split("\\|", -1)));
+      Stream.of(chosen.split(","))
+          .filter(word -> !word.isEmpty())
+          .map(this::word)
+          .forEach(words::add);
+    }
+    boolean keepsScoresEqual = shape.startsWith("l ZADD");
+    if (random.nextInt(8) == 0
+        && !words.isEmpty()
+        && !keepsScoresEqual
+        && !shape.contains("1000")
+        && !shape.startsWith("k")) {
+      int at = random.nextInt(words.size());
+      switch (random.nextInt(3)) {
+        case 0 -> words.set(at, pick(ODDITIES));
+        case 1 -> words.add(at + 1, pick(ODDITIES));
+        default -> words.remove(at);
+      }
+    }
+    return parts.get(1) + " " + key + " " + String.join(" ", words);
+  }
+
+  private String word(String kind) {
+    return switch (kind) {
+      case "M" -> member();
+      case "V" ->
+          pick(
+              List.of(
+                  "\"\"",
+                  "5",
+                  "-7",
+                  "0.25",
+                  "v".repeat(1 + random.nextInt(40)),
+                  "\"\\r\\n\\xff\"",
+                  pick(NUMBERS.subList(0, 8))));
+      case "N" -> pick(NUMBERS);
+      case "I" -> pick(NUMBERS.subList(0, 8));
+      case "S" -> pick(SCORES);
+      case "B" -> pick(List.of("", "(")) + pick(SCORES);
+      case "L" -> pick(List.of("-", "+", "[m" + random.nextInt(12), "(m" + random.nextInt(12)));
+      case "X" ->
+          String.format(
+              Locale.ROOT,
+              "%.5f",
+              random.nextBoolean() ? random.nextDouble(13, 14) : random.nextDouble(-180, 180));
+      case "Y" ->
+          String.format(
+              Locale.ROOT,
+              "%.5f",
+              random.nextInt(4) > 0 ? random.nextDouble(38, 39) : random.nextDouble(-70, 70));
+      case "R" -> pick(List.of("0", "1.5", "30", "80", "500", "900"));
+      case "U" -> pick(List.of("m", "km", "KM", "km", "ft", "mi"));
+      default -> kind;
+    };
+  }
+
+  private String member() {
+    return random.nextInt(10) > 0
+        ? "m" + random.nextInt(12)
+        : pick(List.of("\"\"", "\"\\x00\\xff\"", "17", "n".repeat(254 + random.nextInt(3))));
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

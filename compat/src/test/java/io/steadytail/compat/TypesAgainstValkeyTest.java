@@ -1,0 +1,123 @@
+package io.steadytail.compat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.steadytail.testkit.process.Shell;
+import io.steadytail.testkit.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Sends the same seeded commands to a cluster and to a real Valkey, and expects the same bytes
+ * back.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TypesAgainstValkeyTest {
+  private static final int STEPS = Integer.getInteger("steps", 4000);
+  private static final long SEED = Long.getLong("seed", 0);
+
+  /** Valkey promises no order for these. */
+  private static final Pattern UNORDERED =
+      Pattern.compile("SMEMBERS|SPOP|SSCAN|RAND|SINTER|SUNION|SDIFF");
+
+  private static final Pattern LONG_DOUBLE =
+      Pattern.compile("(\\$\\d+\r\n|,)(-?[\\d.]{17,}(e[+-]\\d+)?)\r\n");
+
+  private TestCluster cluster;
+  private RealServer valkey;
+
+  @BeforeAll
+  void start(@TempDir Path dir) throws Exception {
+    assumeTrue(Shell.run("sh", "-c", "command -v valkey-server").status() == 0, "needs Valkey 9");
+    cluster = TestCluster.started(dir.resolve("cluster"), 3);
+    valkey = RealServer.start("valkey-server", cluster.sparePort, dir);
+    try (var theirs = new RawConnection(valkey.port())) {
+      // So that long names don't make it forget a hash's order.
+      for (String type : List.of("hash", "set", "zset")) {
+        assertThat(theirs.call("CONFIG SET " + type + "-max-listpack-value 1000"))
+            .startsWith("+OK");
+      }
+    }
+  }
+
+  @AfterAll
+  void stop() {
+    if (cluster != null) {
+      cluster.close();
+      valkey.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void seededCommandsGetTheSameReplies(int protocol) throws IOException {
+    var commands = new RandomCommands(SEED + protocol);
+    compare(protocol, Stream.generate(commands::next).limit(STEPS).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void soDoCasesThatSeedsDoNotReach(int protocol) throws IOException {
+    compare(protocol, RealServer.script("typed-as-valkey.txt").stream().map(List::of).toList());
+  }
+
+  private void compare(int protocol, List<List<String>> steps) throws IOException {
+    List<String> differences = new ArrayList<>();
+    try (var ours = new RawConnection(cluster.port);
+        var theirs = new RawConnection(valkey.port())) {
+      ours.call("HELLO " + protocol);
+      theirs.call("HELLO " + protocol);
+      for (List<List<String>> pipeline :
+          steps.stream().gather(Gatherers.windowFixed(40)).toList()) {
+        String bytes =
+            pipeline.stream()
+                .flatMap(List::stream)
+                .map(line -> line + "\r\n")
+                .collect(Collectors.joining());
+        ours.send(bytes);
+        theirs.send(bytes);
+        for (List<String> step : pipeline) {
+          for (String line : step) {
+            String got = ours.reply();
+            String expected = theirs.reply();
+            String asked = line.equals("EXEC") ? step.toString() : line;
+            if (!essence(asked, got).equals(essence(asked, expected)) && differences.size() < 20) {
+              differences.add(
+                  "\n" + (asked + ": " + got + " instead of " + expected).replace("\r\n", " "));
+            }
+          }
+        }
+      }
+    }
+    assertThat(differences).isEmpty();
+  }
+
+  /** Two ways to print a double may differ in the last digit, and still mean the same one. */
+  private static List<String> essence(String asked, String reply) {
+    String text =
+        asked.contains("Z")
+            ? LONG_DOUBLE
+                .matcher(reply)
+                .replaceAll(
+                    found ->
+                        (found.group(1).equals(",") ? "," : "text ")
+                            + Double.parseDouble(found.group(2))
+                            + "\r\n")
+            : reply;
+    Stream<String> lines = Stream.of(text.split("\r\n", -1));
+    return (UNORDERED.matcher(asked).find() ? lines.sorted() : lines).toList();
+  }
+}

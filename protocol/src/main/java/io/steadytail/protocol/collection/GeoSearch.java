@@ -1,0 +1,231 @@
+package io.steadytail.protocol.collection;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** {@code GEOSEARCH}, and the older {@code GEORADIUS} commands that it replaces. */
+final class GeoSearch {
+  /** Each is tested against each member nearby, on a loop. */
+  private static final int MAX_CORNERS = 256;
+
+  private enum From {
+    NOWHERE,
+    MEMBER,
+    POINT
+  }
+
+  private enum By {
+    NOTHING,
+    RADIUS,
+    BOX,
+    POLYGON
+  }
+
+  private record Match(int place, Point point, double meters) {}
+
+  private final Run run;
+  private final Rows rows;
+  private From from = From.NOWHERE;
+  private By by = By.NOTHING;
+  private Point origin = new Point(0, 0);
+  private Function<Point, Area> around = center -> new Area.Circle(center, 0);
+  private double metersPerUnit = 1;
+  private boolean withDistance;
+  private boolean withHash;
+  private boolean withPoint;
+  private boolean any;
+  private long count;
+
+  /** 1 for the nearest first, -1 for the farthest, and 0 for any order. */
+  private int order;
+
+  private GeoSearch(Run run) {
+    this.run = run;
+    this.rows = run.rows();
+  }
+
+  static Result run(Run run) {
+    var search = new GeoSearch(run);
+    int next =
+        switch (run.verb) {
+          case GEORADIUS, GEORADIUS_RO -> search.readRadius(search.readPoint(0));
+          case GEORADIUSBYMEMBER, GEORADIUSBYMEMBER_RO ->
+              search.rows.count == 0 ? 3 : search.readRadius(search.readMember(0));
+          default -> 0;
+        };
+    while (next < run.count()) {
+      next = search.readOption(next);
+    }
+    search.check();
+    return search.show(search.find());
+  }
+
+  /** Like the others that read words, it returns the index of the next. */
+  private int readOption(int index) {
+    switch (run.keyword(index)) {
+      case "withdist" -> withDistance = true;
+      case "withhash" -> withHash = true;
+      case "withcoord" -> withPoint = true;
+      case "any" -> any = true;
+      case "asc" -> order = 1;
+      case "desc" -> order = -1;
+      default -> {
+        return readOperands(run.keyword(index), index + 1);
+      }
+    }
+    return index + 1;
+  }
+
+  private int readOperands(String option, int index) {
+    int left = run.count() - index;
+    if (option.equals("count") && left >= 1) {
+      count = run.integer(index);
+      if (count <= 0) {
+        throw new Objection("ERR COUNT must be > 0");
+      }
+      return index + 1;
+    } else if (run.verb != Verb.GEOSEARCH) {
+      boolean stores =
+          (option.equals("store") || option.equals("storedist"))
+              && left >= 1
+              && (run.verb == Verb.GEORADIUS || run.verb == Verb.GEORADIUSBYMEMBER);
+      throw stores
+          ? new Objection(
+              "ERR STORE is not supported: Steadytail has no atomic commands on several keys")
+          : Objection.syntax();
+    } else if (option.equals("frommember") && left >= 1 && from != From.POINT && by != By.POLYGON) {
+      return readMember(index);
+    } else if (option.equals("fromlonlat")
+        && left >= 2
+        && from != From.MEMBER
+        && by != By.POLYGON) {
+      return readPoint(index);
+    } else if (option.equals("byradius") && left >= 2 && mayBe(By.RADIUS)) {
+      return readRadius(index);
+    } else if (option.equals("bybox") && left >= 3 && mayBe(By.BOX)) {
+      return readBox(index);
+    } else if (option.equals("bypolygon")
+        && left >= 2
+        && mayBe(By.POLYGON)
+        && from == From.NOWHERE) {
+      return readPolygon(index);
+    }
+    throw Objection.syntax();
+  }
+
+  private boolean mayBe(By shape) {
+    return by == By.NOTHING || by == shape;
+  }
+
+  private int readPoint(int index) {
+    from = From.POINT;
+    origin = Point.parse(run, index);
+    return index + 2;
+  }
+
+  private int readMember(int index) {
+    from = From.MEMBER;
+    Point point = Geo.pointOf(run.table(), run.word(index));
+    if (point != null) {
+      origin = point;
+    } else if (rows.count > 0) {
+      throw new Objection("ERR member " + run.quoted(index).split("\0", -1)[0] + " does not exist");
+    }
+    return index + 1;
+  }
+
+  private int readRadius(int index) {
+    double radius = run.number(index, "ERR need numeric radius");
+    if (radius < 0) {
+      throw new Objection("ERR radius cannot be negative");
+    }
+    by = By.RADIUS;
+    metersPerUnit = Geo.metersPerUnit(run, index + 1);
+    around = center -> new Area.Circle(center, radius * metersPerUnit);
+    return index + 2;
+  }
+
+  private int readBox(int index) {
+    double width = run.number(index, "ERR need numeric width");
+    double height = run.number(index + 1, "ERR need numeric height");
+    if (width < 0 || height < 0) {
+      throw new Objection("ERR height or width cannot be negative");
+    }
+    by = By.BOX;
+    metersPerUnit = Geo.metersPerUnit(run, index + 2);
+    around = center -> new Area.Box(center, width * metersPerUnit, height * metersPerUnit);
+    return index + 3;
+  }
+
+  private int readPolygon(int index) {
+    long size = run.integer(index, Integer.MIN_VALUE, "ERR invalid number of vertices");
+    if (size > Integer.MAX_VALUE) {
+      throw new Objection("ERR invalid number of vertices");
+    } else if (size < 3 || size > (run.count() - index - 1) / 2) {
+      throw new Objection("ERR GEOSEARCH BYPOLYGON must have at least 3 vertices");
+    } else if (size > MAX_CORNERS) {
+      throw new Objection("ERR a polygon has at most " + MAX_CORNERS + " vertices");
+    }
+    List<Point> corners =
+        IntStream.range(0, (int) size)
+            .mapToObj(nth -> Point.parse(run, index + 1 + 2 * nth))
+            .toList();
+    by = By.POLYGON;
+    around = unused -> new Area.Polygon(corners);
+    return index + 1 + 2 * corners.size();
+  }
+
+  private void check() {
+    if (run.verb == Verb.GEOSEARCH && from == From.NOWHERE && by != By.POLYGON) {
+      throw new Objection(
+          "ERR exactly one of FROMMEMBER or FROMLONLAT can be specified for GEOSEARCH");
+    } else if (run.verb == Verb.GEOSEARCH && by == By.NOTHING) {
+      throw new Objection(
+          "ERR exactly one of BYRADIUS, BYBOX and BYPOLYGON can be specified for GEOSEARCH");
+    } else if (any && count == 0) {
+      throw new Objection("ERR the ANY argument requires COUNT argument");
+    }
+  }
+
+  private List<Match> find() {
+    Area area = around.apply(origin);
+    Point center = area.center();
+    BitSet candidates = area.frame().candidates(rows);
+    List<Match> matches = new ArrayList<>();
+    for (int place = candidates.nextSetBit(0);
+        place >= 0 && !(any && matches.size() == count);
+        place = candidates.nextSetBit(place + 1)) {
+      Point point = Point.ofScore(rows.score(place));
+      if (area.contains(point)) {
+        matches.add(new Match(place, point, center.metersTo(point)));
+      }
+    }
+    int sign = order == 0 && count > 0 && !any ? 1 : order;
+    if (sign != 0) {
+      matches.sort(Comparator.comparingDouble(match -> sign * match.meters()));
+    }
+    return count > 0 && count < matches.size() ? matches.subList(0, (int) count) : matches;
+  }
+
+  private Result show(List<Match> matches) {
+    var items = new Items();
+    for (Match match : matches) {
+      List<Result> parts = new ArrayList<>(List.of(Result.of(rows.name(match.place()))));
+      if (withDistance) {
+        parts.add(Result.of(Scores.distance(match.meters() / metersPerUnit)));
+      }
+      if (withHash) {
+        parts.add(Result.of((long) rows.score(match.place())));
+      }
+      if (withPoint) {
+        parts.add(Geo.show(match.point()));
+      }
+      items.add(parts.size() == 1 ? parts.getFirst() : new Result.Many(Result.Shape.LIST, parts));
+    }
+    return items.as(Result.Shape.LIST);
+  }
+}
