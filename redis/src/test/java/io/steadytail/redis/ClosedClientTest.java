@@ -231,7 +231,7 @@ class ClosedClientTest {
   void aLoaderThatHasOnlyEndedItsOutputHasAtMostItsFirstWriteRefused(String first)
       throws Exception {
     Client loader = server.connectWithSmallBuffers();
-    loader.call("PING");
+    loader.call("SET", "a", "7");
     server.standStill(
         1900,
         () -> {
@@ -239,17 +239,20 @@ class ClosedClientTest {
           loader.socket.shutdownOutput();
         });
 
-    assertThat(loader.reply()).isEqualTo(first.startsWith("GET") ? "$-1" : STOOD_STILL);
+    assertThat(loader.reply()).isEqualTo(first.startsWith("GET") ? "7" : STOOD_STILL);
     assertThat(loader.rest().lines()).hasSize(400).containsOnly("+OK");
+    assertThat(server.store.values).hasSize(401);
+    assertThat(client.call("GET", "a")).as("the refused write was not applied").isEqualTo("7");
   }
 
   /** PHP's clients take a reply that begins with a plus for success, however it goes on. */
   @Test
   void aWriteThatFailsAfterAStandstillGetsAWholeError() throws Exception {
     server.store.failures.put("k", Failure.REFUSED);
-    server.standStill(500, () -> send("SET k " + "v".repeat(50_000) + "\r\n"));
+    server.standStill(500, () -> send("SET first " + "v".repeat(50_000) + "\r\nSET k v\r\n"));
 
-    assertThat(client.reply()).startsWith("-REFUSED");
+    assertThat(client.replies(2)).containsExactly(STOOD_STILL, "-REFUSED not applied: injected");
+    assertThat(server.store.values).isEmpty();
     assertThat(client.call("PING")).isEqualTo("+PONG");
   }
 
