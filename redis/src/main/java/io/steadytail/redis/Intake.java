@@ -59,6 +59,11 @@ final class Intake {
     return !hasRequests() && parser.isBetweenRequests();
   }
 
+  /** Whether every command that has arrived is answered, and no transaction is open. */
+  boolean isAtAPause() {
+    return isBetweenRequests() && pipeline.isEmpty() && !session.isInTransaction();
+  }
+
   long grantedBytes() {
     return grantedBytes;
   }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.steadytail.client.Operations;
 import io.steadytail.client.Operations.Failure;
-import io.steadytail.client.latency.Kind;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayDeque;
@@ -15,14 +14,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's window of unanswered commands, bounded in keys and in bytes. Replies leave in
- * the order of arrival.
+ * Decides when each of one connection's commands starts, and keeps their {@link Window} bounded in
+ * keys and in bytes.
  */
 public final class Pipeline {
-  private static final int SLICE_BYTES = 128 << 10;
-  private static final int RUN_SLICE_BYTES = 16 << 10;
-  private static final int MAX_ANSWERED_BYTES = 128 << 10;
-
   private static final int MAX_KEYS = 512;
   private static final int MAX_HELD_BYTES = 8 << 20;
 
@@ -57,18 +52,13 @@ public final class Pipeline {
   private final BooleanSupplier mayWrite;
   private final Runnable onProgress;
   private final Traffic traffic;
-  private final Consumer<SlowLog.Command> onSlow;
-  private final ArrayDeque<Call> window = new ArrayDeque<>();
+  private final Window window;
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
   private final ArrayDeque<Call> heldWrites = new ArrayDeque<>(0);
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
   private final WriteWindow writes = new WriteWindow(MAX_KEYS);
-  private long keys;
-  private long heldBytes;
-  private long answeredBytes;
   private int recentValueBytes;
-  private int aloneCalls;
   private @Nullable String whyStopping;
   private boolean holdsWrites;
   private boolean inputEnded;
@@ -79,9 +69,6 @@ public final class Pipeline {
   private long inputNanos;
 
   private long mixedUntilNanos;
-
-  /** How much of the first call's large value has been taken. */
-  private int slicedBytes;
 
   /** {@code onProgress} hears when {@link #run} or {@link #takeReplies} has something to do. */
   public Pipeline(
@@ -94,7 +81,7 @@ public final class Pipeline {
       Traffic traffic,
       Consumer<SlowLog.Command> onSlow) {
     this.traffic = traffic;
-    this.onSlow = onSlow;
+    window = new Window(loop, traffic, onSlow);
     mixedUntilNanos = loop.nowNanos();
     this.room = room;
     this.resp3 = resp3;
@@ -111,30 +98,23 @@ public final class Pipeline {
 
   public boolean hasRoom() {
     return window.isEmpty()
-        || (aloneCalls == 0
-            && keys < keysAtOnce()
+        || (!window.hasCallAlone()
+            && window.keys() < keysAtOnce()
             && writes.hasRoom()
-            && heldBytes < MAX_HELD_BYTES);
+            && window.heldBytes() < MAX_HELD_BYTES);
   }
 
   /** Whether the meaning of the next command depends on an answer that has yet to come. */
   public boolean awaitsSession() {
-    return window.peekLast() instanceof Call.Deferred last
-        && last.changesSession
-        && last.reply == null;
-  }
-
-  /** Whether answers that need no room, as during a refusal, have piled up. */
-  public boolean isOverfull() {
-    return answeredBytes > MAX_ANSWERED_BYTES;
+    return window.last() instanceof Call.Deferred last && last.changesSession && last.reply == null;
   }
 
   public boolean isEmpty() {
     return window.isEmpty();
   }
 
-  public long heldBytes() {
-    return heldBytes;
+  public Window window() {
+    return window;
   }
 
   /** The memory that a call will hold once it is added, with the values that it can expect. */
@@ -152,9 +132,7 @@ public final class Pipeline {
     if (call instanceof Call.Answered refusal && refusal.refusedKind != null) {
       traffic.time(refusal.refusedKind, loop.nowNanos() - inputNanos, true);
     }
-    if (call instanceof Call.Answered next
-        && window.peekLast() instanceof Call.Answered last
-        && pack(last, next)) {
+    if (window.tryPack(call)) {
       return;
     }
     call.arrivedNanos = inputNanos;
@@ -162,44 +140,15 @@ public final class Pipeline {
     if (!call.writes && call.keys.length > 0 && order.hasWriters()) {
       mixedUntilNanos = call.addedNanos + MIXED_NANOS;
     }
-    window.add(call);
-    keys += call.weight();
-    aloneCalls += call.alone ? 1 : 0;
     call.reservedBytes = call.bytesToCome(this);
     call.heldBytes += call.reservedBytes;
-    heldBytes += call.heldBytes;
-    answeredBytes += isShortAnswer(call) ? call.heldBytes : 0;
+    window.add(call);
     if (call.asideBytes() > 0) {
       room.setAside(call.asideBytes());
     }
     if (!call.waitsForHead && order.enter(call)) {
       makeReady(call);
     }
-  }
-
-  /** Lets the last call stand for the next one too, if their replies are short. */
-  private boolean pack(Call.Answered last, Call.Answered next) {
-    if (!isShortAnswer(last)
-        || !isShortAnswer(next)
-        || (last.earlier != null && last.earlier.isFull())) {
-      return false;
-    }
-    PackedReplies earlier = last.earlier == null ? new PackedReplies() : last.earlier;
-    earlier.add(last.answer, last.resp3);
-    last.earlier = earlier;
-    last.answer = next.answer;
-    last.resp3 = next.resp3;
-    last.reply = last.reply == null ? null : next.answer;
-    keys++;
-    int moreBytes = next.heldBytes + earlier.heldBytes() - last.heldBytes;
-    count(last, moreBytes);
-    answeredBytes += moreBytes;
-    return true;
-  }
-
-  private static boolean isShortAnswer(Call call) {
-    return call instanceof Call.Answered answered
-        && answered.answer.maxBytes() <= PackedReplies.MAX_REPLY_BYTES;
   }
 
   private void makeReady(Call call) {
@@ -226,7 +175,7 @@ public final class Pipeline {
 
   /** Asks for room for the first call, if it has been waiting to be first. */
   public void resumeHead() {
-    Call head = window.peek();
+    Call head = window.first();
     // Work counts only from its start, so any number of scans may have been let in since.
     if (head != null
         && head.waitsForHead
@@ -243,7 +192,7 @@ public final class Pipeline {
     if (!headWaits()) {
       return;
     }
-    for (Call call : window) {
+    for (Call call : window.calls()) {
       if (call.waitsForHead) {
         call.waitsForHead = false;
         call.reservedBytes = 0;
@@ -254,17 +203,18 @@ public final class Pipeline {
 
   /** Whether any write has yet to end. */
   public boolean hasWrites() {
-    return window.stream().anyMatch(call -> call.changesKeys() && call.reply == null);
+    return window.calls().stream().anyMatch(call -> call.changesKeys() && call.reply == null);
   }
 
   /** Whether a write has started and not ended. */
   public boolean isWriting() {
-    return window.stream().anyMatch(call -> call.writes && call.hadTurn && call.reply == null);
+    return window.calls().stream()
+        .anyMatch(call -> call.writes && call.hadTurn && call.reply == null);
   }
 
   /** The walk that is under way, unless it deletes. Its reply is the next. */
   public @Nullable WalkCall readingWalk() {
-    return window.peek() instanceof WalkCall walk
+    return window.first() instanceof WalkCall walk
             && walk.hadTurn
             && walk.reply == null
             && !walk.changesKeys()
@@ -319,12 +269,12 @@ public final class Pipeline {
 
   /** Whether the next reply is that of a write which is held. */
   public boolean holdsHead() {
-    return !window.isEmpty() && heldWrites.contains(window.peek());
+    return !window.isEmpty() && heldWrites.contains(window.first());
   }
 
   /** Refuses that write, if there is one. */
   public void refuseHeldHead() {
-    Call head = window.peek();
+    Call head = window.first();
     if (head != null && heldWrites.remove(head)) {
       head.foregone = Failures.of(Failure.REFUSED, Failures.STOOD_STILL);
       giveTurn(head);
@@ -333,102 +283,18 @@ public final class Pipeline {
 
   /** Encodes the replies that are next in line, stopping once they pass {@code roomBytes}. */
   public @Nullable ByteBuf takeReplies(ByteBufAllocator allocator, long roomBytes) {
-    if (roomBytes > 0
-        && !window.isEmpty()
-        && window.element().reply instanceof Resp.Bulk bulk
-        && isLarge(bulk)) {
-      return takeSlice(allocator, bulk);
-    } else if (roomBytes > 0 && hasLongRunNext()) {
-      PackedReplies run = Objects.requireNonNull(window.element().earlier);
-      return unpack(run, allocator.ioBuffer(RUN_SLICE_BYTES));
-    }
-    int count = 0;
-    int bytes = 0;
-    for (Call call : window) {
-      if (call.reply == null || bytes >= roomBytes || isLarge(call.reply) || endsLongRun(call)) {
-        break;
-      }
-      count++;
-      bytes += call.reply.maxBytes() + (call.earlier == null ? 0 : call.earlier.maxBytes());
-    }
-    if (count == 0) {
-      return null;
-    }
-    ByteBuf out = allocator.ioBuffer(bytes);
-    for (; count > 0; count--) {
-      Call call = removeFirst();
-      if (call.earlier != null) {
-        unpack(call.earlier, out);
-      }
-      Objects.requireNonNull(call.reply).write(out, call.resp3);
-    }
-    return out;
-  }
-
-  /** Copying a large value at once would hold up the loop's other clients for milliseconds. */
-  private ByteBuf takeSlice(ByteBufAllocator allocator, Resp.Bulk bulk) {
-    int from = slicedBytes;
-    slicedBytes = Math.min(from + SLICE_BYTES, bulk.bytes().length);
-    ByteBuf out = allocator.ioBuffer(slicedBytes - from + Resp.FRAMING_BYTES);
-    bulk.writePart(out, from, slicedBytes);
-    if (slicedBytes == bulk.bytes().length) {
-      slicedBytes = 0;
-      removeFirst();
-    }
-    return out;
-  }
-
-  private ByteBuf unpack(PackedReplies packed, ByteBuf out) {
-    keys -= packed.count();
-    packed.moveTo(out);
-    keys += packed.count();
-    return out;
-  }
-
-  /** Whether the next replies are so many that they should leave only as the socket takes them. */
-  public boolean hasLongRunNext() {
-    return hasReplies() && endsLongRun(window.element());
-  }
-
-  private static boolean endsLongRun(Call call) {
-    return call.earlier != null && call.earlier.maxBytes() > RUN_SLICE_BYTES;
-  }
-
-  private static boolean isLarge(Resp reply) {
-    return reply instanceof Resp.Bulk bulk && bulk.bytes().length >= 4 * SLICE_BYTES;
-  }
-
-  private Call removeFirst() {
-    Call call = window.remove();
-    keys -= call.weight();
-    aloneCalls -= call.alone ? 1 : 0;
-    heldBytes -= call.heldBytes;
-    answeredBytes -= isShortAnswer(call) ? call.heldBytes : 0;
-    long now = loop.nowNanos();
-    Kind kind = call.kind();
-    if (kind != null) {
-      traffic.time(kind, now - call.arrivedNanos, call.failed);
-      if (now - call.arrivedNanos >= SlowLog.SLOW_NANOS) {
-        onSlow.accept(new SlowLog.Command(call, now));
-      }
-    }
-    return call;
-  }
-
-  public boolean hasReplies() {
-    Call head = window.peek();
-    return head != null && head.reply != null;
+    return window.takeReplies(allocator, roomBytes);
   }
 
   /** Whether {@link #resumeHead} has something to do. */
   public boolean headWaits() {
-    Call head = window.peek();
+    Call head = window.first();
     return head != null && head.waitsForHead;
   }
 
   /** Whether any call waits for the replies before it to be taken. */
   public boolean hasPostponed() {
-    return window.stream().anyMatch(call -> call.waitsForHead);
+    return window.calls().stream().anyMatch(call -> call.waitsForHead);
   }
 
   /** Whether {@link #run} has something to do. */
@@ -471,7 +337,7 @@ public final class Pipeline {
   public void abandon() {
     abandoned = true;
     guard.cancel();
-    window.clear();
+    window.calls().clear();
     releaseWrites();
     ready.forEach(this::endWork);
     ready.clear();
@@ -508,7 +374,7 @@ public final class Pipeline {
   boolean hold(Call call, int bytes) {
     recentValueBytes = Math.max(bytes, recentValueBytes - recentValueBytes / 8);
     int more = Math.max(0, bytes - call.reservedBytes);
-    boolean fits = heldBytes + more <= MAX_HELD_BYTES || call == window.peek();
+    boolean fits = window.heldBytes() + more <= MAX_HELD_BYTES || call == window.first();
     if (abandoned || (more > 0 && !(fits && room.take(more)))) {
       return false;
     }
@@ -518,8 +384,7 @@ public final class Pipeline {
   }
 
   void count(Call call, int moreBytes) {
-    call.heldBytes += moreBytes;
-    heldBytes += moreBytes;
+    window.count(call, moreBytes);
   }
 
   /** Gives back the room that was kept for a call, and counts so many bytes more instead. */
@@ -562,7 +427,7 @@ public final class Pipeline {
       call.resp3 = resp3.getAsBoolean(); // HELLO is answered in the protocol that it asks for.
     }
     order.leave(call, makeReady);
-    if (call == window.peek() || !ready.isEmpty() || (wasFull && writes.hasRoom())) {
+    if (call == window.first() || !ready.isEmpty() || (wasFull && writes.hasRoom())) {
       onProgress.run();
     }
   }
