@@ -1,13 +1,12 @@
 package io.steadytail.redis;
 
+import io.steadytail.core.ByteQueue;
 import io.steadytail.core.Invariant;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 
 /** A limited number of bytes, and those who wait for some, first come first served. */
 final class Line {
   private final long limitBytes;
-  private final SequencedSet<Runnable> waiters = new LinkedHashSet<>();
+  private final ByteQueue<Runnable> waiters = new ByteQueue<>(bytes -> bytes <= freeBytes());
   private long heldBytes;
 
   Line(long limitBytes) {
@@ -32,7 +31,7 @@ final class Line {
   }
 
   boolean isNext(Runnable waiter) {
-    return waiters.isEmpty() || waiters.getFirst().equals(waiter);
+    return waiters.isEmpty() || waiter.equals(waiters.first());
   }
 
   void hold(long moreBytes) {
@@ -45,20 +44,21 @@ final class Line {
 
   /** The waiter is run whenever it is next and may be in luck. */
   void join(Runnable waiter) {
-    waiters.add(waiter);
+    waiters.join(waiter, 0);
   }
 
   void leave(Runnable waiter) {
     boolean wasNext = isNext(waiter);
-    waiters.remove(waiter);
+    waiters.leave(waiter);
     if (wasNext) {
       callNext();
     }
   }
 
   void callNext() {
-    if (!waiters.isEmpty()) {
-      waiters.getFirst().run();
+    Runnable next = waiters.first();
+    if (next != null) {
+      next.run();
     }
   }
 }

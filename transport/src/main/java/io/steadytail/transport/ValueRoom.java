@@ -1,5 +1,6 @@
 package io.steadytail.transport;
 
+import io.steadytail.core.ByteQueue;
 import io.steadytail.core.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,9 +52,13 @@ final class ValueRoom {
     void close();
   }
 
-  private static final class Line {
-    final SequencedSet<Place> waiting = new LinkedHashSet<>();
+  private final class Line {
     final SequencedSet<Place> taking = new LinkedHashSet<>();
+    final ByteQueue<Place> waiting = new ByteQueue<>(this::fits);
+
+    private boolean fits(long valueBytes) {
+      return taking.isEmpty() || budget.heldBytes() + valueBytes <= ROOM_BYTES;
+    }
   }
 
   ValueRoom(Loop loop, BufferBudget budget) {
@@ -85,11 +90,11 @@ final class ValueRoom {
 
   private void admit() {
     for (Line line : List.of(dialled, accepted)) {
-      while (!line.waiting.isEmpty() && line.waiting.getFirst().fits()) {
-        Place next = line.waiting.removeFirst();
-        next.begin();
-        next.taker.readOn();
-      }
+      line.waiting.admit(
+          next -> {
+            next.begin();
+            next.taker.readOn();
+          });
     }
   }
 
@@ -109,7 +114,7 @@ final class ValueRoom {
           place.taker.close();
         }
       }
-      List.copyOf(line.waiting).forEach(place -> place.taker.onKeptWaiting());
+      line.waiting.waiters().forEach(place -> place.taker.onKeptWaiting());
     }
     for (Place place : List.copyOf(buffering)) {
       if (!place.isWaiting() && ++place.stillTicks > STALL_TICKS && isWanted()) {
@@ -139,11 +144,11 @@ final class ValueRoom {
     /** Begins a value at once, or else returns false and does so in its turn. */
     boolean enter(int bytes) {
       valueBytes = bytes;
-      if (line.waiting.isEmpty() && fits()) {
+      if (line.waiting.admitsAtOnce(bytes)) {
         begin();
         return true;
       }
-      line.waiting.add(this);
+      line.waiting.join(this, bytes);
       return false;
     }
 
@@ -181,13 +186,9 @@ final class ValueRoom {
 
     /** Its value is whole or given up, and has left the budget. */
     void leave() {
-      if (line.taking.remove(this) || line.waiting.remove(this)) {
+      if (line.taking.remove(this) || line.waiting.leave(this)) {
         admit();
       }
-    }
-
-    private boolean fits() {
-      return line.taking.isEmpty() || budget.heldBytes() + valueBytes <= ROOM_BYTES;
     }
 
     private void begin() {

@@ -1,16 +1,15 @@
 package io.steadytail.replica.serve;
 
+import io.steadytail.core.ByteQueue;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.partition.ShardContext;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 
 /**
  * Holds reads of large values back until their links have room for the replies. A waiter holds no
@@ -21,7 +20,7 @@ final class ReplyLine {
 
   private final ShardContext shard;
   private final Holdups holdups;
-  private final Map<Link, Queue<Waiter>> waiting = new LinkedHashMap<>();
+  private final Map<Link, ByteQueue<Waiter>> waiting = new LinkedHashMap<>();
   private boolean lookDue;
   private boolean serving;
 
@@ -51,7 +50,10 @@ final class ReplyLine {
   }
 
   private void join(Link link, Waiter waiter) {
-    waiting.computeIfAbsent(link, _ -> new ArrayDeque<>()).add(waiter);
+    waiting
+        .computeIfAbsent(
+            link, _ -> new ByteQueue<>(bytes -> !link.isUp() || link.hasRoomFor(bytes)))
+        .join(waiter, waiter.valueBytes);
     lookLater();
   }
 
@@ -66,10 +68,9 @@ final class ReplyLine {
     long now = shard.now();
     serving = true;
     for (Link link : List.copyOf(waiting.keySet())) {
-      Queue<Waiter> line = Objects.requireNonNull(waiting.get(link));
-      Waiter first = line.element();
-      if (now - first.deadlineNanos >= 0 || !link.isUp() || link.hasRoomFor(first.valueBytes)) {
-        line.remove();
+      ByteQueue<Waiter> line = Objects.requireNonNull(waiting.get(link));
+      Waiter first = Objects.requireNonNull(line.first());
+      if (now - first.deadlineNanos >= 0 ? line.leave(first) : line.admitOne() != null) {
         waiting.remove(link);
         if (!line.isEmpty()) {
           waiting.put(link, line);
