@@ -75,6 +75,15 @@ public record ClientSettings(
     return new ClientSettings(seeds, security, loops, timeout, connectTimeout, coordinator);
   }
 
+  /**
+   * Names the client's zone, as the nodes' {@code zone} setting spells it. Reads then take their
+   * values there. It is one of the coordinator's settings, so call it after {@link
+   * #withCoordinator}.
+   */
+  public ClientSettings withZone(String zone) {
+    return withCoordinator(coordinator.withZone(zone));
+  }
+
   public ClientSettings withCoordinator(CoordinatorSettings coordinator) {
     return new ClientSettings(seeds, security, loops, timeout, connectTimeout, coordinator);
   }

@@ -8,9 +8,15 @@ package io.steadytail.client;
  *     that the three caches hold different keys
  * @param maxPending operations in progress, past which new ones are refused
  * @param maxPendingBytes the same for the values being written
+ * @param zone where the coordinator runs, or empty. Values are read there unless that is slow
  */
 public record CoordinatorSettings(
-    Choice choice, boolean keyAffinity, Hedging hedging, int maxPending, long maxPendingBytes) {
+    Choice choice,
+    boolean keyAffinity,
+    Hedging hedging,
+    int maxPending,
+    long maxPendingBytes,
+    String zone) {
 
   /** How replicas are ranked. */
   public enum Choice {
@@ -34,22 +40,26 @@ public record CoordinatorSettings(
   }
 
   public static CoordinatorSettings defaults() {
-    return new CoordinatorSettings(Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20);
+    return new CoordinatorSettings(Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20, "");
   }
 
   public CoordinatorSettings withChoice(Choice choice) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
   }
 
   public CoordinatorSettings withKeyAffinity(boolean keyAffinity) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
   }
 
   public CoordinatorSettings withHedging(Hedging hedging) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
+  }
+
+  public CoordinatorSettings withZone(String zone) {
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
   }
 
   public CoordinatorSettings withMaxPending(int maxPending, long maxPendingBytes) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes);
+    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
   }
 }

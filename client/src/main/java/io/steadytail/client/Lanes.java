@@ -5,6 +5,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapFollower;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.quorum.QuorumCodec;
 import io.steadytail.transport.ClusterId;
@@ -83,6 +84,7 @@ final class Lanes {
     Lanes lanes = new Lanes(settings, ClusterId.unknown(), null);
     try {
       lanes.awaitMap();
+      lanes.warnOfUnknownZone();
       return lanes;
     } catch (RuntimeException failure) {
       lanes.close();
@@ -259,6 +261,15 @@ final class Lanes {
                 suspicious.set(false);
                 follower.suspectStale();
               });
+    }
+  }
+
+  /** It is no error, since a client must start while its zone has lost its nodes. */
+  private void warnOfUnknownZone() {
+    String zone = settings.coordinator().zone();
+    List<String> zones = map().present().stream().map(Member::zone).distinct().sorted().toList();
+    if (!zone.isEmpty() && !zones.contains(zone)) {
+      LOG.warn("No node is in this client's zone, {}. The cluster's zones are {}", zone, zones);
     }
   }
 

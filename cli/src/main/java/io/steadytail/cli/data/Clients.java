@@ -3,7 +3,6 @@ package io.steadytail.cli.data;
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.ClientSettings;
-import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
@@ -17,6 +16,10 @@ final class Clients {
   private Clients() {}
 
   static SteadytailClient connect(ClusterOptions cluster, Access access, int loops) {
+    return connect(cluster, access, loops, "");
+  }
+
+  static SteadytailClient connect(ClusterOptions cluster, Access access, int loops, String zone) {
     UUID meant = cluster.id().get();
     SteadytailClient client;
     try {
@@ -25,7 +28,7 @@ final class Clients {
               ClientSettings.of(cluster.seeds())
                   .withSecurity(access)
                   .withLoops(loops)
-                  .withCoordinator(CoordinatorSettings.defaults()));
+                  .withZone(zone));
     } catch (RefusedException refused) {
       throw new CommandFailure(String.valueOf(refused.getMessage()));
     }

@@ -39,6 +39,12 @@ public final class GatewayCommand implements Subcommand {
       description = "Event loops (default: a quarter of the cores, 1 to 4).")
   private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The zone that it runs in. Reads take their values from the nodes there.")
+  private String zone = "";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Daemon.guardOutput();
@@ -47,7 +53,7 @@ public final class GatewayCommand implements Subcommand {
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
-    try (var client = Clients.connect(cluster, access, threads)) {
+    try (var client = Clients.connect(cluster, access, threads, zone)) {
       // Its connections live on the lanes, so it can't outlast them.
       client.onRestart(Steadytail::halt);
       List<RedisFront> fronts = new ArrayList<>();

@@ -51,7 +51,7 @@ public final class Context {
   public Context(Loop loop, Network network, MapSource maps, CoordinatorSettings settings) {
     this.loop = loop;
     this.settings = settings;
-    routes = new Routes(loop, network, maps, patience, counters);
+    routes = new Routes(loop, network, maps, patience, counters, settings.zone());
     choice = new ReplicaChoice(settings);
     hedges = Budget.forHedges(loop.nowNanos());
     retries = Budget.forRetries(loop.nowNanos());

@@ -1,13 +1,12 @@
 package io.steadytail.client.tail;
 
-import io.steadytail.core.Invariant;
 import io.steadytail.protocol.map.Placement;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The voters of one partition in one epoch, each on a different node. */
 public final class Route {
   private static final long AVOID_NANOS = 250_000_000;
+  private static final int PLACES = 3;
 
   /** For every operation, since all wait for the replicas' loops. */
   public final Windows requests;
@@ -15,46 +14,43 @@ public final class Route {
   /** For plain writes, which also wait for their logs. */
   public final Windows stores;
 
+  private final Routes table;
+  private final int partition;
   private final Placement placement;
   private final Peer[] voters;
-  private final long[] avoidUntilNanos;
 
-  /** For each of the three members, its index among the voters, or {@link ReplicaChoice#NONE}. */
-  private final int[] byPlace;
+  /** Two bits for each of the three members: one more than its index among the voters. */
+  private final int byPlace;
+
+  /** A bit for each member that votes, and is in the coordinator's zone. */
+  private final int nearPlaces;
 
   /** The voter on the coordinator's own loop, or {@link ReplicaChoice#NONE}. */
   final int own;
 
-  boolean stale;
+  private long @Nullable [] avoidUntilNanos;
+  private long mapsSeen;
+  private boolean stale;
 
-  Route(Placement placement, Peer[] voters, long now) {
-    Invariant.check(
-        voters.length <= 3
-            && Arrays.stream(voters).mapToInt(Peer::nodeId).distinct().count() == voters.length,
-        "a partition's votes come from at most three different nodes");
+  Route(Routes table, int partition, Placement placement, Voters shards) {
+    this.table = table;
+    this.partition = partition;
     this.placement = placement;
-    byPlace = new int[] {ReplicaChoice.NONE, ReplicaChoice.NONE, ReplicaChoice.NONE};
+    voters = shards.peers;
+    requests = shards.requests;
+    stores = shards.stores;
+    own = shards.own;
+    mapsSeen = table.mapsTaken();
+    nearPlaces = table.nearPlaces(placement, voters);
+    int indexes = 0;
     for (int index = 0; index < voters.length; index++) {
-      byPlace[placement.members().indexOf(voters[index].nodeId())] = index;
+      indexes |= (index + 1) << (2 * placement.members().indexOf(voters[index].nodeId()));
     }
-    this.voters = voters;
-    requests = new Windows(voters, peer -> peer.requests);
-    stores = new Windows(voters, peer -> peer.stores);
-    own =
-        IntStream.range(0, voters.length)
-            .filter(i -> voters[i].isLocal())
-            .findAny()
-            .orElse(ReplicaChoice.NONE);
-    avoidUntilNanos = new long[] {now, now, now};
+    byPlace = indexes;
   }
 
   public int epoch() {
     return placement.epoch();
-  }
-
-  /** The epoch would not tell, since forked maps can give one epoch to different members. */
-  boolean follows(Placement other) {
-    return placement.equals(other);
   }
 
   public boolean hasOwn() {
@@ -76,14 +72,25 @@ public final class Route {
 
   /**
    * The voter that caches a slot. It goes by the members, so that when one is removed or swapped
-   * out, the others keep their slots, and those that they took over while it was silent.
+   * out, the others keep their slots, and those that they took over while it was silent. A
+   * coordinator that knows its zone goes on to the first voter there.
    */
   int firstToRead(int slot) {
-    int place = Placement.firstToRead(slot, byPlace.length);
-    for (int step = 1; step < byPlace.length && byPlace[place] == ReplicaChoice.NONE; step++) {
-      place = (place + stride(slot, byPlace.length)) % byPlace.length;
+    int place = Placement.firstToRead(slot, PLACES);
+    for (int step = 1; step < PLACES && !isReadFrom(place); step++) {
+      place = (place + stride(slot, PLACES)) % PLACES;
     }
-    return byPlace[place];
+    return voterAt(place);
+  }
+
+  private boolean isReadFrom(int place) {
+    return nearPlaces == 0
+        ? voterAt(place) != ReplicaChoice.NONE
+        : (nearPlaces & (1 << place)) != 0;
+  }
+
+  private int voterAt(int place) {
+    return ((byPlace >> (2 * place)) & 3) - 1;
   }
 
   /** From one voter to a slot's next. Half of the slots go each way round. */
@@ -91,13 +98,23 @@ public final class Route {
     return (slot & 1) == 0 ? 1 : size - 1;
   }
 
-  /** Whether a newer map has replaced this route. */
+  /**
+   * Whether a newer map has replaced this route. A route meets a new map only here, since a walk
+   * over all of them would hold up reads for milliseconds.
+   */
   public boolean isStale() {
+    if (mapsSeen != table.mapsTaken() && !stale) {
+      stale = !table.stillGives(partition, placement, voters, nearPlaces, mapsSeen);
+      mapsSeen = table.mapsTaken();
+    }
     return stale;
   }
 
   /** Asks a voter last for a while, because it can't vote on this partition now. */
   public void avoid(int index, long now) {
+    if (avoidUntilNanos == null) {
+      avoidUntilNanos = new long[] {now, now, now};
+    }
     avoidUntilNanos[index] = now + AVOID_NANOS;
   }
 
@@ -120,11 +137,7 @@ public final class Route {
     }
   }
 
-  boolean has(Peer[] others) {
-    return Arrays.equals(voters, others);
-  }
-
   boolean avoids(int index, long now) {
-    return now - avoidUntilNanos[index] < 0;
+    return avoidUntilNanos != null && now - avoidUntilNanos[index] < 0;
   }
 }

@@ -4,12 +4,17 @@ import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Network;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +27,31 @@ public final class Routes {
   private final MapSource maps;
   private final Patience patience;
   private final Counters counters;
+  private final String zone;
 
   /** By node id in the high half, and shard in the low half. */
   private final NavigableMap<Long, Peer> peers = new TreeMap<>();
 
+  private final Map<List<Peer>, Voters> voters = new HashMap<>();
+
   private @Nullable ClusterMap map;
   private @Nullable Route[] routes = new Route[0];
+  private long mapsTaken;
+
+  /** The count of maps when the last one with other members came. */
+  private long membersChangedAt;
+
+  private boolean connected;
   private boolean closed;
 
-  public Routes(Loop loop, Network network, MapSource maps, Patience patience, Counters counters) {
+  public Routes(
+      Loop loop,
+      Network network,
+      MapSource maps,
+      Patience patience,
+      Counters counters,
+      String zone) {
+    this.zone = zone;
     this.loop = loop;
     this.network = network;
     this.maps = maps;
@@ -58,8 +79,8 @@ public final class Routes {
     }
     int partition = slot * routes.length / Slots.COUNT;
     Route route = routes[partition];
-    if (route == null) {
-      route = new Route(current.placements().get(partition), voters(current, partition), now);
+    if (route == null || route.isStale()) {
+      route = newRoute(current, partition);
       routes[partition] = route;
     }
     return route;
@@ -89,13 +110,17 @@ public final class Routes {
 
   private void connectIfSmall() {
     ClusterMap current = current();
-    if (current == null || closed) {
+    if (current == null || closed || connected) {
       return;
     }
-    List<Member> present = current.members().values().stream().filter(Routes::isPresent).toList();
-    if (present.stream().mapToInt(Member::shards).sum() <= MOST_SHARDS_CONNECTED_EAGERLY) {
-      for (Member member : present) {
-        for (int shard = 0; shard < member.shards(); shard++) {
+    connected = true;
+    int shards = 0;
+    for (Member member : current.members().values()) {
+      shards += isPresent(member) ? member.shards() : 0;
+    }
+    if (shards <= MOST_SHARDS_CONNECTED_EAGERLY) {
+      for (Member member : current.members().values()) {
+        for (int shard = 0; isPresent(member) && shard < member.shards(); shard++) {
           peer(member, shard);
         }
       }
@@ -106,74 +131,96 @@ public final class Routes {
   private @Nullable ClusterMap current() {
     ClusterMap latest = maps.current();
     if (latest != null && latest != map) {
-      boolean membersChanged = map == null || !map.members().equals(latest.members());
-      List<?> unchanged = map == null || membersChanged ? List.of() : map.placements();
-      map = latest;
-      adopt(latest, membersChanged, unchanged);
+      adopt(latest);
     }
     return map;
   }
 
-  /**
-   * @param before placements whose routes hold. Maps share them, and looking into each of thousands
-   *     would hold up this loop's reads at every step of every move
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private void adopt(ClusterMap latest, boolean membersChanged, List<?> before) {
-    List<Peer> gone = new ArrayList<>();
-    for (Map.Entry<Long, Peer> entry : new TreeMap<>(peers).entrySet()) {
-      Peer peer = entry.getValue();
+  private void adopt(ClusterMap latest) {
+    mapsTaken++;
+    if (map == null) {
+      routes = new Route[latest.placements().size()];
+    } else if (!map.members().equals(latest.members())) {
+      membersChangedAt = mapsTaken;
+      connected = false;
+      dropPeersNotIn(latest);
+    }
+    map = latest;
+  }
+
+  private void dropPeersNotIn(ClusterMap latest) {
+    for (Iterator<Peer> each = peers.values().iterator(); each.hasNext(); ) {
+      Peer peer = each.next();
       Member member = latest.member(peer.nodeId());
       if (member == null
           || !isPresent(member)
           || !member.endpointOf(peer.endpoint.lane()).equals(peer.endpoint)) {
-        peers.remove(entry.getKey());
-        gone.add(peer);
+        each.remove();
+        voters.clear();
         // Later, because closing resumes operations, which need the new routes.
         loop.execute(peer::close);
       }
     }
-    List<?> placements = latest.placements();
-    for (int partition = 0; partition < routes.length; partition++) {
-      if (partition < before.size() && before.get(partition) == placements.get(partition)) {
-        continue;
-      }
-      Route route = routes[partition];
-      // Operations start over on a stale route, and a growing cluster has many maps a second.
-      if (route != null
-          && (!route.follows(latest.placements().get(partition))
-              || usesAny(route, gone)
-              || (membersChanged && route.size() < 3 && !route.has(voters(latest, partition))))) {
-        route.stale = true;
-        routes[partition] = null;
-      }
-    }
-    if (routes.length == 0) {
-      routes = new Route[placements.size()];
-    }
   }
 
-  private static boolean usesAny(Route route, List<Peer> peers) {
-    for (int index = 0; index < route.size(); index++) {
-      if (peers.contains(route.voter(index))) {
+  long mapsTaken() {
+    return mapsTaken;
+  }
+
+  /**
+   * Whether the newest map gives the same route as an earlier one did. Operations start over if
+   * not, and a growing cluster has many maps a second. The epoch would not tell, since forked maps
+   * can give one epoch to different members.
+   */
+  boolean stillGives(
+      int partition, Placement placement, Peer[] shards, int nearPlaces, long mapsSeen) {
+    ClusterMap newest = Objects.requireNonNull(map);
+    return closed
+        || (placement.equals(newest.placements().get(partition))
+            && (mapsSeen >= membersChangedAt
+                || (shardsOf(newest, partition).equals(Arrays.asList(shards))
+                    && nearPlaces == nearPlaces(placement, shards))));
+  }
+
+  /** A bit for the place of each of these voters that is in this coordinator's zone. */
+  int nearPlaces(Placement placement, Peer[] shards) {
+    int places = 0;
+    for (int index = 0; index < shards.length && !zone.isEmpty(); index++) {
+      Member member = Objects.requireNonNull(map).member(shards[index].nodeId());
+      if (member != null && member.zone().equals(zone)) {
+        places |= 1 << placement.members().indexOf(member.id());
+      }
+    }
+    return places;
+  }
+
+  private Route newRoute(ClusterMap current, int partition) {
+    if (voters.size() > 2 * routes.length) {
+      voters.clear(); // Moves have left most of them without a route.
+    }
+    Voters shards = voters.computeIfAbsent(shardsOf(current, partition), Voters::new);
+    return new Route(this, partition, current.placements().get(partition), shards);
+  }
+
+  /** Two members at one address can only be one process, which must not vote twice. */
+  private List<Peer> shardsOf(ClusterMap current, int partition) {
+    List<Peer> shards = new ArrayList<>(3);
+    for (int id : current.placements().get(partition).voters()) {
+      Member member = current.member(id);
+      if (member != null && isPresent(member) && !hasAddressOf(shards, member)) {
+        shards.add(peer(member, member.shardOf(partition)));
+      }
+    }
+    return shards;
+  }
+
+  private static boolean hasAddressOf(List<Peer> shards, Member member) {
+    for (Peer shard : shards) {
+      if (shard.endpoint.port() == member.port() && shard.endpoint.host().equals(member.host())) {
         return true;
       }
     }
     return false;
-  }
-
-  /** Two members at one address can only be one process, which must not vote twice. */
-  private Peer[] voters(ClusterMap current, int partition) {
-    List<Peer> voters = new ArrayList<>();
-    List<String> addresses = new ArrayList<>();
-    for (int id : current.placements().get(partition).voters()) {
-      Member member = current.member(id);
-      if (member != null && isPresent(member) && !addresses.contains(member.control().address())) {
-        addresses.add(member.control().address());
-        voters.add(peer(member, member.shardOf(partition)));
-      }
-    }
-    return voters.toArray(Peer[]::new);
   }
 
   private Peer peer(Member member, int shard) {

@@ -1,8 +1,5 @@
 package io.steadytail.client.tail;
 
-import java.util.Arrays;
-import java.util.function.Function;
-
 /**
  * One kind of {@link Window} at each of a route's voters. An operation counts in all of them, but
  * is judged by the worse of the best two, so that one slow node holds nothing up.
@@ -15,9 +12,9 @@ public final class Windows {
   private final Peer[] voters;
   private final Window[] windows;
 
-  Windows(Peer[] voters, Function<Peer, Window> kind) {
+  Windows(Peer[] voters, Window[] windows) {
     this.voters = voters;
-    windows = Arrays.stream(voters).map(kind).toArray(Window[]::new);
+    this.windows = windows;
   }
 
   /** Whether there is room, and nobody waits for it. */
