@@ -1,5 +1,7 @@
 # What a conditional request carries, and what comes back
 
+**Partly superseded** by [answers in receipts](answers-in-receipts.md).
+
 The rules say that a request may hold many commands, and that a receipt keeps its answer. They don't say what an answer is. Every round
 writes all of a key's receipts again, so their size decides what a hot key costs.
 

@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.quorum.Change;
@@ -81,6 +82,16 @@ final class SharedChanges {
       caller.watchDeadline(() -> remove(caller));
     }
 
+    void sendAlone(Caller caller) {
+      if (!caller.ended) {
+        caller.stopWatching();
+        caller.goesAlone = true;
+        caller.mayApply = false;
+        add(caller);
+        callers.addFirst(caller);
+      }
+    }
+
     void onFlightEnded() {
       inFlight = false;
       if (!starting) {
@@ -113,7 +124,8 @@ final class SharedChanges {
         Caller caller = callers.getFirst();
         weight += Commands.weight(caller.commands);
         bytes += caller.bytes;
-        if (!next.isEmpty() && (weight > Commands.MAX_WEIGHT || bytes > SHARED_BYTES)) {
+        if (!next.isEmpty()
+            && (weight > Commands.MAX_WEIGHT || bytes > SHARED_BYTES || next.getFirst().goesAlone)) {
           break;
         }
         next.add(caller);
@@ -192,6 +204,12 @@ final class SharedChanges {
 
     @Override
     public void succeeded(List<Answer> answers) {
+      if (callers.size() > 1 && answers.stream().allMatch(one -> one.status() == Status.TOO_LARGE)) {
+        // Nothing was applied, and each one's answers may fit in a message of their own.
+        callers.reversed().forEach(line::sendAlone);
+        line.onFlightEnded();
+        return;
+      }
       int from = 0;
       for (Caller caller : callers) {
         List<Answer> own = answers.subList(from, from + caller.commands.size());
@@ -214,6 +232,7 @@ final class SharedChanges {
     final long deadlineNanos;
     final Outcome<List<Answer>> outcome;
     boolean mayApply;
+    boolean goesAlone;
     boolean ended;
     private Loop.@Nullable Timer timer;
 

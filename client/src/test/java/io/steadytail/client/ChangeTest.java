@@ -172,6 +172,20 @@ class ChangeTest {
   }
 
   @Test
+  void answersThatFitNoMessageChangeNothingAndSpoilNoOtherCallers() {
+    rig.voters().forEach(v -> v.store(new Item(KEY, new Version(1, 0, 0), 0, new byte[900_000])));
+    List<Command> growAndLook = List.of(new Command.Append(new byte[1]), new Command.Look(true));
+    var modest = Stream.generate(() -> begin(growAndLook, 1000)).limit(7).toList();
+    var greedy = begin(nCopies(5, growAndLook).stream().flatMap(List::stream).toList(), 1000);
+    rig.world.await(() -> greedy.ended);
+
+    assertThat(modest.stream().map(each -> each.success().getLast().before().value().length))
+        .containsExactly(900_001, 900_002, 900_003, 900_004, 900_005, 900_006, 900_007);
+    assertThat(greedy.success()).extracting(Answer::status).containsOnly(Answer.Status.TOO_LARGE);
+    assertThat(rig.get()).hasSize(900_007);
+  }
+
+  @Test
   void aLongLineThatFailsAtOnceEndsEveryCallAndFreesItsKey() {
     Command heavy = new Command.Append(new byte[1]);
     var callers = Stream.generate(() -> begin(nCopies(32, heavy), 5)).limit(16_000).toList();

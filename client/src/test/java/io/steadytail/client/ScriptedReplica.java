@@ -1,5 +1,6 @@
 package io.steadytail.client;
 
+import io.steadytail.protocol.change.Answers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.core.Item;
@@ -7,7 +8,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Link;
@@ -68,7 +69,7 @@ final class ScriptedReplica implements Receiver {
   private final LoadMeter meter;
   private final Map<String, Item> items = new HashMap<>();
   private final Map<Long, Request.Change> asked = new HashMap<>();
-  private final Map<List<Long>, Seen> receipts = new HashMap<>();
+  private final Map<List<Long>, KeptAnswers> receipts = new HashMap<>();
 
   ScriptedReplica(Loop loop, IntFunction<ScriptedReplica> peers) {
     this.loop = loop;
@@ -201,31 +202,42 @@ final class ScriptedReplica implements Receiver {
 
   private void ask(Link link, Request.Change change) {
     asked.put(change.id(), change);
-    link.send(new Reply.Pending(change.id(), change.id(), Reply.Pending.Stage.ASKING, 1, null));
+    byte[] answers = answersTo(change);
+    byte[] shown = KeptAnswers.of(answers).isDigest() ? answers : null;
+    link.send(new Reply.Pending(change.id(), change.id(), Reply.Pending.Stage.ASKING, 1, shown));
   }
 
   /** Stands for a whole round, which nothing disturbs. Node 1 keeps the receipts of all. */
   private void propose(Link link, Request.Change change) {
-    Seen seen =
+    KeptAnswers kept =
         peers
             .apply(1)
             .receipts
             .computeIfAbsent(List.of(change.coordinator(), change.number()), _ -> apply(change));
     if (!losesAnswers) {
-      link.send(new Reply.Changed(change.id(), seen));
+      link.send(new Reply.Changed(change.id(), kept));
     }
   }
 
-  private Seen apply(Request.Change change) {
+  private KeptAnswers apply(Request.Change change) {
+    KeptAnswers kept = KeptAnswers.of(answersTo(change));
     Item base = item(change.key());
     Version from = base.version();
-    Content found = Content.of(base.value(), base.expiresAtMillis());
-    Content result = Commands.apply(change.commands(), found, nowMillis).result();
+    Content result = run(change).result();
     Version next = new Version(from.counter(), from.writer(), from.step() + 2);
     for (int node = 1; node <= 3; node++) {
       peers.apply(node).store(new Item(base.key(), next, result.expiresAtMillis(), result.value()));
     }
-    return Seen.of(change.commands(), found, nowMillis, from.equals(change.mark())).forReceipt();
+    return kept;
+  }
+
+  private byte[] answersTo(Request.Change change) {
+    return Answers.encode(change.commands(), run(change).answers());
+  }
+
+  private Commands.Applied run(Request.Change change) {
+    Content found = Content.of(item(change.key()));
+    return Answers.fitting(change.commands(), Commands.apply(change.commands(), found, nowMillis));
   }
 
   private void storeThen(Item item, Runnable then) {

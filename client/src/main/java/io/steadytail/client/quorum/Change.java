@@ -11,7 +11,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
@@ -108,16 +108,15 @@ public final class Change {
       batch.failed(Failure.REFUSED, Time.DISPUTED);
       return;
     }
-    var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
-    Commands.Applied applied = apply(commands, content, time.knownMillis(), Failure.REFUSED);
+    Commands.Applied applied = tryOn(mark, commands);
     if (!applied.changes()) {
       batch.succeeded(applied.answers());
       return;
     }
     context.counters.add(Count.PROPOSALS);
     var request = new Request.Change(0, key, coordinator, number, mark.version(), era, commands, 0);
-    var proposal = new Proposal(commands, mark);
-    new HandOver(context, request, mark.value(), background, beganNanos, deadlineNanos, proposal)
+    var proposal = new Proposal();
+    new HandOver(context, request, background, beganNanos, deadlineNanos, proposal)
         .start(context.loop.nowNanos());
   }
 
@@ -150,22 +149,17 @@ public final class Change {
     return life.kind() == Life.Kind.AT && !life.isOver() && life.millis() <= time.millis();
   }
 
-  private void replay(List<Command> commands, @Nullable Content found, long nowMillis) {
-    if (found == null) {
-      context.counters.add(Count.UNCERTAIN);
-      batch.failed(Failure.UNCERTAIN, "the answer was lost, and was too large for its receipt");
-    } else {
-      batch.succeeded(apply(commands, found, nowMillis, Failure.UNCERTAIN).answers());
-    }
-  }
-
   /** No operation is in progress here, so nothing else would end the batch and free its key. */
-  private Commands.Applied apply(
-      List<Command> commands, Content content, long nowMillis, Failure ifItThrows) {
+  private Commands.Applied tryOn(Held held, List<Command> commands) {
+    var content = new Content(held.value(), held.valueBytes(), held.expiresAtMillis(), held.type());
     try {
-      return Commands.apply(commands, content, nowMillis);
+      return Commands.apply(
+          commands,
+          content,
+          time.knownMillis(),
+          watch -> watch.isStill(held.version(), content.exists(), held.stamp().era()));
     } catch (RuntimeException bug) {
-      batch.failed(ifItThrows, "its commands could not be worked out: " + bug);
+      batch.failed(Failure.REFUSED, "its commands could not be worked out: " + bug);
       throw bug;
     }
   }
@@ -207,14 +201,7 @@ public final class Change {
   }
 
   private final class Proposal implements HandOver.Listener {
-    private final List<Command> commands;
-    private final Held mark;
     private final List<byte[]> shown = new ArrayList<>();
-
-    Proposal(List<Command> commands, Held mark) {
-      this.commands = commands;
-      this.mark = mark;
-    }
 
     @Override
     public boolean isAwaited() {
@@ -222,9 +209,9 @@ public final class Change {
     }
 
     @Override
-    public void onConfirming(byte @Nullable [] found) {
-      if (found != null) {
-        shown.add(found);
+    public void onConfirming(byte @Nullable [] answers) {
+      if (answers != null) {
+        shown.add(answers);
       }
       batch.onProposing();
     }
@@ -239,8 +226,14 @@ public final class Change {
     }
 
     @Override
-    public void succeeded(Seen seen) {
-      replay(commands, seen.recall(commands, mark.value(), shown), seen.nowMillis());
+    public void succeeded(KeptAnswers kept) {
+      List<Answer> answers = kept.recall(shown);
+      if (answers == null) {
+        context.counters.add(Count.UNCERTAIN);
+        batch.failed(Failure.UNCERTAIN, "the answer was lost, and was too large for its receipt");
+      } else {
+        batch.succeeded(answers);
+      }
     }
   }
 }

@@ -10,7 +10,7 @@ import io.steadytail.client.tail.ReplicaChoice;
 import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.protocol.change.Commands;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no round proposes the request unless this confirmed it, for that round, while all
  * its callers waited. So a failure before the first confirmation is a refusal.
  */
-final class HandOver extends Operation<Seen> {
+final class HandOver extends Operation<KeptAnswers> {
   /** The read, the request, a prepare and its promise, the confirmation, and two synced steps. */
   static final int STEPS = 9;
 
@@ -35,16 +35,15 @@ final class HandOver extends Operation<Seen> {
       "the replicas are overloaded: too many conditional writes wait for their rounds";
 
   /** Hears the outcome, and before that of each confirmation. */
-  interface Listener extends Outcome<Seen> {
-    /** The request may now be applied. {@code found} is what it would find, if that is given. */
-    void onConfirming(byte @Nullable [] found);
+  interface Listener extends Outcome<KeptAnswers> {
+    /** The request may now be applied. {@code answers} are this round's, if they are long. */
+    void onConfirming(byte @Nullable [] answers);
   }
 
   private final Request.Change request;
   private final Listener listener;
   private final long halfwayNanos;
   private final int bytes;
-  private final int readBytes;
   private final Votes<Reply.Stored> none = new Votes<>();
 
   private @Nullable Seat proposer;
@@ -62,7 +61,6 @@ final class HandOver extends Operation<Seen> {
   HandOver(
       Context context,
       Request.Change request,
-      byte @Nullable [] valueRead,
       boolean background,
       long beganNanos,
       long deadlineNanos,
@@ -72,14 +70,13 @@ final class HandOver extends Operation<Seen> {
     halfwayNanos = beganNanos + (deadlineNanos - beganNanos) / 2;
     this.request = request;
     bytes = (int) Commands.bytes(request.commands());
-    readBytes = valueRead == null ? 0 : valueRead.length;
   }
 
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
     if (reply instanceof Reply.Changed changed) {
       note = seat == proposer ? null : note;
-      succeed(changed.seen());
+      succeed(changed.answers());
     }
   }
 
@@ -245,7 +242,7 @@ final class HandOver extends Operation<Seen> {
 
   @Override
   int bytes() {
-    return bytes + readBytes;
+    return bytes;
   }
 
   @Override

@@ -18,7 +18,7 @@ import io.steadytail.protocol.net.Wire;
 import java.math.BigDecimal;
 import java.util.List;
 
-/** The bytes of commands and of {@link Seen}. The latter are also stored, in receipts. */
+/** The bytes of commands. */
 public final class ChangeWire {
   private static final int LOOK = 0;
   private static final int PUT = 1;
@@ -48,24 +48,6 @@ public final class ChangeWire {
       throw new IllegalArgumentException("a request can't hold these commands");
     }
     return commands;
-  }
-
-  public static void writeSeen(ByteBuf out, Seen seen) {
-    Content content = seen.content();
-    Wire.writeValue(out, content.value());
-    out.writeInt(content.type().pack(content.valueBytes())).writeLong(content.expiresAtMillis());
-    Wire.writeValue(out.writeLong(seen.nowMillis()).writeBoolean(seen.asRead()), seen.digest());
-  }
-
-  public static Seen readSeen(ByteBuf in) {
-    byte[] value = Wire.readValue(in);
-    int packed = in.readInt();
-    var content =
-        new Content(value, ValueType.lengthOf(packed), in.readLong(), ValueType.of(packed));
-    if (content.valueBytes() < -1 || content.valueBytes() > Limits.MAX_VALUE_BYTES) {
-      throw new IllegalArgumentException("impossible length " + content.valueBytes());
-    }
-    return new Seen(content, in.readLong(), in.readBoolean(), Wire.readValue(in));
   }
 
   private static void write(ByteBuf out, Command command) {

@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What commands do to a key. It is a pure function: the proposer runs it for the result, and the
- * coordinator runs it again, on what the proposer {@link Seen saw}, for the answers.
+ * What commands do to a key. It is a pure function: the proposer runs it for the result and the
+ * answers, and a coordinator to learn whether what it has read would change at all.
  */
 public final class Commands {
   /** Of the commands in one request. Most weigh one. */

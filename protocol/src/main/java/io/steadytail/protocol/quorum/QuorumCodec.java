@@ -1,5 +1,6 @@
 package io.steadytail.protocol.quorum;
 
+import io.steadytail.protocol.change.KeptAnswers;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
@@ -111,7 +112,7 @@ public final class QuorumCodec implements Codec {
       }
       case Change change -> writeChange(out.writeByte(CHANGE), change);
       case Changed changed ->
-          ChangeWire.writeSeen(out.writeByte(CHANGED).writeLong(changed.id()), changed.seen());
+          changed.answers().write(out.writeByte(CHANGED).writeLong(changed.id()));
       case Pending pending -> {
         out.writeByte(PENDING).writeLong(pending.id()).writeLong(pending.ticket());
         out.writeByte(pending.stage().ordinal()).writeInt(pending.question());
@@ -153,7 +154,7 @@ public final class QuorumCodec implements Codec {
               notNegative(in.readInt(), "budget"));
       case RESERVED -> new Reserved(in.readLong(), readStamp(in));
       case CHANGE -> readChange(in);
-      case CHANGED -> new Changed(in.readLong(), ChangeWire.readSeen(in));
+      case CHANGED -> new Changed(in.readLong(), KeptAnswers.read(in));
       case PENDING -> readPending(in);
       case CONFIRM -> new Confirm(in.readLong(), in.readInt());
       case SCAN -> readScan(in);

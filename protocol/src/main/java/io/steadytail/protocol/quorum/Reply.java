@@ -3,7 +3,7 @@ package io.steadytail.protocol.quorum;
 import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Unhurried;
@@ -95,24 +95,14 @@ public sealed interface Reply extends Message {
   record Stored(long id, Stamp stamp) implements Reply, Stamped, Unhurried {}
 
   /** The request has been applied, once, and two replicas durably hold its result or a newer. */
-  record Changed(long id, Seen seen) implements Reply, Bulky {
-    @Override
-    public byte @Nullable [] value() {
-      return seen.content().value();
-    }
-
-    @Override
-    public Changed withValue(byte[] whole) {
-      return new Changed(id, seen.withValue(whole));
-    }
-  }
+  record Changed(long id, KeptAnswers answers) implements Reply {}
 
   /**
    * A replica holds a {@link Request.Change}, whose final reply is still to come.
    *
    * @param ticket names the request in a {@link Request.Confirm}
    * @param question rises with each round that asks; zero unless it is {@link Stage#ASKING}
-   * @param value what the request will find in that round, if a receipt could not answer it
+   * @param value that round's answers, if they are too long for a receipt
    */
   record Pending(long id, long ticket, Stage stage, int question, byte @Nullable [] value)
       implements Reply, Bulky {

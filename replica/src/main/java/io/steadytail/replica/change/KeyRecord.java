@@ -1,5 +1,6 @@
 package io.steadytail.replica.change;
 
+import io.steadytail.protocol.change.KeptAnswers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,7 +21,7 @@ import java.util.Objects;
  * @param pin the highest version whose expiry a round has ruled out, or {@link Version#ABSENT}
  */
 record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts receipts) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** The two versions of a record, which can be read without the rest. */
   record Bounds(Version proposed, Version pin) {
@@ -30,7 +31,7 @@ record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts re
 
     private static Bounds read(ByteBuf in) {
       int format = in.readUnsignedByte();
-      if (format != FORMAT) {
+      if (format > FORMAT) {
         throw new IllegalStateException("record format " + format + " is from a newer release");
       }
       return new Bounds(Wire.readVersion(in), Wire.readVersion(in));
@@ -78,7 +79,14 @@ record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts re
         Stage.of(stored.version()),
         Wire.readContent(in, stored.key(), bounds.proposed()),
         bounds.pin(),
-        Receipts.read(in));
+        Receipts.read(in, in.getByte(0) == FORMAT ? KeptAnswers::read : KeyRecord::skipFound));
+  }
+
+  /** Format 1 kept what a request had found. No coordinator of that time can still ask for it. */
+  private static KeptAnswers skipFound(ByteBuf in) {
+    Wire.readValue(in);
+    Wire.readValue(in.skipBytes(Integer.BYTES + 2 * Long.BYTES + 1));
+    return KeptAnswers.LOST;
   }
 
   private static ByteBuf bytesOf(Item stored) {

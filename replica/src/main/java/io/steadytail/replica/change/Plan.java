@@ -1,7 +1,7 @@
 package io.steadytail.replica.change;
 
 import io.steadytail.core.Version;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.replica.peer.Body;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +18,7 @@ sealed interface Plan {
    * @param answers by place in the batch; empty for a request that is refused. One that is left out
    *     waits for the next round
    */
-  record Steps(List<Body.Step> steps, SortedMap<Integer, Optional<Seen>> answers) implements Plan {}
+  record Steps(List<Body.Step> steps, SortedMap<Integer, Optional<KeptAnswers>> answers) implements Plan {}
 
   /**
    * Some requests would be applied, which their coordinators must confirm first (C3).
@@ -32,10 +32,9 @@ sealed interface Plan {
   /**
    * What the coordinator of one request is asked.
    *
-   * @param found the value that the request will find, if its answers need that and its receipt
-   *     will have only a digest (C6)
+   * @param answers those that this round would give, if its receipt will have only a digest (C6)
    */
-  record Question(int place, byte @Nullable [] found) {}
+  record Question(int place, byte @Nullable [] answers) {}
 
   /** The base is an expiry tombstone that was not known before the prepare (C8). */
   record PrepareAgain(Version tombstone) implements Plan {}

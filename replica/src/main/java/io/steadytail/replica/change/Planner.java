@@ -1,12 +1,16 @@
 package io.steadytail.replica.change;
 
+import io.steadytail.protocol.change.Watch;
+import io.steadytail.protocol.change.Commands.Applied;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.change.Receipts.Receipt;
@@ -92,7 +96,8 @@ final class Planner {
     if (isTooLarge(found) || (version.equals(Version.ABSENT) && !eras.hasSettledItsPurges())) {
       return new Plan.Refuse();
     }
-    Batch draft = new Batch(version, found);
+    Version current = expired ? version.expired() : version;
+    Batch draft = new Batch(current, found);
     draft.apply(requests, (_, _) -> true);
     if (draft.answers.isEmpty() && !requests.isEmpty()) {
       return new Plan.AwaitExpiry();
@@ -107,8 +112,8 @@ final class Planner {
           if (confirmed.cardinality() == draft.questions.size()) {
             return propose(base, found, draft);
           }
-          // Without those that are left out, a request may find a value that it was not shown.
-          Batch rest = new Batch(version, found);
+          // Without those that are left out, a request may get answers that it was not shown.
+          Batch rest = new Batch(current, found);
           rest.apply(
               requests, (place, needed) -> confirmed.get(place) && draft.shows(place, needed));
           return propose(base, found, rest);
@@ -177,7 +182,7 @@ final class Planner {
     return content.valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
-  /** Whether the request at a place may be applied, if its coordinator will need that value. */
+  /** Whether the request at a place may be applied, if its coordinator will need those answers. */
   private interface Permit {
     boolean allows(int place, byte @Nullable [] needed);
   }
@@ -187,7 +192,7 @@ final class Planner {
     private final Version base;
     private final Version result;
     private final Receipts receipts = earlier().copy();
-    private final SortedMap<Integer, Optional<Seen>> answers = new TreeMap<>();
+    private final SortedMap<Integer, Optional<KeptAnswers>> answers = new TreeMap<>();
 
     /** One for each request that was applied. */
     private final SortedMap<Integer, Plan.Question> questions = new TreeMap<>();
@@ -207,7 +212,7 @@ final class Planner {
         Receipt last = receipts.of(request.coordinator());
         if (last != null && last.number() >= request.number()) {
           answers.put(
-              place, Optional.of(last.seen()).filter(_ -> last.number() == request.number()));
+              place, Optional.of(last.answers()).filter(_ -> last.number() == request.number()));
         } else if (receipts.mayHaveForgotten(request.mark())
             || !eras.admits(request.era())
             || (!time.settled() && Commands.countFromNow(request.commands()))) {
@@ -220,7 +225,7 @@ final class Planner {
 
     boolean shows(int place, byte @Nullable [] needed) {
       Plan.Question asked = questions.get(place);
-      return needed == null || (asked != null && Arrays.equals(asked.found(), needed));
+      return needed == null || (asked != null && Arrays.equals(asked.answers(), needed));
     }
 
     private void applyNew(int place, Request.Change request, Permit permit) {
@@ -229,19 +234,26 @@ final class Planner {
         // Only the request's own read shows that it began before the expiry.
         return;
       }
-      Seen seen = Seen.of(request.commands(), content, time.knownMillis(), isMark);
-      byte[] needed = seen.neededBesideReceipt(request.commands());
+      List<Command> commands = request.commands();
+      Applied applied =
+          Answers.fitting(
+              commands, Commands.apply(commands, content, time.knownMillis(), this::isUnchanged));
+      byte[] whole = Answers.encode(commands, applied.answers());
+      KeptAnswers kept = KeptAnswers.of(whole);
+      byte[] needed = kept.isDigest() ? whole : null;
       if (!permit.allows(place, needed)) {
         return;
       }
-      Content next = Commands.apply(request.commands(), content, time.knownMillis()).result();
-      Invariant.check(!isTooLarge(next), "commands keep a value within the limit");
-      Seen brief = seen.forReceipt();
-      receipts.add(request.coordinator(), new Receipt(request.number(), result, brief));
+      Invariant.check(!isTooLarge(applied.result()), "commands keep a value within the limit");
+      receipts.add(request.coordinator(), new Receipt(request.number(), result, kept));
       questions.put(place, new Plan.Question(place, needed));
-      answers.put(place, Optional.of(needed == null ? seen : brief));
-      changed |= !next.equals(content);
-      content = next;
+      answers.put(place, Optional.of(kept));
+      changed |= applied.changes();
+      content = applied.result();
+    }
+
+    private boolean isUnchanged(Watch watch) {
+      return !changed && watch.isStill(base, content.exists(), eras.admission());
     }
   }
 }

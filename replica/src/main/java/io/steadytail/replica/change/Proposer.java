@@ -5,7 +5,7 @@ import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Reply.Reason;
@@ -263,17 +263,17 @@ final class Proposer {
       return;
     }
     shard.counters().add(Event.ROUNDS, 1);
-    plan.answers().forEach((place, seen) -> answer(batch.get(place), seen));
+    plan.answers().forEach((place, kept) -> answer(batch.get(place), kept));
     retries.onSuccess();
     closing = false;
     next();
   }
 
-  private void answer(Waiting waiting, Optional<Seen> seen) {
+  private void answer(Waiting waiting, Optional<KeptAnswers> kept) {
     queue.remove(waiting);
-    shard.counters().add(seen.isPresent() ? Event.CHANGES : Event.CHANGES_REFUSED, 1);
-    if (seen.isPresent()) {
-      waiting.end(new Reply.Changed(waiting.request.id(), seen.get()));
+    shard.counters().add(kept.isPresent() ? Event.CHANGES : Event.CHANGES_REFUSED, 1);
+    if (kept.isPresent()) {
+      waiting.end(new Reply.Changed(waiting.request.id(), kept.get()));
     } else {
       waiting.decline(Reason.OLD_ERA);
     }

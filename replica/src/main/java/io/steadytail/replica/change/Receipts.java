@@ -1,9 +1,10 @@
 package io.steadytail.replica.change;
 
+import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
-import io.steadytail.protocol.change.Seen;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.net.Wire;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -21,7 +22,7 @@ final class Receipts {
 
   private Version forgotten = Version.ABSENT;
 
-  record Receipt(long number, Version result, Seen seen) {}
+  record Receipt(long number, Version result, KeptAnswers answers) {}
 
   @Nullable Receipt of(long coordinator) {
     return byCoordinator.get(coordinator);
@@ -58,18 +59,16 @@ final class Receipts {
         (coordinator, receipt) -> {
           out.writeLong(coordinator).writeLong(receipt.number());
           Wire.writeVersion(out, receipt.result());
-          ChangeWire.writeSeen(out, receipt.seen());
+          receipt.answers().write(out);
         });
   }
 
-  static Receipts read(ByteBuf in) {
+  static Receipts read(ByteBuf in, Function<ByteBuf, KeptAnswers> answers) {
     Receipts receipts = new Receipts();
     receipts.forgotten = Wire.readVersion(in);
     for (int left = in.readInt(); left > 0; left--) {
-      // Data format 3 kept some large values whole.
       receipts.add(
-          in.readLong(),
-          new Receipt(in.readLong(), Wire.readVersion(in), ChangeWire.readSeen(in).forReceipt()));
+          in.readLong(), new Receipt(in.readLong(), Wire.readVersion(in), answers.apply(in)));
     }
     return receipts;
   }

@@ -44,8 +44,8 @@ final class RollCall {
       Waiting waiting = batch.get(question.place());
       if (waiting.isAwaited(loop.nowNanos())) {
         silent.set(question.place());
-        shownBytes += question.found() == null ? 0 : question.found().length;
-        waiting.ask(question.found(), yes -> hear(question.place(), yes));
+        shownBytes += question.answers() == null ? 0 : question.answers().length;
+        waiting.ask(question.answers(), yes -> hear(question.place(), yes));
       }
     }
     if (silent.isEmpty()) {

@@ -60,10 +60,10 @@ final class Waiting {
   /**
    * Asks whether it may be proposed in this round (C3).
    *
-   * @param found what the coordinator needs for its answers, and a receipt has no room for
+   * @param answers those that a receipt has no room for
    */
-  void ask(byte @Nullable [] found, Consumer<Boolean> answer) {
-    var message = new Reply.Pending(request.id(), ticket, Stage.ASKING, ++questions, found);
+  void ask(byte @Nullable [] answers, Consumer<Boolean> answer) {
+    var message = new Reply.Pending(request.id(), ticket, Stage.ASKING, ++questions, answers);
     question = new Question(message, answer);
     link.send(message);
     reportLater();

@@ -8,8 +8,11 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.sim.history.History;
@@ -19,6 +22,8 @@ import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -139,18 +144,45 @@ public final class SimClient {
         cluster.expiries.track(change, expire.life());
       }
     }
+    // The checker needs the value that the commands found, which few of them return.
+    List<Command> sent = new ArrayList<>(commands);
+    if (Commands.readValue(commands)) {
+      sent.addFirst(new Command.Look(true));
+    }
     Consumer<List<Answer>> success =
         answers -> {
           saw(change, answers.getFirst().before(), answers.getFirst().nowMillis());
-          remember(key, answers.getLast().after());
+          remember(key, checkedResult(key, sent, answers));
           boolean done = answers.stream().anyMatch(Answer::isDone);
           cluster.coverage().count("client: conditional writes " + (done ? "done" : "skipped"));
           history.end(change, Result.OK);
         };
     Outcome<List<Answer>> outcome = recording(change, success, then);
-    loop.execute(
-        () -> coordinator.change(Values.encode(key), commands, deadline(timeout), outcome));
+    loop.execute(() -> coordinator.change(Values.encode(key), sent, deadline(timeout), outcome));
     return change;
+  }
+
+  /** The history keeps only what a request found, so its answers must follow from that. */
+  private static Content checkedResult(String key, List<Command> commands, List<Answer> answers) {
+    Answer first = answers.getFirst();
+    // The coordinator ends a life at once if the clocks in its read had passed its time.
+    for (List<Command> ran : List.of(commands, commands.stream().map(SimClient::ended).toList())) {
+      Commands.Applied expected = Commands.apply(ran, first.before(), first.nowMillis());
+      if (Arrays.equals(Answers.encode(ran, expected.answers()), Answers.encode(ran, answers))) {
+        return expected.result();
+      }
+    }
+    throw new Violation(key, "answers about " + key + " don't follow from what was found");
+  }
+
+  private static Command ended(Command command) {
+    return switch (command) {
+      case Command.Put put when put.life().kind() == Life.Kind.AT ->
+          new Command.Put(put.value(), Life.at(0), put.when(), put.expected(), put.returnsOld());
+      case Command.Expire expire when expire.life().kind() == Life.Kind.AT ->
+          new Command.Expire(Life.at(0), expire.conditions(), expire.returnsOld());
+      default -> command;
+    };
   }
 
   /** A value of at least this length that the key has never been given. */

@@ -1,0 +1,141 @@
+package io.steadytail.protocol.change;
+
+import io.steadytail.protocol.change.Commands.Applied;
+import java.util.Collections;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.change.Answer.Status;
+import io.steadytail.protocol.net.Wire;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of one request's answers, which travel to its coordinator and are kept in its receipt
+ * (C6). They hold a value only where a command returns it, and say only what each command changed.
+ */
+public final class Answers {
+  private static final int MAX_BYTES = Limits.MAX_VALUE_BYTES;
+
+  private static final int NEW_LENGTH = 1;
+  private static final int NEW_EXPIRY = 2;
+  private static final int VALUE_BEFORE = 4;
+  private static final int VALUE_AFTER = 8;
+  private static final int REPLY = 16;
+
+  /** The value before is the last one that was given. */
+  private static final int SAME_VALUE = 32;
+
+  private static final Status[] STATUSES = Status.values();
+
+  private Answers() {}
+
+  /** If the answers would fit in no message, nothing is applied, and each says "too large". */
+  public static Applied fitting(List<Command> commands, Applied applied) {
+    if (encode(commands, applied.answers()).length <= MAX_BYTES) {
+      return applied;
+    }
+    Answer first = applied.answers().getFirst();
+    var refusal = new Answer(Status.TOO_LARGE, first.before(), first.before(), first.nowMillis());
+    return new Applied(Collections.nCopies(commands.size(), refusal), first.before());
+  }
+
+  /** It stops short if they are not {@link #fitting}. */
+  public static byte[] encode(List<Command> commands, List<Answer> answers) {
+    Answer first = answers.getFirst();
+    ByteBuf out = Unpooled.buffer(64).writeLong(first.nowMillis());
+    out.writeInt(lengthOf(first.before())).writeLong(first.before().expiresAtMillis());
+    byte[] given = null;
+    for (int i = 0; i < answers.size() && out.writerIndex() <= MAX_BYTES; i++) {
+      given = write(out, commands.get(i), answers.get(i), given);
+    }
+    return ByteBufUtil.getBytes(out);
+  }
+
+  public static List<Answer> decode(byte[] bytes) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    long nowMillis = in.readLong();
+    int length = in.readInt();
+    long expiry = in.readLong();
+    byte[] given = null;
+    List<Answer> answers = new ArrayList<>();
+    while (in.isReadable()) {
+      Status status = STATUSES[in.readUnsignedByte()];
+      int parts = in.readUnsignedByte();
+      given = has(parts, VALUE_BEFORE) ? Wire.readValue(in) : given;
+      Content before = content(has(parts, VALUE_BEFORE | SAME_VALUE) ? given : null, length, expiry);
+      length = has(parts, NEW_LENGTH) ? in.readInt() : length;
+      expiry = has(parts, NEW_EXPIRY) ? in.readLong() : expiry;
+      given = has(parts, VALUE_AFTER) ? Wire.readValue(in) : given;
+      Content after = content(has(parts, VALUE_AFTER) ? given : null, length, expiry);
+      byte[] reply = has(parts, REPLY) ? Wire.readValue(in) : null;
+      answers.add(new Answer(status, before, after, nowMillis, reply));
+    }
+    return answers;
+  }
+
+  /** Takes and returns the last value that was given. */
+  private static byte @Nullable [] write(
+      ByteBuf out, Command command, Answer answer, byte @Nullable [] given) {
+    Content before = answer.before();
+    Content after = answer.after();
+    int partsAt = out.writeByte(answer.status().ordinal()).writerIndex();
+    out.writeByte(0);
+    int parts = 0;
+    byte[] last = given;
+    if (returnsValueBefore(command) && before.value() != null) {
+      last = before.value();
+      parts |= Arrays.equals(last, given) ? SAME_VALUE : VALUE_BEFORE;
+    }
+    if (has(parts, VALUE_BEFORE)) {
+      Wire.writeValue(out, last);
+    }
+    if (lengthOf(after) != lengthOf(before)) {
+      parts |= NEW_LENGTH;
+      out.writeInt(lengthOf(after));
+    }
+    if (after.expiresAtMillis() != before.expiresAtMillis()) {
+      parts |= NEW_EXPIRY;
+      out.writeLong(after.expiresAtMillis());
+    }
+    if (answer.isDone()
+        && (command instanceof Command.Add || command instanceof Command.AddDecimal)) {
+      parts |= VALUE_AFTER;
+      last = after.value();
+      Wire.writeValue(out, last);
+    }
+    if (answer.reply() != null) {
+      parts |= REPLY;
+      Wire.writeValue(out, answer.reply());
+    }
+    out.setByte(partsAt, parts);
+    return last;
+  }
+
+  private static boolean returnsValueBefore(Command command) {
+    return switch (command) {
+      case Command.Look look -> look.readsValue();
+      case Command.Put put -> put.returnsOld();
+      case Command.Delete delete -> delete.returnsOld();
+      case Command.Expire expire -> expire.returnsOld();
+      default -> false;
+    };
+  }
+
+  private static boolean has(int parts, int any) {
+    return (parts & any) != 0;
+  }
+
+  /** With its type. */
+  private static int lengthOf(Content content) {
+    return content.type().pack(content.valueBytes());
+  }
+
+  private static Content content(byte @Nullable [] value, int length, long expiry) {
+    return new Content(value, ValueType.lengthOf(length), expiry, ValueType.of(length));
+  }
+}
