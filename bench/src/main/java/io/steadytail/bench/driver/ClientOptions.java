@@ -58,6 +58,11 @@ public final class ClientOptions {
   @Option(names = "--timeout-millis", description = "When a request fails (default: 1000).")
   int timeoutMillis = 1000;
 
+  @Option(
+      names = "--hashes",
+      description = "Java: read by HGETALL, and write by HSET of one field with PEXPIRE.")
+  boolean hashes;
+
   @Option(names = "--choice", description = "Java: peak_ewma or fixed replica order.")
   @Nullable Choice choice;
 
@@ -123,6 +128,9 @@ public final class ClientOptions {
     if (single && clients > 1) {
       throw new IllegalArgumentException("--via cassandra has only one client");
     }
+    if (hashes && via != Via.JAVA) {
+      throw new IllegalArgumentException("--hashes needs --via java");
+    }
     if (waitAof && via != Via.VALKEY) {
       throw new IllegalArgumentException("--waitaof needs --via valkey");
     }
@@ -175,7 +183,7 @@ public final class ClientOptions {
   public Target openDense(List<InetSocketAddress> seeds, Access access, int shards) {
     return new JavaTarget(
         settings(seeds, access, CoordinatorSettings.defaults())
-            .withLoops(Math.min(threads(), Math.max(4, shards))));
+            .withLoops(Math.min(threads(), Math.max(4, shards))), hashes);
   }
 
   /** For a machine so busy that only an answer that never comes is a failure. */
@@ -213,11 +221,11 @@ public final class ClientOptions {
       List<InetSocketAddress> seeds, Access access, CoordinatorSettings coordinator) {
     ClientSettings settings = settings(seeds, access, coordinator);
     if (!isCrowd()) {
-      return new JavaTarget(settings.withLoops(threads()));
+      return new JavaTarget(settings.withLoops(threads()), hashes);
     }
     return ownThreads
-        ? Crowd.onOwnThreads(clients, () -> new JavaTarget(settings))
-        : Crowd.onSharedThreads(clients, threads(), settings);
+        ? Crowd.onOwnThreads(clients, () -> new JavaTarget(settings, hashes))
+        : Crowd.onSharedThreads(clients, threads(), settings, hashes);
   }
 
   private ClientSettings settings(

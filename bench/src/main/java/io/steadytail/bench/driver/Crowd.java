@@ -30,7 +30,7 @@ final class Crowd implements Target {
     this.loops = loops;
   }
 
-  static Crowd onSharedThreads(int clients, int threads, ClientSettings settings) {
+  static Crowd onSharedThreads(int clients, int threads, ClientSettings settings, boolean hashes) {
     Crowd crowd =
         new Crowd(
             IntStream.range(0, threads)
@@ -39,7 +39,7 @@ final class Crowd implements Target {
     List<Ticks> ticks = crowd.loops.stream().map(Ticks::new).toList();
     for (int i = 0; i < clients; i++) {
       NettyLoop loop = crowd.loops.get(i % threads);
-      crowd.members.add(new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings)));
+      crowd.members.add(new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings, hashes)));
     }
     return crowd;
   }

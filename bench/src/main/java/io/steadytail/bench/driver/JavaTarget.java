@@ -11,18 +11,22 @@ import org.jspecify.annotations.Nullable;
 final class JavaTarget extends QuorumTarget {
   private final SteadytailClient client;
 
-  JavaTarget(ClientSettings settings) {
-    this(SteadytailClient.connect(settings), settings.timeout());
+  JavaTarget(ClientSettings settings, boolean hashes) {
+    this(SteadytailClient.connect(settings), settings.timeout(), hashes);
   }
 
-  private JavaTarget(SteadytailClient client, Duration timeout) {
-    super(client.operations(), timeout);
+  private JavaTarget(SteadytailClient client, Duration timeout, boolean hashes) {
+    super(client.operations(), timeout, hashes);
     this.client = client;
   }
 
   @Override
   @SuppressWarnings("NullAway") // It does not see @Nullable on an array type in another jar.
   public void getAll(List<byte[]> keys, Answer<List<byte @Nullable []>> answer) {
+    if (hashes) {
+      super.getAll(keys, answer);
+      return;
+    }
     var _ =
         client
             .getAllAsync(keys)

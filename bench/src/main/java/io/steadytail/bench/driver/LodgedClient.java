@@ -24,13 +24,13 @@ import java.util.concurrent.TimeUnit;
 final class LodgedClient extends QuorumTarget {
   private final Coordinator coordinator;
 
-  private LodgedClient(Coordinator coordinator, ClientSettings settings) {
-    super(coordinator, settings.timeout());
+  private LodgedClient(Coordinator coordinator, ClientSettings settings, boolean hashes) {
+    super(coordinator, settings.timeout(), hashes);
     this.coordinator = coordinator;
   }
 
   /** Returns once the map has arrived. */
-  static LodgedClient connect(NettyLoop loop, ClientSettings settings) {
+  static LodgedClient connect(NettyLoop loop, ClientSettings settings, boolean hashes) {
     var network =
         new NettyNetwork(
             loop,
@@ -46,7 +46,7 @@ final class LodgedClient extends QuorumTarget {
       throw new IllegalStateException(
           Objects.requireNonNullElse(network.lastRefusal(), "no cluster answered at the seeds"));
     }
-    return new LodgedClient(coordinator, settings);
+    return new LodgedClient(coordinator, settings, hashes);
   }
 
   @Override

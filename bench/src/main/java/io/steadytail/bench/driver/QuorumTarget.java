@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 abstract class QuorumTarget implements Target {
   private final Operations operations;
   private final long timeoutNanos;
+  final boolean hashes;
 
-  QuorumTarget(Operations operations, Duration timeout) {
+  QuorumTarget(Operations operations, Duration timeout, boolean hashes) {
+    this.hashes = hashes;
     this.operations = operations;
     timeoutNanos = timeout.toNanos();
   }
@@ -32,7 +34,7 @@ abstract class QuorumTarget implements Target {
         new Outcome<@Nullable Found>() {
           @Override
           public void succeeded(@Nullable Found found) {
-            answer.succeeded(found == null ? null : found.value());
+            answer.succeeded(found == null ? null : hashes ? AsHashes.read(found) : found.value());
           }
 
           @Override
@@ -49,13 +51,17 @@ abstract class QuorumTarget implements Target {
 
   @Override
   public void put(byte[] key, byte[] value, long ttlMillis, Answer<@Nullable Object> answer) {
+    if (hashes) {
+      operations.change(key, AsHashes.write(value, ttlMillis), deadline(), new Written<>(answer));
+      return;
+    }
     Expiry expiry = ttlMillis == 0 ? Expiry.NEVER : new Expiry.After(ttlMillis);
-    operations.put(key, value, expiry, deadline(), new Written(answer));
+    operations.put(key, value, expiry, deadline(), new Written<>(answer));
   }
 
   @Override
   public void delete(byte[] key, Answer<@Nullable Object> answer) {
-    operations.delete(key, deadline(), new Written(answer));
+    operations.delete(key, deadline(), new Written<>(answer));
   }
 
   @Override
@@ -74,10 +80,10 @@ abstract class QuorumTarget implements Target {
     return System.nanoTime() + timeoutNanos;
   }
 
-  private record Written(Answer<@Nullable Object> answer) implements Outcome<Boolean> {
+  private record Written<T>(Answer<@Nullable Object> answer) implements Outcome<T> {
     @Override
-    public void succeeded(Boolean existed) {
-      answer.succeeded(existed);
+    public void succeeded(T result) {
+      answer.succeeded(result);
     }
 
     @Override

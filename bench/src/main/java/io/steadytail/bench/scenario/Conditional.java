@@ -10,10 +10,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "conditional",
     description =
-        "Increments of many keys, also while a node dies; then of one key by all clients.")
+        "Increments of many keys, also while a node dies; then of one key; then a busy geo cell.")
 final class Conditional implements Scenario {
   private static final int VICTIM = 1;
   private static final double MOST_P99_MILLIS = 20;
+  private static final double MOST_SEARCH_P99_MILLIS = 5;
   private static final double LEAST_HOT_RATE = 5000;
 
   @Option(names = "--increments", description = "A second, over many keys (default: 2000).")
@@ -57,7 +58,25 @@ final class Conditional implements Scenario {
           "%.0f a second, %s".formatted(hotRate, describe(hot)));
       int wrong = increments.countWrongKeys();
       stage.verdict.always("every increment counts once", wrong == 0, wrong + " keys are wrong");
+      playCell(stage, new Cell(increments.clients()), form.pick(1000, 1000, 50));
     }
+  }
+
+  private static void playCell(Stage stage, Cell cell, int moves)
+      throws IOException, InterruptedException {
+    cell.play(moves, stage.time(5, 5, 0));
+    stage.mark("%,d moves a second in one cell".formatted(moves));
+    Cell.Outcome busy = cell.play(moves, stage.time(30, 10, 1));
+    stage.verdict.atScale(
+        "a cell's GEOADD p99 < 20 ms, and none fails",
+        busy.moves().p99Millis() < MOST_P99_MILLIS && busy.moves().failed() == 0,
+        describe(busy.moves()));
+    stage.verdict.atScale(
+        "its GEOSEARCH p99 < 5 ms",
+        busy.searches().p99Millis() < MOST_SEARCH_P99_MILLIS,
+        describe(busy.searches()));
+    stage.verdict.always(
+        "the cell's answers are right", busy.wrongAnswers() == 0, busy.wrongAnswers() + " wrong");
   }
 
   /** By the worst window. */

@@ -66,6 +66,10 @@ final class Increments implements AutoCloseable {
             .toList());
   }
 
+  List<SteadytailClient> clients() {
+    return clients;
+  }
+
   /** Poisson arrivals, each timed from when it was due. */
   void spread(int perSecond) {
     stopped = false;
