@@ -1,12 +1,12 @@
 package io.steadytail.client;
 
-import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.quorum.Change;
 import io.steadytail.client.quorum.Context;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import java.util.ArrayList;
@@ -125,7 +125,9 @@ final class SharedChanges {
         weight += Commands.weight(caller.commands);
         bytes += caller.bytes;
         if (!next.isEmpty()
-            && (weight > Commands.MAX_WEIGHT || bytes > SHARED_BYTES || next.getFirst().goesAlone)) {
+            && (weight > Commands.MAX_WEIGHT
+                || bytes > SHARED_BYTES
+                || next.getFirst().goesAlone)) {
           break;
         }
         next.add(caller);
@@ -204,7 +206,8 @@ final class SharedChanges {
 
     @Override
     public void succeeded(List<Answer> answers) {
-      if (callers.size() > 1 && answers.stream().allMatch(one -> one.status() == Status.TOO_LARGE)) {
+      if (callers.size() > 1
+          && answers.stream().allMatch(one -> one.status() == Status.TOO_LARGE)) {
         // Nothing was applied, and each one's answers may fit in a message of their own.
         callers.reversed().forEach(line::sendAlone);
         line.onFlightEnded();

@@ -1,11 +1,11 @@
 package io.steadytail.client;
 
-import io.steadytail.protocol.change.Answers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.Loop;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.KeptAnswers;
@@ -200,11 +200,21 @@ final class ScriptedReplica implements Receiver {
     }
   }
 
-  private void ask(Link link, Request.Change change) {
+  private void ask(Link link, Request.Change sent) {
+    Request.Change change =
+        sent.isUnread() ? sent.withMark(item(sent.key()).version(), stamp.era()) : sent;
     asked.put(change.id(), change);
     byte[] answers = answersTo(change);
     byte[] shown = KeptAnswers.of(answers).isDigest() ? answers : null;
-    link.send(new Reply.Pending(change.id(), change.id(), Reply.Pending.Stage.ASKING, 1, shown));
+    link.send(
+        new Reply.Pending(
+            change.id(),
+            change.id(),
+            Reply.Pending.Stage.ASKING,
+            1,
+            change.mark(),
+            change.era(),
+            shown));
   }
 
   /** Stands for a whole round, which nothing disturbs. Node 1 keeps the receipts of all. */

@@ -183,7 +183,8 @@ public final class ClientOptions {
   public Target openDense(List<InetSocketAddress> seeds, Access access, int shards) {
     return new JavaTarget(
         settings(seeds, access, CoordinatorSettings.defaults())
-            .withLoops(Math.min(threads(), Math.max(4, shards))), hashes);
+            .withLoops(Math.min(threads(), Math.max(4, shards))),
+        hashes);
   }
 
   /** For a machine so busy that only an answer that never comes is a failure. */

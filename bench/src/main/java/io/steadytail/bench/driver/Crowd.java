@@ -39,7 +39,8 @@ final class Crowd implements Target {
     List<Ticks> ticks = crowd.loops.stream().map(Ticks::new).toList();
     for (int i = 0; i < clients; i++) {
       NettyLoop loop = crowd.loops.get(i % threads);
-      crowd.members.add(new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings, hashes)));
+      crowd.members.add(
+          new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings, hashes)));
     }
     return crowd;
   }

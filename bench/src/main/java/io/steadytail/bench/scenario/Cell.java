@@ -1,7 +1,5 @@
 package io.steadytail.bench.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.bench.result.Latency;
@@ -10,9 +8,11 @@ import io.steadytail.client.Op;
 import io.steadytail.client.SteadytailClient;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
 
 /** One key that holds the places of a thousand drivers, who move while riders look for them. */

@@ -1,16 +1,16 @@
 package io.steadytail.protocol.change;
 
-import io.steadytail.protocol.change.Commands.Applied;
-import java.util.Collections;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer.Status;
+import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.net.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,8 @@ public final class Answers {
       Status status = STATUSES[in.readUnsignedByte()];
       int parts = in.readUnsignedByte();
       given = has(parts, VALUE_BEFORE) ? Wire.readValue(in) : given;
-      Content before = content(has(parts, VALUE_BEFORE | SAME_VALUE) ? given : null, length, expiry);
+      Content before =
+          content(has(parts, VALUE_BEFORE | SAME_VALUE) ? given : null, length, expiry);
       length = has(parts, NEW_LENGTH) ? in.readInt() : length;
       expiry = has(parts, NEW_EXPIRY) ? in.readLong() : expiry;
       given = has(parts, VALUE_AFTER) ? Wire.readValue(in) : given;

@@ -3,7 +3,6 @@ package io.steadytail.protocol.change;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
-import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command.Add;
 import io.steadytail.protocol.change.Command.AddDecimal;

@@ -1,10 +1,10 @@
 package io.steadytail.protocol.quorum;
 
-import io.steadytail.protocol.change.KeptAnswers;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.ChangeWire;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Wire;
@@ -116,7 +116,8 @@ public final class QuorumCodec implements Codec {
       case Pending pending -> {
         out.writeByte(PENDING).writeLong(pending.id()).writeLong(pending.ticket());
         out.writeByte(pending.stage().ordinal()).writeInt(pending.question());
-        Wire.writeValue(out, pending.value());
+        Wire.writeVersion(out, pending.mark());
+        Wire.writeValue(out.writeInt(pending.era()), pending.value());
       }
       case Confirm confirm ->
           out.writeByte(CONFIRM).writeLong(confirm.ticket()).writeInt(confirm.question());
@@ -221,7 +222,14 @@ public final class QuorumCodec implements Codec {
     if (stage >= STAGES.length) {
       throw new IllegalArgumentException("unknown stage " + stage);
     }
-    return new Pending(id, ticket, STAGES[stage], in.readInt(), Wire.readValue(in));
+    return new Pending(
+        id,
+        ticket,
+        STAGES[stage],
+        in.readInt(),
+        Wire.readVersion(in),
+        in.readInt(),
+        Wire.readValue(in));
   }
 
   private static Scan readScan(ByteBuf in) {

@@ -102,9 +102,17 @@ public sealed interface Reply extends Message {
    *
    * @param ticket names the request in a {@link Request.Confirm}
    * @param question rises with each round that asks; zero unless it is {@link Stage#ASKING}
+   * @param mark with {@code era}, what this replica's copy of the request goes by (C12)
    * @param value that round's answers, if they are too long for a receipt
    */
-  record Pending(long id, long ticket, Stage stage, int question, byte @Nullable [] value)
+  record Pending(
+      long id,
+      long ticket,
+      Stage stage,
+      int question,
+      Version mark,
+      int era,
+      byte @Nullable [] value)
       implements Reply, Bulky {
     /** They come this often while the replica gets on with the request. */
     public static final long GAP_NANOS = 20_000_000;
@@ -120,7 +128,7 @@ public sealed interface Reply extends Message {
 
     @Override
     public Pending withValue(byte[] whole) {
-      return new Pending(id, ticket, stage, question, whole);
+      return new Pending(id, ticket, stage, question, mark, era, whole);
     }
   }
 

@@ -107,6 +107,17 @@ public sealed interface Request extends Message {
       List<Command> commands,
       int budgetMicros)
       implements Request, Bulky {
+    /** The era of a request that no read went before. A round gives it its mark (C12). */
+    public static final int UNREAD = -1;
+
+    public boolean isUnread() {
+      return era == UNREAD;
+    }
+
+    public Change withMark(Version version, int itsEra) {
+      return new Change(id, key, coordinator, number, version, itsEra, commands, budgetMicros);
+    }
+
     @Override
     public byte @Nullable [] value() {
       return commands.getLast() instanceof Command.Put put ? put.value() : null;

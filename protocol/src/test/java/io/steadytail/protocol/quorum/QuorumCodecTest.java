@@ -10,9 +10,8 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
-import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.change.Life;
-import io.steadytail.protocol.change.Seen;
 import io.steadytail.protocol.net.Message;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -68,10 +67,10 @@ class QuorumCodecTest {
                 new Request.Scan(5, 2047, new ScanMark(12, KEY), 100, true),
                 new Request.Latency(1234),
                 new Request.Change(1, KEY, -2, 3, VERSION, 4, COMMANDS, 5),
-                new Reply.Changed(1, new Seen(Content.of(KEY, 2), 3, false, null)),
-                new Reply.Changed(1, new Seen(Content.ABSENT, 3, true, KEY)),
-                new Reply.Pending(1, -2, Reply.Pending.Stage.QUEUED, 0, null),
-                new Reply.Pending(1, -2, Reply.Pending.Stage.ASKING, 3, KEY),
+                new Reply.Changed(1, KeptAnswers.of(KEY)),
+                new Reply.Changed(1, KeptAnswers.of(new byte[256])),
+                new Reply.Pending(1, -2, Reply.Pending.Stage.QUEUED, 0, Version.ABSENT, -1, null),
+                new Reply.Pending(1, -2, Reply.Pending.Stage.ASKING, 3, VERSION, 4, KEY),
                 new Request.Confirm(-2, 3),
                 held,
                 read,

@@ -1,12 +1,12 @@
 package io.steadytail.replica.change;
 
-import io.steadytail.protocol.change.KeptAnswers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.net.Wire;
 import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.peer.Ballot;

@@ -18,7 +18,8 @@ sealed interface Plan {
    * @param answers by place in the batch; empty for a request that is refused. One that is left out
    *     waits for the next round
    */
-  record Steps(List<Body.Step> steps, SortedMap<Integer, Optional<KeptAnswers>> answers) implements Plan {}
+  record Steps(List<Body.Step> steps, SortedMap<Integer, Optional<KeptAnswers>> answers)
+      implements Plan {}
 
   /**
    * Some requests would be applied, which their coordinators must confirm first (C3).

@@ -1,16 +1,16 @@
 package io.steadytail.replica.change;
 
-import io.steadytail.protocol.change.Watch;
-import io.steadytail.protocol.change.Commands.Applied;
-import io.steadytail.protocol.change.Command;
-import io.steadytail.protocol.change.Answers;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Answers;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.KeptAnswers;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.change.Receipts.Receipt;

@@ -1,13 +1,12 @@
 package io.steadytail.replica.change;
 
-import java.util.function.Function;
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.Version;
-import io.steadytail.protocol.change.ChangeWire;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.net.Wire;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

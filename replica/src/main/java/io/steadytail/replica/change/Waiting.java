@@ -63,7 +63,7 @@ final class Waiting {
    * @param answers those that a receipt has no room for
    */
   void ask(byte @Nullable [] answers, Consumer<Boolean> answer) {
-    var message = new Reply.Pending(request.id(), ticket, Stage.ASKING, ++questions, answers);
+    var message = note(Stage.ASKING, ++questions, answers);
     question = new Question(message, answer);
     link.send(message);
     reportLater();
@@ -114,9 +114,14 @@ final class Waiting {
     if (question != null && isWorthRepeating(question.message())) {
       link.send(question.message());
     } else if (stage != null) {
-      link.send(new Reply.Pending(request.id(), ticket, stage, 0, null));
+      link.send(note(stage, 0, null));
     }
     reportLater();
+  }
+
+  private Reply.Pending note(Stage stage, int number, byte @Nullable [] answers) {
+    return new Reply.Pending(
+        request.id(), ticket, stage, number, request.mark(), request.era(), answers);
   }
 
   private static boolean isWorthRepeating(Reply.Pending message) {
