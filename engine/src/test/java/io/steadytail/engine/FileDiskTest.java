@@ -60,6 +60,24 @@ class FileDiskTest {
 
   @ParameterizedTest
   @EnumSource
+  void aCommitWritesItsBatchAndItsMark(Mode mode) {
+    byte[] bytes = StoreRig.value(1, 12_288);
+    try (var disk = disk(mode, folder)) {
+      DiskFile file = loop.await(done -> disk.open("log", done));
+      MemorySegment all = Arena.ofAuto().allocate(bytes.length, disk.alignmentBytes());
+      all.copyFrom(MemorySegment.ofArray(bytes));
+      boolean _ =
+          loop.await(
+              done ->
+                  file.commit(
+                      4096, all.asSlice(4096), 0, all.asSlice(0, 4096), Work.FOREGROUND, done));
+      assertThat(file.sizeBytes()).isEqualTo(bytes.length);
+      assertThat(folder.resolve("log")).hasBinaryContent(bytes);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void readsStopAtTheEndOfAFileOfAnyLength(Mode mode) throws IOException {
     Files.write(folder.resolve("short"), StoreRig.value(1, 5000));
     try (var disk = disk(mode, folder)) {

@@ -38,10 +38,18 @@ final class DiskMeter {
 
   /** Wraps the completion of an operation that starts now. */
   <T> Completion<T> timed(Direction direction, Work work, long bytes, Completion<T> done) {
+    return start(new Operation<>(direction, work, bytes, 1, done));
+  }
+
+  /** The same for a foreground commit, which is two writes in a row. */
+  <T> Completion<T> timedCommit(long bytes, Completion<T> done) {
+    return start(new Operation<>(Direction.WRITE, Work.FOREGROUND, bytes, 2, done));
+  }
+
+  private <T> Completion<T> start(Operation<T> operation) {
     inUse.run();
-    Operation<T> operation = new Operation<>(direction, work, bytes, done);
-    of(direction).started.add(operation);
-    of(direction).count++;
+    of(operation.direction).started.add(operation);
+    of(operation.direction).count++;
     return operation;
   }
 
@@ -77,7 +85,7 @@ final class DiskMeter {
   boolean isSlow(long nowNanos) {
     Orders orders = controller.orders();
     return orders.isSlow(Wait.DISK_READ, reads.oldestNanos(nowNanos))
-        || orders.isSlow(Wait.DISK_WRITE, writes.oldestNanos(nowNanos));
+        || orders.isSlow(Wait.DISK_WRITE, writes.oldestPartNanos(nowNanos));
   }
 
   void tick(long nowNanos, long lagNanos) {
@@ -120,6 +128,10 @@ final class DiskMeter {
       return count == 0 ? 0 : nowNanos - started.element().startNanos;
     }
 
+    long oldestPartNanos(long nowNanos) {
+      return count == 0 ? 0 : started.element().nanosEach(nowNanos);
+    }
+
     void finish(Operation<?> operation) {
       count--;
       // Operations finish nearly in order, so this looks at the first few.
@@ -131,10 +143,12 @@ final class DiskMeter {
     private final Direction direction;
     private final Work work;
     private final long bytes;
+    private final int parts;
     private final Completion<T> done;
     private final long startNanos = loop.nowNanos();
 
-    Operation(Direction direction, Work work, long bytes, Completion<T> done) {
+    Operation(Direction direction, Work work, long bytes, int parts, Completion<T> done) {
+      this.parts = parts;
       this.direction = direction;
       this.work = work;
       this.bytes = bytes;
@@ -156,14 +170,18 @@ final class DiskMeter {
       done.failed(cause);
     }
 
+    long nanosEach(long nowNanos) {
+      return (nowNanos - startNanos) / parts;
+    }
+
     private long finish() {
       long nowNanos = loop.nowNanos();
       of(direction).finish(this);
-      tally.use(work, direction.ops, 1);
+      tally.use(work, direction.ops, parts);
       tally.use(work, direction.bytes, bytes);
       if (work == Work.FOREGROUND) {
-        foregroundWritesDone += direction == Direction.WRITE ? 1 : 0;
-        long nanos = nowNanos - startNanos;
+        foregroundWritesDone += direction == Direction.WRITE ? parts : 0;
+        long nanos = nanosEach(nowNanos);
         tally.waited(direction.wait, nanos, controller.orders().isSlow(direction.wait, nanos));
       } else if (direction == Direction.READ) {
         backgroundReads--;

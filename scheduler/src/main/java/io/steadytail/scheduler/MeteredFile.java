@@ -52,6 +52,27 @@ final class MeteredFile implements DiskFile {
   }
 
   @Override
+  public void commit(
+      long offset,
+      MemorySegment from,
+      long markOffset,
+      MemorySegment mark,
+      Work work,
+      Completion<Boolean> done) {
+    if (work == Work.FOREGROUND) {
+      file.commit(
+          offset,
+          from,
+          markOffset,
+          mark,
+          work,
+          meter.timedCommit(from.byteSize() + mark.byteSize(), done));
+    } else {
+      DiskFile.super.commit(offset, from, markOffset, mark, work, done);
+    }
+  }
+
+  @Override
   public void sync(Work work, Completion<Boolean> done) {
     file.sync(work, meter.timed(Direction.WRITE, work, 0, done));
   }

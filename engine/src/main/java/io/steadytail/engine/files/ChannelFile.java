@@ -102,15 +102,25 @@ final class ChannelFile implements DiskFile {
     Completion<Boolean> tracked = tracked(offset + from.byteSize(), done);
     writing.use(channel, idle);
     unsynced = !sync || (unsynced && inFlight > 1);
+    threads.write(work, () -> writeBlocking(offset, from, sync), tracked);
+  }
+
+  /** One task, which spares two changes of thread and a wait for the loop's turn. */
+  @Override
+  public void commit(
+      long offset,
+      MemorySegment from,
+      long markOffset,
+      MemorySegment mark,
+      Work work,
+      Completion<Boolean> done) {
+    long end = Math.max(offset + from.byteSize(), markOffset + mark.byteSize());
+    Completion<Boolean> tracked = tracked(end, done);
+    writing.use(channel, idle);
+    unsynced &= inFlight > 1;
     threads.write(
         work,
-        () -> {
-          ByteBuffer bytes = from.asByteBuffer();
-          while (bytes.hasRemaining()) {
-            channel.get().write(bytes, offset + bytes.position());
-          }
-          return !sync || force();
-        },
+        () -> writeBlocking(offset, from, true) && writeBlocking(markOffset, mark, true),
         tracked);
   }
 
@@ -162,6 +172,14 @@ final class ChannelFile implements DiskFile {
       got += Math.max(0, more);
     }
     return got;
+  }
+
+  private boolean writeBlocking(long offset, MemorySegment from, boolean sync) throws IOException {
+    ByteBuffer bytes = from.asByteBuffer();
+    while (bytes.hasRemaining()) {
+      channel.get().write(bytes, offset + bytes.position());
+    }
+    return !sync || force();
   }
 
   private boolean force() throws IOException {

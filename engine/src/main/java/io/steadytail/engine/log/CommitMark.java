@@ -4,11 +4,9 @@ import io.steadytail.engine.format.Label;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors.Verdict;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -27,17 +25,10 @@ final class CommitMark {
 
   private CommitMark() {}
 
-  static void write(
-      Label store,
-      Segment segment,
-      int endSector,
-      Pace pace,
-      Runnable done,
-      Consumer<IOException> failed) {
+  static ByteBuffer encode(Label store, Segment segment, int endSector) {
     var out = ByteBuffer.allocate(Label.BYTES + BYTES).order(ByteOrder.LITTLE_ENDIAN);
     store.forFile(segment.fileId).encode(out);
-    out.putLong(segment.stamp).putInt(endSector);
-    labelOf(segment).write(0, out, true, pace, done, failed);
+    return out.putLong(segment.stamp).putInt(endSector);
   }
 
   /** Completes with the sector at which the synced batches end, or {@link #UNKNOWN}. */

@@ -11,10 +11,11 @@ import io.steadytail.engine.format.Label;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.format.Manifest.Checkpoint;
 import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.MarkedWrite;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
-import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Objects;
@@ -279,17 +280,10 @@ public final class LogWriter {
     encoder.setHeader(new Batch(segment.stamp, batchNumber, encoder.payload.length(), sectors));
     timing.commitStarted();
     int end = sector + sectors;
-    Consumer<IOException> failed = _ -> abandon(segment);
-    Runnable mark =
-        () ->
-            CommitMark.write(
-                catalog.label(), segment, end, pace(), () -> committed(count, sectors), failed);
-    Objects.requireNonNull(segment.file)
-        .write(sector, end, encoder.payload, true, pace(), mark, failed);
-  }
-
-  private Pace pace() {
-    return Pace.atOnce(lastForeground > durable ? Work.FOREGROUND : backgroundWork);
+    ByteBuffer mark = CommitMark.encode(catalog.label(), segment, end);
+    Work work = lastForeground > durable ? Work.FOREGROUND : backgroundWork;
+    new MarkedWrite(Objects.requireNonNull(segment.file), encoder.payload, mark, Label.STAMP, work)
+        .start(sector, end, () -> committed(count, sectors), _ -> abandon(segment));
   }
 
   private void writeBlanks(Segment segment) {
