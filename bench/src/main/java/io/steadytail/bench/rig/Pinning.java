@@ -20,6 +20,9 @@ final class Pinning {
   private static final Pattern CARRIER = Pattern.compile("(?:crowd|redis)-(\\d+).*");
   private static final Pattern TIMED = Pattern.compile("arrivals|noise-probe|VM Thread");
 
+  /** On a small rig the timed threads share the last core. An operator's tools always do. */
+  private static final int NICENESS = 10;
+
   private Pinning() {}
 
   /** Does nothing unless there are such carriers, and more cores than they need. */
@@ -33,13 +36,20 @@ final class Pinning {
     threads.forEach(
         (id, name) -> {
           int carrier = carrierNumber(name);
-          List<Integer> own =
-              TIMED.matcher(name).matches()
-                  ? timed
-                  : List.of(carrier >= 0 ? cores.get(carrier) : cores.getLast());
-          // This fails only for a thread that has just ended.
-          var _ = Shell.run("taskset", "-pc", Cores.format(own), id);
+          if (carrier >= 0) {
+            set(id, "taskset", "-pc", cores.get(carrier));
+          } else if (TIMED.matcher(name).matches()) {
+            set(id, "taskset", "-pc", Cores.format(timed));
+          } else {
+            set(id, "taskset", "-pc", cores.getLast());
+            set(id, "renice", "--priority", NICENESS);
+          }
         });
+  }
+
+  /** This fails only for a thread that has just ended, or is nicer already. */
+  private static void set(String thread, String tool, String option, Object value) {
+    var _ = Shell.run(tool, option, value, thread);
   }
 
   private static int carrierNumber(String name) {
