@@ -20,7 +20,12 @@ public final class HeapSize {
     Heap heap =
         arguments.length == 0
             ? Heap.ofGateway(totalBytes)
-            : Heap.ofNode(Shards.of(NodeConfig.read(Path.of(arguments[0]))), totalBytes);
+            : ofNode(NodeConfig.read(Path.of(arguments[0])), totalBytes);
     System.out.println((heap.usualBytes() >> 20) + " " + (heap.mostBytes() >> 20));
+  }
+
+  private static Heap ofNode(NodeConfig config, long totalBytes) throws IOException {
+    var asked = new MemoryPlan(config.cacheBytes(), config.indexBytes());
+    return Heap.ofNode(Shards.of(config), asked, totalBytes);
   }
 }

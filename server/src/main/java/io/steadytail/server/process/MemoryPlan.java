@@ -14,6 +14,7 @@ import java.util.Optional;
 public record MemoryPlan(long cacheBytes, long indexBytes) {
   private static final long MIB = 1 << 20;
   private static final long HEAP_BYTES_PER_SHARD = 240 * MIB;
+  private static final long AMPLE_HEAP_BYTES = 3072 * MIB;
   private static final long GATEWAY_HEAP_BYTES = 512 * MIB;
   private static final long MOST_HEAP_BYTES = 4096 * MIB;
 
@@ -24,9 +25,16 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
 
   /** The size that a heap starts with and keeps to, and the size that it never passes. */
   public record Heap(long usualBytes, long mostBytes) {
-    /** Garbage comes with the load, and so with the shards. */
-    public static Heap ofNode(int shards, long totalBytes) {
-      return within(HEAP_BYTES_PER_SHARD * Math.clamp(shards, 2, 8), totalBytes);
+    /**
+     * Garbage comes with the load, and so with the shards. A larger heap is collected less often,
+     * so it grows with the cache, as far as memory is left over.
+     */
+    public static Heap ofNode(int shards, MemoryPlan asked, long totalBytes) {
+      long least = HEAP_BYTES_PER_SHARD * Math.clamp(shards, 2, 8);
+      long leftOver =
+          room(totalBytes, 0) - asked.cacheBytes - asked.indexBytes - asked.indexBytes / 4;
+      long ample = Math.min(3 * least, AMPLE_HEAP_BYTES);
+      return within(Math.clamp(Math.min(asked.cacheBytes, leftOver / 2), least, ample), totalBytes);
     }
 
     public static Heap ofGateway(long totalBytes) {
@@ -56,8 +64,7 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
    * down to a quarter of the room. An index may go a quarter past its setting.
    */
   MemoryPlan fittedTo(long totalBytes, long heapBytes) throws IOException {
-    long slackBytes = totalBytes / 16; // For floods, and for what the kernel holds.
-    long room = totalBytes - heapBytes - OWN_BYTES - slackBytes;
+    long room = room(totalBytes, heapBytes);
     if (room < LEAST_DATA_BYTES) {
       throw new IOException(
           "%d MiB of memory leave no room for data beside a heap of %d MiB: give the node more"
@@ -66,6 +73,11 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     long cache = Math.min(cacheBytes, Math.max(room - indexBytes - indexBytes / 4, room / 4));
     long index = indexBytes + indexBytes / 4 <= room - cache ? indexBytes : (room - cache) / 5 * 4;
     return new MemoryPlan(cache, index);
+  }
+
+  private static long room(long totalBytes, long heapBytes) {
+    long slackBytes = totalBytes / 16; // For floods, and for what the kernel holds.
+    return totalBytes - heapBytes - OWN_BYTES - slackBytes;
   }
 
   /** What to tell the operator, if this is less than the settings ask for. */

@@ -25,7 +25,7 @@ class MemoryPlanTest {
   @Test
   void everythingFitsWhateverTheLimit() throws IOException {
     for (long total = GIB / 2; total < 100 * GIB; total += total / 3) {
-      MemoryPlan.Heap heap = MemoryPlan.Heap.ofNode(16, total);
+      MemoryPlan.Heap heap = MemoryPlan.Heap.ofNode(16, new MemoryPlan(64 * GIB, 64 * GIB), total);
       MemoryPlan plan = new MemoryPlan(64 * GIB, 64 * GIB).fittedTo(total, heap.usualBytes());
 
       assertThat(heap.mostBytes()).isBetween(heap.usualBytes(), total / 2);
@@ -33,6 +33,19 @@ class MemoryPlanTest {
       assertThat(plan.cacheBytes() + plan.indexBytes() * 5 / 4 + heap.usualBytes())
           .isLessThan(total - GIB / 8);
     }
+  }
+
+  @Test
+  void theHeapGrowsWithTheCacheButNeverAtItsCost() {
+    assertThat(heapMib(GIB / 4, 64 * GIB)).isEqualTo(480);
+    assertThat(heapMib(GIB, 64 * GIB)).isEqualTo(1024);
+    assertThat(heapMib(8 * GIB, 64 * GIB)).isEqualTo(1440);
+    assertThat(heapMib(8 * GIB, 10 * GIB)).isEqualTo(480);
+  }
+
+  private static long heapMib(long cacheBytes, long totalBytes) {
+    return MemoryPlan.Heap.ofNode(2, new MemoryPlan(cacheBytes, GIB), totalBytes).usualBytes()
+        >> 20;
   }
 
   @Test
