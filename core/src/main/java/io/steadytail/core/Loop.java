@@ -40,6 +40,16 @@ public interface Loop {
     return false;
   }
 
+  /** The CPU time that its thread has used, which costs a system call. Zero if it can't tell. */
+  default long workedNanos() {
+    return 0;
+  }
+
+  /** Whether its code is still being compiled, after a start under load. Any thread may ask. */
+  default boolean isCold() {
+    return false;
+  }
+
   /** A scheduled task. */
   interface Timer {
     void cancel();

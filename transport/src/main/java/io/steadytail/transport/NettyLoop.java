@@ -8,6 +8,7 @@ import io.netty.util.internal.PlatformDependent;
 import io.steadytail.core.Loop;
 import io.steadytail.linux.BootClock;
 import io.steadytail.linux.ShortSlices;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -49,6 +50,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long turn;
   private long drainedNanos = System.nanoTime();
   private volatile boolean abandoned;
+  private volatile boolean cold;
   private Gate gate = ignored -> true;
 
   /** May hold a turn's flushes over, and must then see to it that another turn comes. */
@@ -122,6 +124,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
     Future<?> timer = turns.schedule(safely, delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public long workedNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public boolean isCold() {
+    return cold;
+  }
+
+  public void setCold(boolean cold) {
+    this.cold = cold;
   }
 
   /** Whatever it reads came after it last found all its sockets empty. */

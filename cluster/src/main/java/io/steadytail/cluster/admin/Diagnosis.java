@@ -249,7 +249,7 @@ final class Diagnosis {
 
   private void examineReplicas(Member node, Report report) {
     if (report.warming() && report.behind().isEmpty()) {
-      problems.add(new Problem(node.name() + " is filling its cache", 0, null, BY_ITSELF));
+      problems.add(new Problem(node.name() + " is warming up", 0, null, BY_ITSELF));
     }
     int unaccounted = census.unaccounted(node.id());
     if (unaccounted > 0) {

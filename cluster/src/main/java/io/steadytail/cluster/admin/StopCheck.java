@@ -99,7 +99,7 @@ final class StopCheck {
     } else if (!census.followsMap(report)) {
       return "and the map differ on who holds its partitions";
     }
-    return report.warming() ? "is filling its cache" : "";
+    return report.warming() ? "is warming up" : "";
   }
 
   /** Stopping a node that refuses writes already costs no write, and is how it gets more room. */

@@ -86,6 +86,11 @@ public final class LoadMeter {
     warmAtNanos = now + WARM_UP_NANOS;
   }
 
+  /** Keeps a process whose code is still cold to a quarter of its reads, which warm it. */
+  public void stayCool(long now) {
+    warmAtNanos = now + Math.max(warmAtNanos - now, WARM_UP_NANOS / 2);
+  }
+
   /**
    * Hears that a partition could not vote yet. Setbacks add up half again as fast as time passes,
    * so a node that was only frozen, and catches up in seconds, soon has its reads back.

@@ -2,7 +2,14 @@ package io.steadytail.server.cores;
 
 import io.netty.channel.epoll.Epoll;
 import io.steadytail.core.Loop;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives each loop a core, and first call on it. That needs no privilege.
@@ -11,7 +18,11 @@ import java.util.List;
  * spare, or under a quota, Linux places the threads better than a fixed choice could.
  */
 public final class Cores {
+  private static final Logger LOG = LoggerFactory.getLogger(Cores.class);
+  private static final Duration NEW_THREADS_INTERVAL = Duration.ofSeconds(5);
+
   private final int[] numbers;
+  private final List<Thread> loops = new CopyOnWriteArrayList<>();
 
   private Cores(int[] numbers) {
     this.numbers = numbers;
@@ -26,14 +37,59 @@ public final class Cores {
       int core = cores.numbers[shard];
       shards.get(shard).execute(() -> settle(core));
     }
+    shards.forEach(shard -> shard.execute(() -> cores.loops.add(Thread.currentThread())));
     return cores;
   }
 
-  /** Call it once the node serves. */
+  /** Call it once the process serves. */
   public void favourLoops() {
+    favourLoops(() -> {});
+  }
+
+  /** The same, and some thread runs {@code onWarm} after the {@link WarmUp}. */
+  public void favourLoops(Runnable onWarm) {
     if (Epoll.isAvailable()) {
-      Thread.ofPlatform().name("priorities").daemon().start(new Priorities(numbers.length > 0));
+      Thread.ofPlatform().name("priorities").daemon().start(() -> keepPriorities(onWarm));
+    } else {
+      onWarm.run();
     }
+  }
+
+  private void keepPriorities(Runnable onWarm) {
+    var priorities = new Priorities(numbers.length > 0);
+    try {
+      try {
+        priorities.lower(false);
+        awaitWarmCode(priorities);
+      } finally {
+        onWarm.run();
+      }
+      while (true) {
+        priorities.lower(true);
+        Thread.sleep(NEW_THREADS_INTERVAL);
+      }
+    } catch (IOException | InterruptedException cause) {
+      LOG.debug("threads keep their priority", cause);
+    }
+  }
+
+  private void awaitWarmCode(Priorities priorities) throws InterruptedException {
+    var warmUp = new WarmUp();
+    double busyShare;
+    do {
+      long began = System.nanoTime();
+      double worked = meanWorkNanos();
+      Thread.sleep(WarmUp.STEP);
+      busyShare = (meanWorkNanos() - worked) / (System.nanoTime() - began);
+    } while (!warmUp.isOverAfter(priorities.optimiserHasWork(), busyShare));
+  }
+
+  private double meanWorkNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return loops.stream()
+        .mapToLong(loop -> threads.getThreadCpuTime(loop.threadId()))
+        .average()
+        .orElse(0);
   }
 
   private static void settle(int core) {

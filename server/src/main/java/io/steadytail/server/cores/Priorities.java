@@ -4,82 +4,87 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Lowers the priority of the threads that no request waits for, so that they run in the gaps. */
-final class Priorities implements Runnable {
-  private static final Logger LOG = LoggerFactory.getLogger(Priorities.class);
+/**
+ * Lowers the priority of the threads that no request waits for, so that they run in the gaps.
+ *
+ * <p>At niceness 10 a thread keeps a tenth of a saturated core, which a loop hardly notices. At 5
+ * it takes a quarter, and a busy loop's queue grows. No thread goes below {@link #NICEST}.
+ */
+final class Priorities {
+  /**
+   * A loop that calls a method spins while a compiler is replacing it. If the compiler has just
+   * lost the core, that lasts until its next turn: 18 ms at this niceness, and 70 or more at 19.
+   */
+  private static final int NICEST = 13;
 
-  /** A priority can't be raised again, and until its code is compiled a node has few gaps. */
-  private static final Duration WARM_UP = Duration.ofSeconds(40);
-
-  /** Pools end their idle threads, and start new ones. */
-  private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final String OPTIMISER = "C2 Compiler";
 
   /** Where other programs may use the cores, a thread must keep its place among theirs. */
-  private static final List<Rule> ON_SHARED_CORES = List.of(new Rule("C2 Compiler", 10, 10));
+  private static final List<Rule> ON_SHARED_CORES = List.of(new Rule(OPTIMISER, 10, 10));
 
   private static final List<Rule> ON_OWN_CORES =
       List.of(
-          new Rule("C2 Compiler", 10, 19),
-          new Rule("C1 Compiler", 5, 15),
-          // A flood's garbage takes more than a tenth of a core, and the heap grows by what it
-          // lacks.
+          new Rule(OPTIMISER, 10, NICEST),
+          new Rule("C1 Compiler", 5, NICEST),
+          // With less, a flood would outrun the collector and grow the heap.
           new Rule("ZWorker", 5, 5),
           new Rule("http-port", 5, 10),
           new Rule("ForkJoinPool", 5, 10),
           new Rule("control", 5, 10));
 
-  /** How much nicer. At 10 a thread keeps a tenth of a saturated core, and at 5 a quarter. */
+  /** How much nicer. A priority can't be raised again, and a cold node has few gaps. */
   private record Rule(String nameStart, int whileCold, int onceWarm) {}
 
   private final List<Rule> rules;
+  private final int ownNiceness = Threads.ownNiceness();
+  private Map<Path, String> names = Map.of();
+  private boolean wasWarm;
 
   Priorities(boolean ownCores) {
     rules = ownCores ? ON_OWN_CORES : ON_SHARED_CORES;
   }
 
-  @Override
-  public void run() {
-    int own = Threads.ownNiceness();
-    long warmRound = WARM_UP.dividedBy(INTERVAL);
-    Set<Path> seen = Set.of();
-    try {
-      for (long round = 0; ; round++) {
-        Set<Path> present = new TreeSet<>();
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-          threads.forEach(present::add);
+  /** Call it now and then, since pools end their idle threads and start new ones. */
+  void lower(boolean warm) throws IOException {
+    Map<Path, String> present = new TreeMap<>();
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        String name = names.get(thread);
+        if (name == null || warm != wasWarm) {
+          name = read(thread, "comm");
+          lower(Integer.parseInt(thread.getFileName().toString()), name, warm);
         }
-        for (Path thread : present) {
-          if (round == warmRound || !seen.contains(thread)) {
-            lower(thread, own, round >= warmRound);
-          }
-        }
-        seen = present;
-        Thread.sleep(INTERVAL);
+        present.put(thread, name);
       }
-    } catch (IOException | InterruptedException cause) {
-      LOG.debug("threads keep their priority", cause);
+    }
+    names = present;
+    wasWarm = warm;
+  }
+
+  private void lower(int thread, String name, boolean warm) {
+    for (Rule rule : rules) {
+      if (name.startsWith(rule.nameStart())) {
+        Threads.setNiceness(thread, ownNiceness + (warm ? rule.onceWarm() : rule.whileCold()));
+      }
     }
   }
 
-  private void lower(Path thread, int ownNiceness, boolean warm) {
-    String name;
+  /** Whether the optimising compiler runs, or waits for a core. */
+  boolean optimiserHasWork() {
+    return names.entrySet().stream()
+        .filter(thread -> thread.getValue().startsWith(OPTIMISER))
+        .anyMatch(thread -> read(thread.getKey(), "stat").contains(") R "));
+  }
+
+  private static String read(Path thread, String file) {
     try {
-      name = Files.readString(thread.resolve("comm"));
+      return Files.readString(thread.resolve(file));
     } catch (IOException _) {
-      return; // It has just ended.
-    }
-    int id = Integer.parseInt(thread.getFileName().toString());
-    for (Rule rule : rules) {
-      if (name.startsWith(rule.nameStart())) {
-        Threads.setNiceness(id, ownNiceness + (warm ? rule.onceWarm() : rule.whileCold()));
-      }
+      return ""; // It has just ended.
     }
   }
 }

@@ -77,9 +77,9 @@ final class ShardLane {
     return coordinator;
   }
 
-  /** Whether its cache is still being filled from its log. Any thread may ask. */
+  /** Whether its cache is still being filled, or its code compiled. Any thread may ask. */
   boolean isWarming() {
-    return warming;
+    return warming || loop().isCold();
   }
 
   /** Any thread may call it, before the store opens. */

@@ -93,6 +93,6 @@ record NodeView(
     if (alone > 0) {
       return alone + " partitions have no second node to serve with";
     }
-    return report.warming() ? "filling its cache" : null;
+    return report.warming() ? "warming up" : null;
   }
 }

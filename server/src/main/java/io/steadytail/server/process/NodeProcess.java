@@ -53,6 +53,7 @@ public final class NodeProcess {
   private final Consumer<Throwable> onFatal;
   private final ClusterId clusterId = ClusterId.unknown();
   private final Map<Integer, NettyNetwork> networks = new HashMap<>();
+  private final List<NettyLoop> loops = new ArrayList<>();
   private final List<RedisFront> fronts = new ArrayList<>();
   private final CompletableFuture<Failure> failure = new CompletableFuture<>();
   private final Cores cores;
@@ -239,6 +240,8 @@ public final class NodeProcess {
 
   private Lane lane(int lane, String name) throws IOException {
     var loop = new NettyLoop(name, onFatal);
+    loop.setCold(true);
+    loops.add(loop);
     var network =
         new NettyNetwork(loop, Node.codecs(), clusterId, new Access(security.tls(), null));
     networks.put(lane, network);
@@ -289,7 +292,7 @@ public final class NodeProcess {
       Thread.ofPlatform().daemon().start(() -> folder.rememberShards(joinedWith));
       Thread.ofPlatform().daemon().start(folder::markAsOriginal);
       LOG.info("serving on {}:{} with {} shards", addresses.listen(), addresses.port(), joinedWith);
-      cores.favourLoops();
+      cores.favourLoops(() -> loops.forEach(loop -> loop.setCold(false)));
     }
 
     @Override

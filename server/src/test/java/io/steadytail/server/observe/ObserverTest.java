@@ -147,7 +147,7 @@ class ObserverTest {
   void nodeIsNotReadyUntilItsCacheIsFilled() throws Exception {
     warming = true;
 
-    assertThat(send(to("/ready")).body()).isEqualTo("filling its cache\n");
+    assertThat(send(to("/ready")).body()).isEqualTo("warming up\n");
   }
 
   @Test
