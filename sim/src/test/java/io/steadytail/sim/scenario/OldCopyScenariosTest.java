@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
@@ -14,10 +15,9 @@ class OldCopyScenariosTest extends Scene {
   void copiedFilesBesideAWipedDiskWaitForAnOperator() {
     loseTheLastWrite();
     b.noteCopiedFiles();
-    b.start();
+    List.of(a, b, c).forEach(SimNode::start);
     await(b::hasStarted);
     restart(b);
-    List.of(a, c).forEach(SimNode::start);
     pass(5000);
 
     assertRefused(tryRead(b, c, KEY));
@@ -75,14 +75,15 @@ class OldCopyScenariosTest extends Scene {
     restartAll();
     assertThat(awaitRemedyForLoss()).doesNotContain("adopt");
 
-    // B is copied once more, while the peer that could show its age again is down.
-    c.crash();
+    // B is copied once more, while the peer that could show its age again is silent.
+    Gate silence = stop(PeerMessage.class).across(c);
     for (Runnable note : List.<Runnable>of(b::noteCopiedFiles, b::vouchForFiles)) {
       note.run();
       restart(b);
       await(b::hasStarted);
     }
     assertThat(b.behind()).singleElement().matches(copy -> copy.knownBad());
+    silence.lift();
 
     List.of(a, b).forEach(SimNode::vouchForFiles);
     restartAll();
