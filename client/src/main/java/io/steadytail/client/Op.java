@@ -126,8 +126,8 @@ public final class Op<T> {
   }
 
   private static Result checked(Answer answer) {
-    if (answer.status() == Answer.Status.WRONG_TYPE) {
-      throw WrongValueException.holding(answer.before().type());
+    if (answer.reply() == null || answer.status() == Answer.Status.WRONG_TYPE) {
+      Conditionals.checked(answer);
     }
     Result result = answer.result();
     if (result instanceof Result.Problem(String message)) {

@@ -79,6 +79,16 @@ final class RandomCommands {
     }
     List<String> own = shapes.stream().filter(each -> each.startsWith(family)).toList();
     List<String> lines = new ArrayList<>();
+    if (random.nextBoolean()) {
+      lines.add("WATCH " + key);
+      lines.addAll(
+          pick(
+              List.of(
+                  List.of(),
+                  List.of("EXISTS " + key),
+                  List.of("SET " + key + " 1", "DEL " + key),
+                  List.of("UNWATCH", "DEL " + key))));
+    }
     lines.add("MULTI");
     random.ints(random.nextInt(8), 0, own.size()).forEach(i -> lines.add(fill(own.get(i), key)));
     lines.add("EXEC");

@@ -91,6 +91,9 @@ public final class Commands {
     int toAbort = 0;
     Table table = null; // While it is open, it stands for the content's value.
     for (Command command : commands) {
+      if (changed && table != null && command instanceof Look && command.readsValue()) {
+        content = content.withValue(table.value());
+      }
       var step = new Step(content, nowMillis);
       Answer answer;
       if (toAbort > 0) {

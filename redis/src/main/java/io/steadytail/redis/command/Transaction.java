@@ -129,8 +129,8 @@ final class Transaction {
         watched,
         atoms,
         replies ->
-            replies.getFirst().equals(Resp.OK)
-                ? new Resp.Array(replies.subList(1, replies.size()))
-                : Resp.NO_LIST);
+            replies.getFirst().equals(Resp.NIL)
+                ? Resp.NO_LIST
+                : new Resp.Array(replies.subList(1, replies.size())));
   }
 }

@@ -12,7 +12,7 @@ enum Unsupported {
       "atomic commands on several keys",
       "copy msetnx msetex rename renamenx lcs smove sinterstore sunionstore sdiffstore sintercard "
           + "zunion zinter zdiff zintercard zunionstore zinterstore zdiffstore zrangestore "
-          + "watch geosearchstore sort sort_ro"),
+          + "geosearchstore sort sort_ro"),
   LISTS(
       "lists",
       "lpush lpushx rpush rpushx lpop rpop llen lrange lindex linsert lmove lmpop lpos lrem "

@@ -9,6 +9,8 @@ import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.PeerMessage;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The replicas' network, which hears no peer whose release lacks the cluster version, and no
@@ -48,6 +50,7 @@ final class PeersAtVersion implements Network {
 
   private final class Screen implements Receiver {
     private final Receiver replicas;
+    private final Map<Link, Link> olderClients = new HashMap<>();
 
     Screen(Receiver replicas) {
       this.replicas = replicas;
@@ -57,6 +60,8 @@ final class PeersAtVersion implements Network {
     public void onMessage(Link link, Message message) {
       if (message instanceof Request.Change change && isAhead(change)) {
         link.send(new Reply.Declined(change.id(), Reply.Reason.NOT_UPGRADED));
+      } else if (link.versions().newest() < ClusterVersion.TYPES && message instanceof Request) {
+        replicas.onMessage(olderClients.computeIfAbsent(link, StringsOnlyLink::new), message);
       } else if (!(message instanceof PeerMessage) || link.versions().newest() >= clusterVersion) {
         replicas.onMessage(link, message);
       }
@@ -69,7 +74,8 @@ final class PeersAtVersion implements Network {
 
     @Override
     public void onDown(Link link) {
-      replicas.onDown(link);
+      Link older = olderClients.remove(link);
+      replicas.onDown(older == null ? link : older);
     }
   }
 }
