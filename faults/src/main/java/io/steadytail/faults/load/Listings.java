@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.core.ValueType;
 import io.steadytail.faults.history.Op;
 import io.steadytail.faults.history.Recorder;
 import java.io.BufferedInputStream;
@@ -20,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Records scans and backups as reads that last from the listing's start to its end. */
-record Listings(Recorder recorder, Workload workload, Calls calls) {
+record Listings(Recorder recorder, Workload workload, Calls calls, Ledgers ledgers) {
   private static final int BACKUP_HEADER_BYTES = 32;
 
   /**
@@ -61,14 +62,14 @@ record Listings(Recorder recorder, Workload workload, Calls calls) {
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       in.skipNBytes(BACKUP_HEADER_BYTES);
       for (int keyBytes = in.readShort(); keyBytes >= 0; keyBytes = in.readShort()) {
-        int valueBytes = in.readInt();
+        int valueBytes = ValueType.lengthOf(in.readInt());
         in.skipNBytes(Long.BYTES); // The expiry.
         String key = new String(in.readNBytes(keyBytes), UTF_8);
         byte[] value = in.readNBytes(valueBytes);
         if (calls.owns(key)) {
           unsaved.remove(key);
           calls.recordSaved(key, value, start);
-        } else {
+        } else if (!ledgers.owns(key)) {
           saved.put(key, Values.numberOf(key, value));
         }
         in.skipNBytes(Integer.BYTES); // The check.

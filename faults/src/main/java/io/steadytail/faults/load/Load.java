@@ -21,6 +21,8 @@ public final class Load implements AutoCloseable {
   private static final int SHARD_CLIENTS = 12;
   private static final int CALLERS = 12;
   private static final int TURNS_PER_CALL = 4;
+  private static final int COLLECTORS = 6;
+  private static final int TURNS_PER_COLLECTION_TURN = 16;
   static final int LARGE_CLIENTS = 6;
   private static final int TURNS_PER_LARGE_TURN = 200;
   private static final long SECOND = 1_000_000_000;
@@ -30,6 +32,7 @@ public final class Load implements AutoCloseable {
   private final String prefix = Long.toString(Instant.now().getEpochSecond(), 36) + "/";
   private final Workload workload = new Workload(prefix, CLIENTS);
   private final Calls calls;
+  private final Ledgers ledgers;
   private final Routes routes;
   private final Listings listings;
   private final List<Thread> threads = new ArrayList<>();
@@ -44,7 +47,8 @@ public final class Load implements AutoCloseable {
     this.routes = routes;
     sender = new Sender(recorder);
     calls = new Calls(recorder, sender, prefix);
-    listings = new Listings(recorder, workload, calls);
+    ledgers = new Ledgers(recorder, prefix);
+    listings = new Listings(recorder, workload, calls, ledgers);
     var seeds = new SplittableRandom(seed);
     for (int i = 0; i < CLIENTS; i++) {
       int client = i;
@@ -66,6 +70,12 @@ public final class Load implements AutoCloseable {
       Route route = routes.everyKind(i);
       SplittableRandom random = seeds.split();
       start(() -> call(route, random, SECOND * CALLERS * TURNS_PER_CALL / rate));
+    }
+    // A cluster that an older build began has collections only after the run.
+    for (int i = 0; i < COLLECTORS && routes.hasJavaClients(); i++) {
+      LedgerWay way = routes.forLedgers(i);
+      SplittableRandom random = seeds.split();
+      start(() -> collect(way, random, SECOND * COLLECTORS * TURNS_PER_COLLECTION_TURN / rate));
     }
     start(this::scan);
   }
@@ -99,6 +109,15 @@ public final class Load implements AutoCloseable {
             routes.hasJavaClients() || (nodesUpgraded && !route.name().equals("gateway"));
         boolean ok = !paused && calls.takeTurn(route, conditional, random);
         LockSupport.parkNanos(ok ? tickNanos - recorder.now() % tickNanos : SECOND / 20);
+      }
+    }
+  }
+
+  private void collect(LedgerWay way, SplittableRandom random, long meanGapNanos) {
+    try (way) {
+      while (running) {
+        boolean ok = !paused && ledgers.takeTurn(way, random);
+        LockSupport.parkNanos(ok ? random.nextLong(2 * meanGapNanos) : SECOND / 20);
       }
     }
   }
@@ -154,6 +173,13 @@ public final class Load implements AutoCloseable {
         return;
       }
     }
+    LedgerWay way = routes.forLedgers(0);
+    for (Ledgers.Book book : ledgers.books()) {
+      if (!insist(() -> ledgers.read(way, book, false) >= 0, book.key())) {
+        return;
+      }
+    }
+    recorder.note(Note.Kind.INFO, ledgers.summary());
     recorder.note(Note.Kind.END, "read all " + (keys.size() + calls.allKeys().size()) + " keys");
   }
 

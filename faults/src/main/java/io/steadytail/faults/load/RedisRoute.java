@@ -91,7 +91,12 @@ final class RedisRoute implements Route {
     }
   }
 
-  private Connection connect() {
+  /** That of the last {@link #connect}, which may choose another each time. */
+  Connection lastConnection() {
+    return Objects.requireNonNull(connection);
+  }
+
+  Connection connect() {
     List<String> choices = addresses.get();
     var random = ThreadLocalRandom.current();
     // The manual has Redis clients take up a new password before the old one is retired.

@@ -123,6 +123,13 @@ public final class Routes implements AutoCloseable {
     };
   }
 
+  /** By turns a Java client, a node's port and a gateway. */
+  LedgerWay forLedgers(int number) {
+    return number % 3 > 0 && !javaOnly && redis(number % 3 - 1) instanceof RedisRoute route
+        ? new LedgerWay.Redis(route)
+        : new LedgerWay.Java(() -> client(number));
+  }
+
   Route shards() {
     return shardPortStep == 0
         ? node()

@@ -106,7 +106,7 @@ final class Convergence {
       }
       List<String> copy = new ArrayList<>();
       for (Entry entry : entries(node.storeOf(partition), partition)) {
-        String held = Values.decode(entry.key()) + " " + entry.version();
+        String held = Values.decode(entry.key()) + " " + entry.version() + " " + entry.type();
         if (!holders.contains(node.id())) {
           return Optional.of(node + " keeps " + held + " of a partition that has left");
         }

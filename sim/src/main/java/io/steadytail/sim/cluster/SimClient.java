@@ -7,12 +7,14 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.sim.history.History;
@@ -80,6 +82,17 @@ public final class SimClient {
     awaitedWrites.clear();
   }
 
+  /** It is not idle meanwhile. */
+  public void after(long nanos, Runnable task) {
+    unanswered++;
+    loop.schedule(
+        nanos,
+        () -> {
+          task.run();
+          unanswered--;
+        });
+  }
+
   public void crash() {
     walkAway();
     loop.kill();
@@ -89,20 +102,36 @@ public final class SimClient {
   public Operation get(String key, boolean withValue, Duration timeout, Runnable then) {
     Operation read = history.begin(name, Kind.GET, key, null);
     Outcome<@Nullable Found> outcome =
-        this.<@Nullable Found>recording(
-            read,
-            found -> {
-              String value = Values.nameOf(key, found, withValue);
-              Content content = found == null ? Content.ABSENT : found.content();
-              saw(read, content, 0);
-              if (found != null && found.ttlMillis() >= 0) {
-                cluster.expiries.wasTold(read, found.expiresAtMillis() - found.ttlMillis());
-              }
-              history.endRead(read, value);
-            },
-            then);
+        this.<@Nullable Found>recording(read, found -> endRead(read, found, withValue), then);
     loop.execute(() -> coordinator.read(Values.encode(key), withValue, deadline(timeout), outcome));
     return read;
+  }
+
+  /** A read that begins a watch. {@code then} is given that, or null after a failure. */
+  public Operation watch(String key, Duration timeout, Consumer<@Nullable Watching> then) {
+    Operation read = history.begin(name, Kind.GET, key, null);
+    List<Watching> begun = new ArrayList<>();
+    Outcome<Watched> outcome =
+        recording(
+            read,
+            watched -> {
+              endRead(read, watched.found(), true);
+              begun.add(new Watching(read, watched.watch()));
+            },
+            () -> then.accept(begun.isEmpty() ? null : begun.getFirst()));
+    loop.execute(() -> coordinator.watch(Values.encode(key), true, deadline(timeout), outcome));
+    return read;
+  }
+
+  /** A watch, and the read that began it. */
+  public record Watching(Operation read, Watch watch) {}
+
+  private void endRead(Operation read, @Nullable Found found, boolean withValue) {
+    saw(read, found == null ? Content.ABSENT : found.content(), 0);
+    if (found != null && found.ttlMillis() >= 0) {
+      cluster.expiries.wasTold(read, found.expiresAtMillis() - found.ttlMillis());
+    }
+    history.endRead(read, Values.nameOf(read.key(), found, withValue));
   }
 
   public Operation put(String key, int leastBytes, Expiry expiry, Duration timeout, Runnable then) {
@@ -134,6 +163,16 @@ public final class SimClient {
 
   /** A conditional write. At most one of its commands may set an expiry. */
   public Operation change(String key, List<Command> commands, Duration timeout, Runnable then) {
+    return change(key, null, commands, timeout, then);
+  }
+
+  /** The same, under a watch if there is one. If that aborts it, it counts as a read. */
+  public Operation change(
+      String key,
+      @Nullable Watching watching,
+      List<Command> commands,
+      Duration timeout,
+      Runnable then) {
     Operation change = history.beginChange(name, key, commands);
     cluster.values.compute(key);
     for (Command command : commands) {
@@ -146,7 +185,11 @@ public final class SimClient {
     }
     // The checker needs the value that the commands found, which few of them return.
     List<Command> sent = new ArrayList<>(commands);
-    if (Commands.readValue(commands)) {
+    if (watching != null) {
+      sent.addFirst(new Command.IfUnchanged(watching.watch(), commands.size()));
+      change.remark("if unchanged");
+    }
+    if (watching != null || Commands.readValue(commands)) {
       sent.addFirst(new Command.Look(true));
     }
     Consumer<List<Answer>> success =
@@ -156,6 +199,12 @@ public final class SimClient {
           boolean done = answers.stream().anyMatch(Answer::isDone);
           cluster.coverage().count("client: conditional writes " + (done ? "done" : "skipped"));
           history.end(change, Result.OK);
+          if (watching != null) {
+            cluster
+                .coverage()
+                .count("client: watches " + (isAborted(answers) ? "aborted" : "held"));
+            history.endWatch(watching.read(), change, !isAborted(answers));
+          }
         };
     Outcome<List<Answer>> outcome = recording(change, success, then);
     loop.execute(() -> coordinator.change(Values.encode(key), sent, deadline(timeout), outcome));
@@ -167,12 +216,17 @@ public final class SimClient {
     Answer first = answers.getFirst();
     // The coordinator ends a life at once if the clocks in its read had passed its time.
     for (List<Command> ran : List.of(commands, commands.stream().map(SimClient::ended).toList())) {
-      Commands.Applied expected = Commands.apply(ran, first.before(), first.nowMillis());
+      Commands.Applied expected =
+          Commands.apply(ran, first.before(), first.nowMillis(), _ -> !isAborted(answers));
       if (Arrays.equals(Answers.encode(ran, expected.answers()), Answers.encode(ran, answers))) {
         return expected.result();
       }
     }
     throw new Violation(key, "answers about " + key + " don't follow from what was found");
+  }
+
+  private static boolean isAborted(List<Answer> answers) {
+    return answers.getLast().status() == Answer.Status.ABORTED;
   }
 
   private static Command ended(Command command) {

@@ -1,15 +1,19 @@
 package io.steadytail.sim.history;
 
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.sim.history.Operation.Kind;
 import io.steadytail.sim.history.Operation.Result;
 import io.steadytail.testkit.SimWorld;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -56,6 +60,41 @@ public final class History {
   public void endRead(Operation read, @Nullable String value) {
     end(read, Result.OK);
     read.value = value;
+  }
+
+  /**
+   * A conditional write under a watch has ended. If that held, it must have found what the read
+   * did, and no write may have come wholly between them.
+   */
+  public void endWatch(Operation read, Operation change, boolean held) {
+    if (!held) {
+      change.commands = List.of(new Command.Look(true));
+      change.remark("aborted");
+      return;
+    }
+    Content then = Objects.requireNonNull(read.found);
+    Content now = Objects.requireNonNull(change.found);
+    boolean overtaken =
+        byKey.getOrDefault(read.key, List.of()).stream()
+            .anyMatch(
+                o ->
+                    o.result == Result.OK
+                        && o.startNanos > read.endNanos
+                        && o.endNanos < change.startNanos
+                        && surelyWrote(o));
+    if (!hasExcused(read.key)
+        && (overtaken
+            || !Arrays.equals(then.value(), now.value())
+            || then.expiresAtMillis() != now.expiresAtMillis())) {
+      throw new Violation(read.key, "the key changed between " + read + " and " + change);
+    }
+  }
+
+  private static boolean surelyWrote(Operation ended) {
+    return ended.kind == Kind.PUT
+        || (ended.kind == Kind.CHANGE
+            && ended.found != null
+            && Commands.apply(ended.commands, ended.found, ended.nowMillis).changes());
   }
 
   /** Records a whole scan that ends now. */

@@ -3,6 +3,7 @@ package io.steadytail.sim.history;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
@@ -41,8 +42,15 @@ final class MixedOrder {
   /** Stands for every value that uncertain appends can make, and whose bytes nobody saw. */
   private static final String UNSEEN = "an unseen value";
 
-  private record State(@Nullable String value, long expiresAtMillis, long mayExpireAtNanos) {
-    static final State ABSENT = new State(null, Item.NEVER, Operation.NEVER);
+  private record State(
+      @Nullable String value, long expiresAtMillis, long mayExpireAtNanos, ValueType type) {
+    static final State ABSENT = new State(null, Item.NEVER, Operation.NEVER, ValueType.STRING);
+
+    Content content(long until) {
+      return value == null
+          ? Content.ABSENT
+          : new Content(value.getBytes(ISO_8859_1), value.length(), until, type);
+    }
   }
 
   /** A state, and the writes of unknown outcome that it took to get there. */
@@ -208,6 +216,7 @@ final class MixedOrder {
             : state.value.equals(UNSEEN)
                 || (state.value.length() == found.valueBytes() && !expects(operation, state.value));
     return sameValue
+        && found.type() == state.type
         && (found.expiresAtMillis() == state.expiresAtMillis
             || (found.expires() && state.expiresAtMillis == UNKNOWN));
   }
@@ -230,8 +239,7 @@ final class MixedOrder {
     }
     long expiredAt =
         operation.found == null ? state.expiresAtMillis : operation.found.expiresAtMillis();
-    Content before =
-        Content.of(state.value == null ? null : state.value.getBytes(ISO_8859_1), expiredAt);
+    Content before = state.content(expiredAt);
     Content result = Commands.apply(operation.commands, before, operation.nowMillis).result();
     if (result.value() == null) {
       return State.ABSENT;
@@ -243,12 +251,13 @@ final class MixedOrder {
     }
     long at = result.expiresAtMillis();
     if (at == expiredAt || !result.expires()) {
-      return new State(value, at, result.expires() ? state.mayExpireAtNanos : Operation.NEVER);
+      return new State(
+          value, at, result.expires() ? state.mayExpireAtNanos : Operation.NEVER, result.type());
     }
     // With no answer, the time of the write is zero, so a duration ends long before the world
     // began.
     boolean known = operation.found != null || at > SimWorld.START_WALL_MILLIS / 2;
-    return new State(value, known ? at : UNKNOWN, operation.mayExpireAtNanos);
+    return new State(value, known ? at : UNKNOWN, operation.mayExpireAtNanos, result.type());
   }
 
   private static boolean appends(Operation operation) {

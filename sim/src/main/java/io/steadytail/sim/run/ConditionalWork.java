@@ -28,6 +28,8 @@ final class ConditionalWork {
   private final Supplier<Expiry> expiries;
   private final IntSupplier valueBytes;
   private final List<Integer> kinds = new ArrayList<>(List.of(APPEND));
+  private final TypedWork typed;
+  private final int typedOneIn;
   private final int hotKeys;
   private final int coldKeys;
   private final int plainOneIn;
@@ -38,6 +40,8 @@ final class ConditionalWork {
     this.dice = dice;
     this.expiries = expiries;
     this.valueBytes = valueBytes;
+    typed = new TypedWork(dice, expiries);
+    typedOneIn = dice.pick(List.of(2, 4, 20));
     hotKeys = dice.between(1, 2);
     coldKeys = dice.pick(List.of(1, 4, 16));
     plainOneIn = dice.pick(List.of(2, 3, 6));
@@ -49,6 +53,9 @@ final class ConditionalWork {
   }
 
   String key() {
+    if (dice.oneIn(typedOneIn)) {
+      return typed.key();
+    }
     return dice.oneIn(3) ? "seat" + dice.between(1, coldKeys) : "lock" + dice.between(1, hotKeys);
   }
 
@@ -58,6 +65,10 @@ final class ConditionalWork {
 
   /** Sometimes several callers at once, so that they share a request and leave it early. */
   void change(SimClient client, String key, Duration timeout, Runnable then) {
+    if (TypedWork.owns(key)) {
+      typed.change(client, key, timeout, then);
+      return;
+    }
     if (dice.oneIn(20)) {
       cluster.coverage().count("client: bursts of conditional writes");
       IntStream.range(0, 2)
