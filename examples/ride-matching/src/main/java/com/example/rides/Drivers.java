@@ -3,20 +3,26 @@ package com.example.rides;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.client.Geo;
+import io.steadytail.client.Geo.Nearby;
+import io.steadytail.client.Geo.Place;
+import io.steadytail.client.SortedSets;
 import io.steadytail.client.SteadytailClient;
-import io.steadytail.client.UncertainException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Where drivers are now, and which ride each has. A driver has at most one at a time. */
 public final class Drivers {
   /** A driver whose ride is never finished is free again after this. */
   private static final Expiry LONGEST_RIDE = Expiry.after(Duration.ofHours(4));
+
+  private static final double REACH_METERS = 3000;
+  private static final int CANDIDATES_PER_CELL = 50;
 
   private final SteadytailClient store;
   private final SteadytailClient lookups;
@@ -33,8 +39,11 @@ public final class Drivers {
   }
 
   /** A failed report needs no retry: the next one replaces it. */
-  public CompletableFuture<Void> report(String driver, Position position) {
-    return store.putAsync(key(driver), position.encode(), freshness);
+  public CompletableFuture<Void> report(String driver, Place place) {
+    byte[] cell = Cells.of(place);
+    return CompletableFuture.allOf(
+        store.putAsync(key(driver), cell, freshness),
+        store.runAsync(cell, Geo.put(driver.getBytes(UTF_8), place)));
   }
 
   /** Once this returns, no lookup finds the driver until the next report. */
@@ -42,18 +51,22 @@ public final class Drivers {
     store.delete(key(driver));
   }
 
-  /** The nearest candidate that is working, free or not. */
-  public Optional<String> nearest(Position rider, List<String> candidates) {
-    return byDistance(rider, candidates).stream().findFirst();
+  /** The working drivers within reach, free or not, the nearest first. */
+  public List<String> near(Place rider) {
+    return Cells.around(rider, REACH_METERS).stream()
+        .flatMap(cell -> workingIn(cell, rider).stream())
+        .sorted(Comparator.comparingDouble(Nearby::meters))
+        .map(Drivers::nameOf)
+        .toList();
   }
 
   /**
-   * Gives a ride the nearest candidate that is working and free.
+   * Gives a ride the nearest driver who is working and free.
    *
    * @param ride an id that no other ride has
    */
-  public Optional<String> assign(String ride, Position rider, List<String> candidates) {
-    for (String driver : byDistance(rider, candidates)) {
+  public Optional<String> assign(String ride, Place rider) {
+    for (String driver : Retry.run(() -> near(rider))) {
       if (claim(driver, ride.getBytes(UTF_8))) {
         return Optional.of(driver);
       }
@@ -69,22 +82,28 @@ public final class Drivers {
   /** A claim with no known outcome is made again. The ride's id shows whether the first one won. */
   private boolean claim(String driver, byte[] ride) {
     byte[] key = rideKey(driver);
-    try {
-      return store.putIfAbsent(key, ride, LONGEST_RIDE);
-    } catch (UncertainException unknown) {
-      return store.putIfAbsent(key, ride, LONGEST_RIDE) || Arrays.equals(store.get(key), ride);
-    }
+    return Retry.run(
+        () -> store.putIfAbsent(key, ride, LONGEST_RIDE) || Arrays.equals(store.get(key), ride));
   }
 
-  /** Reads all the candidates at once. */
-  private List<String> byDistance(Position rider, List<String> candidates) {
-    List<byte[]> positions = lookups.getAll(candidates.stream().map(Drivers::key).toList());
-    return IntStream.range(0, candidates.size())
-        .filter(i -> positions.get(i) != null)
-        .boxed()
-        .sorted(Comparator.comparingDouble(i -> Position.decode(positions.get(i)).metresTo(rider)))
-        .map(candidates::get)
-        .toList();
+  /** A cell's members don't expire. Each driver's own key does, and names the cell that counts. */
+  private List<Nearby> workingIn(byte[] cell, Place rider) {
+    List<Nearby> found = lookups.run(cell, Geo.nearest(rider, REACH_METERS, CANDIDATES_PER_CELL));
+    List<byte[]> cells = lookups.getAll(found.stream().map(each -> key(nameOf(each))).toList());
+    List<Nearby> working = new ArrayList<>();
+    for (int i = 0; i < found.size(); i++) {
+      if (Arrays.equals(cells.get(i), cell)) {
+        working.add(found.get(i));
+      } else {
+        // If this races with a report, the driver's next one mends it.
+        store.runAsync(cell, SortedSets.remove(found.get(i).member()));
+      }
+    }
+    return working;
+  }
+
+  private static String nameOf(Nearby driver) {
+    return new String(driver.member(), UTF_8);
   }
 
   private static byte[] rideKey(String driver) {

@@ -3,6 +3,7 @@ package com.example.rides;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.steadytail.client.ClientSettings;
+import io.steadytail.client.Geo.Place;
 import io.steadytail.client.SteadytailClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +24,6 @@ import org.junit.jupiter.api.Timeout;
 /** Needs a running cluster, named by -Dseeds=HOST:PORT. */
 @Timeout(60)
 class DriversTest {
-  private static final Position RIDER = new Position(0, 0);
-
   /** A busy test machine needs far more than the 10 ms of production. */
   private static final Duration BUDGET = Duration.ofSeconds(10);
 
@@ -39,20 +38,24 @@ class DriversTest {
 
   @Test
   void theNearestWorkingDriverIsSuggested() {
-    List<String> candidates = List.of("ada", "bo", "never-reported");
-    drivers.report("ada", new Position(900, 0)).join();
-    drivers.report("bo", new Position(-30, 40)).join();
-    assertEquals(Optional.of("bo"), drivers.nearest(RIDER, candidates));
+    var rider = new Place(13.401, 52.52);
+    drivers.report("ada", new Place(13.41, 52.52)).join();
+    drivers.report("bo", new Place(13.399, 52.52)).join(); // In the next cell.
+    drivers.report("cy", new Place(13.402, 52.52)).join();
+    drivers.report("cy", new Place(13.6, 52.52)).join();
+    assertEquals(List.of("bo", "ada"), drivers.near(rider));
 
     drivers.signOff("bo");
-    assertEquals(Optional.of("ada"), drivers.nearest(RIDER, candidates));
+    assertEquals(List.of("ada"), drivers.near(rider));
   }
 
+  /** With -Dvictim=PID, that node is killed meanwhile. */
   @Test
-  void racingRidersGetEachDriverOnce() throws Exception {
+  void racingRidersGetEachDriverOnceAndPayOnce() throws Exception {
+    var station = new Place(11.558, 48.14);
     String fleet = UUID.randomUUID() + "/";
     List<String> candidates = IntStream.range(0, 20).mapToObj(i -> fleet + i).toList();
-    candidates.forEach(driver -> drivers.report(driver, RIDER).join());
+    candidates.forEach(driver -> drivers.report(driver, station).join());
     Map<String, String> driverOf = new ConcurrentHashMap<>();
     try (var other = SteadytailClient.connect(ClientSettings.of(seeds).withTimeout(BUDGET));
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -63,10 +66,15 @@ class DriversTest {
         Drivers service = services.get(i % 2);
         riders.add(
             threads.submit(
-                () ->
-                    service
-                        .assign(ride, RIDER, candidates)
-                        .ifPresent(driver -> driverOf.put(ride, driver))));
+                () -> {
+                  Optional<String> driver = service.assign(ride, station);
+                  if (driver.isPresent()) {
+                    driverOf.put(ride, driver.get());
+                    new Fares(store).charge(fleet, ride, 1250);
+                    killTheVictim();
+                    new Fares(other).charge(fleet, ride, 1250);
+                  }
+                }));
       }
       for (Future<?> rider : riders) {
         rider.get();
@@ -74,19 +82,27 @@ class DriversTest {
     }
     assertEquals(candidates.size(), driverOf.size());
     assertEquals(Set.copyOf(candidates), Set.copyOf(driverOf.values()));
+    assertEquals(1250L * candidates.size(), new Fares(store).owedBy(fleet));
 
     var first = driverOf.entrySet().iterator().next();
     drivers.finish("another ride", first.getValue());
-    assertEquals(Optional.empty(), drivers.assign("late", RIDER, candidates));
+    assertEquals(Optional.empty(), drivers.assign("late", station));
     drivers.finish(first.getKey(), first.getValue());
-    assertEquals(Optional.of(first.getValue()), drivers.assign("late", RIDER, candidates));
+    assertEquals(Optional.of(first.getValue()), drivers.assign("late", station));
   }
 
   @Test
   void aDriverWhoStopsReportingDropsOut() throws InterruptedException {
-    drivers.report("far", new Position(5000, 0)).join();
-    new Drivers(store, Duration.ofMillis(300), BUDGET).report("near", RIDER).join();
+    var rider = new Place(9.99, 53.55);
+    drivers.report("far", new Place(9.97, 53.55)).join();
+    new Drivers(store, Duration.ofMillis(300), BUDGET).report("near", rider).join();
     Thread.sleep(Duration.ofSeconds(1));
-    assertEquals(Optional.of("far"), drivers.nearest(RIDER, List.of("near", "far")));
+    assertEquals(List.of("far"), drivers.near(rider));
+  }
+
+  private static void killTheVictim() {
+    Optional.ofNullable(Long.getLong("victim"))
+        .flatMap(ProcessHandle::of)
+        .ifPresent(ProcessHandle::destroyForcibly);
   }
 }
