@@ -82,17 +82,6 @@ public final class SimClient {
     awaitedWrites.clear();
   }
 
-  /** It is not idle meanwhile. */
-  public void after(long nanos, Runnable task) {
-    unanswered++;
-    loop.schedule(
-        nanos,
-        () -> {
-          task.run();
-          unanswered--;
-        });
-  }
-
   public void crash() {
     walkAway();
     loop.kill();

@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.steadytail.client.Operations.Found;
+import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.testkit.SimWorld;
@@ -66,6 +67,8 @@ final class Values {
                   condition(key, put.expected()),
                   put.life().kind());
       case Command.Delete delete -> "delete" + condition(key, delete.expected());
+      case Command.Typed typed ->
+          typed.verb() + " " + typed.words().stream().map(Values::decode).toList();
       default -> command.toString();
     };
   }
@@ -101,7 +104,10 @@ final class Values {
     if (found == null) {
       return null;
     }
-    boolean intact = !withValue || isIntact(key, found.valueBytes(), found.value());
+    boolean intact =
+        !withValue
+            || found.type() != ValueType.STRING
+            || isIntact(key, found.valueBytes(), found.value());
     return intact ? name(found.valueBytes()) : "a mangled " + name(found.valueBytes());
   }
 

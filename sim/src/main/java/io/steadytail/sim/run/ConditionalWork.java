@@ -10,6 +10,7 @@ import io.steadytail.sim.cluster.SimCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,12 +36,16 @@ final class ConditionalWork {
   private final int plainOneIn;
 
   ConditionalWork(
-      SimCluster cluster, Dice dice, Supplier<Expiry> expiries, IntSupplier valueBytes) {
+      SimCluster cluster,
+      Dice dice,
+      Supplier<Expiry> expiries,
+      IntSupplier valueBytes,
+      BooleanSupplier stopped) {
     this.cluster = cluster;
     this.dice = dice;
     this.expiries = expiries;
     this.valueBytes = valueBytes;
-    typed = new TypedWork(dice, expiries);
+    typed = new TypedWork(dice, expiries, stopped);
     typedOneIn = dice.pick(List.of(2, 4, 20));
     hotKeys = dice.between(1, 2);
     coldKeys = dice.pick(List.of(1, 4, 16));

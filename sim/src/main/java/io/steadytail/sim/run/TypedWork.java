@@ -8,13 +8,14 @@ import io.steadytail.protocol.collection.Verb;
 import io.steadytail.sim.cluster.SimClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Commands on collections, some under a watch, on keys that also get plain writes. There are few
  * names, so that keys often come back to a value that they had, and are emptied.
  */
-record TypedWork(Dice dice, Supplier<Expiry> expiries) {
+record TypedWork(Dice dice, Supplier<Expiry> expiries, BooleanSupplier stopped) {
   private static final String PREFIX = "bag";
   private static final List<String> COMMANDS =
       List.of(
@@ -51,7 +52,15 @@ record TypedWork(Dice dice, Supplier<Expiry> expiries) {
         key,
         timeout,
         watching ->
-            client.after(pauseNanos, () -> client.change(key, watching, commands, timeout, then)));
+            client
+                .loop()
+                .schedule(
+                    pauseNanos,
+                    () -> {
+                      if (!stopped.getAsBoolean()) {
+                        client.change(key, watching, commands, timeout, then);
+                      }
+                    }));
   }
 
   private Command command() {

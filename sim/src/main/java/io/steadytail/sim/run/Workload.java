@@ -41,7 +41,9 @@ final class Workload {
     largestValueBytes = dice.pick(List.of(50, 600, 600, 6000, 6000, 40_000));
     longestThinkMillis = dice.pick(List.of(100, 200, 400));
     conditional =
-        withConditional ? new ConditionalWork(cluster, dice, this::expiry, this::valueBytes) : null;
+        withConditional
+            ? new ConditionalWork(cluster, dice, this::expiry, this::valueBytes, () -> stopped)
+            : null;
     for (int i = dice.between(2, 4); i > 0; i--) {
       startClient();
     }
