@@ -111,10 +111,8 @@ public final class LsmStore implements WritableStore, AutoCloseable {
     byte[] value = ref == Index.NONE ? null : cached(ref, work);
     if (value != null || ref == Index.NONE || entries.valueBytes(ref) == Entry.TOMBSTONE) {
       done.accept(value);
-    } else if (work == Work.FOREGROUND) {
-      parts.reads.read(StoredValue.of(partition, entries, ref), work, deadlineNanos, done);
     } else {
-      parts.readAhead.read(StoredValue.of(partition, entries, ref), work, deadlineNanos, done);
+      parts.reads.read(StoredValue.of(partition, entries, ref), work, deadlineNanos, done);
     }
   }
 

@@ -14,7 +14,6 @@ import io.steadytail.engine.format.Change;
 import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.log.LogWriter;
-import io.steadytail.engine.log.ReadAhead;
 import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.Segments;
 import io.steadytail.engine.log.Space;
@@ -40,7 +39,6 @@ final class Parts {
   final LogWriter log;
   final WriteAhead ahead;
   final ValueReads reads;
-  final ReadAhead readAhead;
   final Runs runs;
   final Cleaner cleaner;
   final CleaningDebt debt;
@@ -69,7 +67,6 @@ final class Parts {
     log = new LogWriter(device, settings, catalog, supply, space, memtable::prefetch, onDurable);
     ahead = new WriteAhead(device, settings, segments, supply, space, log);
     reads = new ValueReads(device, segments, index, settings.sliceBytes(), onDamage);
-    readAhead = new ReadAhead(device, segments, index, reads, settings.sliceBytes());
     runs = new Runs(device, settings, catalog, index, memtable, log, supply, space);
     cleaner = new Cleaner(device, settings, index, segments, supply, log, space, onDamage);
     debt = new CleaningDebt(device, settings, index.tally, segments, cleaner, log, space);

@@ -7,6 +7,7 @@ import io.steadytail.engine.format.Change;
 import io.steadytail.engine.format.ChangeCodec;
 import io.steadytail.engine.index.Entries;
 import io.steadytail.engine.index.Index;
+import io.steadytail.engine.log.BulkRead;
 import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,7 @@ public final class Replication {
    */
   public record Changes(List<Entry> entries, Position next, boolean last) {}
 
+  private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_REMOVAL_BYTES =
       ChangeCodec.maxBytes(new Change.Remove(0, new byte[Limits.MAX_KEY_BYTES], 0));
 
@@ -117,24 +119,38 @@ public final class Replication {
     return new Changes(found, last ? head() : parts.catalog.positionAt(reached[0]), last);
   }
 
+  public BulkRead newBulkRead() {
+    return new BulkRead(parts.device, parts.segments, parts.settings.sliceBytes());
+  }
+
   /**
-   * Says that all values of these partitions will soon be read in the background, after those that
-   * were named last. Small ones may then be read ahead, and kept on the heap until two more calls
-   * have come, or one with no partitions.
+   * Like {@link #changesAfter}, but it adds each entry to a bulk read. It also ends at a sequence
+   * number, and after about {@link #MAX_PAGE_BYTES} of values.
    */
-  public void expectCopies(List<Integer> partitions) {
-    parts.readAhead.expect(partitions);
+  public Changes changesToRead(int partition, long after, long upTo, int limit, BulkRead values) {
+    var found = new ArrayList<Entry>();
+    long[] reached = {after};
+    long[] bytes = {0};
+    boolean last =
+        index.walk(
+            partition,
+            after,
+            ref -> {
+              long sequence = entries.sequence(ref);
+              if (sequence > upTo || found.size() >= limit || bytes[0] >= MAX_PAGE_BYTES) {
+                reached[0] = Math.clamp(upTo, reached[0], sequence - 1);
+                return false;
+              }
+              bytes[0] += entries.valueBytes(ref);
+              values.add(StoredValue.of(partition, entries, ref));
+              return found.add(entries.entry(ref, entries.key(ref)));
+            });
+    return new Changes(found, last ? head() : parts.catalog.positionAt(reached[0]), last);
   }
 
   public boolean isCached(int partition, byte[] key) {
     int ref = index.find(partition, key);
     return ref != Index.NONE && index.cached.holds(ref);
-  }
-
-  /** Whether a background read of this key's value is paced by the store. */
-  public boolean isReadAhead(int partition, byte[] key) {
-    int ref = index.find(partition, key);
-    return ref != Index.NONE && parts.readAhead.serves(StoredValue.of(partition, entries, ref));
   }
 
   /** Whether a peer's value would find room, so that it is worth fetching. */

@@ -78,7 +78,6 @@ final class Upkeep {
     parts.files.tick();
     parts.inspection.startIfDue();
     parts.ahead.tick();
-    parts.readAhead.tick();
     parts.cleaner.tick();
     ticksSinceFlush++;
     if (((parts.space.isFull() || ticksSinceFlush >= SOON_TICKS) && tailHoldsFinishedSegment())

@@ -14,7 +14,6 @@ import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.catchup.RebuildForecast;
 import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.ShardContext;
@@ -45,7 +44,6 @@ public final class Shard implements ShardReplicas, Receiver {
   private final Rounds rounds;
   private final Desk desk;
   private final Source source;
-  private final RebuildForecast forecast;
   private final Healer healer;
   private final OwnFitness fitness;
   private final Pulses pulses;
@@ -80,7 +78,6 @@ public final class Shard implements ShardReplicas, Receiver {
     this.rounds = new Rounds(shard);
     this.desk = new Desk(shard, rounds);
     this.source = new Source(shard);
-    this.forecast = new RebuildForecast(shard);
     this.healer = new Healer(shard);
     this.fitness = new OwnFitness(shard);
     this.pulses = new Pulses(shard);
@@ -250,7 +247,6 @@ public final class Shard implements ShardReplicas, Receiver {
       if (replica != null && call.body() instanceof Body.Step step) {
         rounds.serve(link, replica.partition, call, step);
       } else if (replica != null) {
-        forecast.note(call, held.shardCount());
         source.serve(link, replica.partition, replica.catchUp, call);
       } else if (!(call.body() instanceof Body.News)) {
         held.tellTenure(link, call.partition(), call.call());
@@ -331,6 +327,7 @@ public final class Shard implements ShardReplicas, Receiver {
       shard.peers().tick();
       pulses.tick(replicas);
       shard.debt().tick();
+      source.tick();
       healer.tick();
       Objects.requireNonNull(holdings).tick();
     }

@@ -93,6 +93,17 @@ class PeerCodecFuzzTest {
                 new Body.Noted(),
                 new Body.ListChanges(new Position(5, 6), Work.REPAIR, Body.Purpose.VOTE),
                 new Body.Fetch(List.of(key, key), Work.FOREGROUND),
+                new Body.ListToShip(-3, new Position(5, 6), 70, 8),
+                new Body.Ticketed(
+                    new Body.Listing(
+                        List.of(new Entry(key, version, 9, 2)),
+                        List.of(),
+                        Stranded.NONE,
+                        new Position(5, 7),
+                        false),
+                    11),
+                new Body.Ship(-3),
+                new Body.Shipment(new long[] {12, 11}, List.of(key, new byte[0]), false),
                 new Body.ListVersions(List.of(key, key)),
                 new Body.Versions(List.of(new Entry(key, version, 9, 2))),
                 new Body.Listing(

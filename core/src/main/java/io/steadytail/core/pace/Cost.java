@@ -4,4 +4,12 @@ package io.steadytail.core.pace;
 public record Cost(int diskReads, long readBytes, long writeBytes, long networkBytes) {
   /** A slice that only computes, for well under a millisecond. */
   public static final Cost CPU_ONLY = new Cost(0, 0, 0, 0);
+
+  public Cost plus(Cost other) {
+    return new Cost(
+        diskReads + other.diskReads,
+        readBytes + other.readBytes,
+        writeBytes + other.writeBytes,
+        networkBytes + other.networkBytes);
+  }
 }

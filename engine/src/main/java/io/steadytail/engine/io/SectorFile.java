@@ -33,6 +33,28 @@ public record SectorFile(Device device, DiskFile file, long stamp, long originBy
   }
 
   /**
+   * Makes one attempt to read about a slice. The sectors are only lent, and an error gives none.
+   */
+  public void readInPlace(int offset, int length, Work work, Consumer<RawSectors> done) {
+    int block = sectorsPerRead();
+    int first = offset / Sectors.PAYLOAD / block * block;
+    int end = Math.ceilDiv(offset + length, Sectors.PAYLOAD * block) * block;
+    int bytes = (end - first) * Sectors.BYTES;
+    Buffer buffer = device.buffers.take(bytes);
+    Consumer<Integer> lend =
+        got -> {
+          done.accept(
+              new RawSectors(device.sectors, buffer.bytes(), stamp, first, got / Sectors.BYTES));
+          device.buffers.give(buffer);
+        };
+    file.read(
+        originBytes + (long) first * Sectors.BYTES,
+        buffer.memory().asSlice(0, bytes),
+        work,
+        device.then(lend, _ -> lend.accept(0)));
+  }
+
+  /**
    * Writes a buffer, from 0 to its limit, at the start of a sector. It must not change meanwhile.
    */
   public void write(

@@ -19,7 +19,11 @@ public record StoredValue(int partition, int tag, long sequence, long location, 
   }
 
   boolean hasMark(int mark) {
-    return mark == (int) sequence || mark == tag;
+    return isMark(mark, (int) sequence, tag);
+  }
+
+  static boolean isMark(int mark, int lowSequence, int tag) {
+    return mark == lowSequence || mark == tag;
   }
 
   /** With its mark. */

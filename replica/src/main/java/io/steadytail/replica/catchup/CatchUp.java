@@ -52,6 +52,7 @@ public final class CatchUp {
   private long behindSinceNanos;
   private boolean wasWhole;
   private boolean awaitsRelief;
+  private boolean awaitsConvoy;
   private boolean diskChecked;
   private int unsavedRebuilds;
 
@@ -209,6 +210,7 @@ public final class CatchUp {
 
   private void set(Progress next) {
     progress = next;
+    awaitsConvoy = next instanceof Fetching && state.isBad() && !partition.isNewcomer();
     partition.noteProgress(next.knowsEveryVersion(), next instanceof Whole);
     round.clear();
     salvage.clear();
@@ -227,6 +229,7 @@ public final class CatchUp {
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
       case Sifting step -> inTurn(shard.listingTurns(), over -> sift(step.plan(), over));
       case Listing step -> inTurn(shard.listingTurns(), over -> pull(step, over));
+      case Fetching step when awaitsConvoy -> joinConvoy(step.plan());
       case Fetching step -> {
         if (!wasWhole || !shard.isWinningVotes(behindSinceNanos)) {
           inTurn(shard.catchUpTurns(), over -> pull(step, over));
@@ -373,6 +376,28 @@ public final class CatchUp {
               over.run();
             })
         .start();
+  }
+
+  /** It takes no turn, since the more partitions go together, the less each costs. */
+  private void joinConvoy(Plan plan) {
+    List<Integer> sources = course(plan).needed();
+    awaitsConvoy = false;
+    if (!Convoys.suits(partition, sources)) {
+      advance();
+      return;
+    }
+    busy = true;
+    BooleanSupplier wanted = thisAttempt();
+    Consumer<Boolean> over =
+        rejoins -> {
+          busy = false;
+          if (rejoins && wanted.getAsBoolean()) {
+            awaitsConvoy = true;
+            backOff();
+          }
+          advance();
+        };
+    shard.convoys().join(partition, sources, wanted, over);
   }
 
   private void pull(UnderFence step, Runnable over) {

@@ -55,6 +55,7 @@ final class Pull {
 
   private boolean rescanning;
   private boolean onlyDeletes;
+  private boolean onePage;
   private List<Integer> lenders = List.of();
 
   /** Only for a replica that is left out. */
@@ -109,6 +110,16 @@ final class Pull {
   void startBorrowingFrom(List<Integer> peers) {
     lenders = peers;
     start();
+  }
+
+  /**
+   * Takes a page that the caller has listed, and ends once the cursor has passed it. It must start
+   * at or before the cursor, and may leave out the entries that have been stored.
+   */
+  void takeOnePage(Standing shown, Body.Listing listing, List<Integer> peers) {
+    onePage = true;
+    lenders = peers;
+    onListing(new Exchange(source, partition.id, 0, shown, listing));
   }
 
   /**
@@ -175,7 +186,9 @@ final class Pull {
       return;
     }
     listedTo = listing.next();
-    if (partition.missedPurge(answer.standing())) {
+    if (partition.missedPurge(answer.standing()) && onePage) {
+      done.accept(null);
+    } else if (partition.missedPurge(answer.standing())) {
       // It counts as an empty disk, unless it may be the best that is left. Then we wait until it
       // has sifted itself, or our own emptiness would pass for a good copy's word (R11).
       done.accept(lossAccepted || onlyDeletes ? null : answer.standing());
@@ -332,12 +345,7 @@ final class Pull {
             fetchRecords(page);
           } else {
             shard.debt().noteFetch(work, partition.isWhole());
-            // Small values are read from the log many at a time.
-            boolean small =
-                cost.writeBytes() <= (long) RebuildForecast.SMALL_ITEM_BYTES * values.size();
-            shard
-                .pacer()
-                .submit(work, cost, () -> fetch(values, small ? List.of() : lenders, page));
+            shard.pacer().submit(work, cost, () -> fetch(values, lenders, page));
           }
         });
   }
@@ -490,6 +498,8 @@ final class Pull {
               partition.starvedOf.remove(source);
               partition.deletesTaken.remove(source);
             }
+            done.accept(page.standing());
+          } else if (onePage) {
             done.accept(page.standing());
           } else {
             list(next);

@@ -102,9 +102,6 @@ final class Round {
     if (sourceFailed) {
       return left.get(turn % left.size());
     }
-    boolean rebuilding = partition.state.isBad() && !partition.isNewcomer();
-    return rebuilding
-        ? load.unlessFarBusier(RebuildForecast.firstSource(partition.id, left), left)
-        : load.leastBusy(left, turn);
+    return load.leastBusy(left, turn);
   }
 }

@@ -32,6 +32,7 @@ public final class Source {
 
   private final ShardContext shard;
   private final Store store;
+  private final Shipper shipper;
   private int waiting;
 
   /**
@@ -60,6 +61,11 @@ public final class Source {
   public Source(ShardContext shard) {
     this.shard = shard;
     this.store = shard.store();
+    this.shipper = new Shipper(shard);
+  }
+
+  public void tick() {
+    shipper.tick();
   }
 
   static long bytesOf(Item item) {
@@ -110,6 +116,8 @@ public final class Source {
     switch (call.body()) {
       case Body.News _, Body.Answer _ -> {}
       case Body.ListChanges list when copy.mayBeListed() -> list(link, copy, call, list);
+      case Body.ListToShip list when copy.mayBeListed() -> listToShip(link, copy, list);
+      case Body.Ship(long leg) -> ship(link, copy, leg);
       case Body.ListVersions list when copy.mayBeListed() ->
           paced(
               copy,
@@ -145,18 +153,60 @@ public final class Source {
         () -> answer(link, copy, call, changes(copy, list, limit)));
   }
 
+  private void listToShip(Link link, Copy copy, Body.ListToShip list) {
+    int limit = Math.clamp(list.limit(), 1, shard.settings().pageEntries());
+    Cost cost = new Cost(0, 0, 0, (long) limit / 2 * LISTED_BYTES_PER_KEY);
+    paced(
+        copy,
+        copy.call(),
+        Work.REPAIR,
+        cost,
+        () -> answer(link, copy, copy.call(), ticketed(copy, list, limit)));
+  }
+
+  private Body.Answer ticketed(Copy copy, Body.ListToShip list, int limit) {
+    Shipper.Listed leg = shipper.open(list.leg());
+    if (leg == null) {
+      return new Body.Noted();
+    }
+    long after = startOf(list);
+    long firstTicket = leg.nextTicket();
+    Replication.Changes changes =
+        store.replication().changesToRead(copy.id(), after, list.upTo(), limit, leg.values());
+    return new Body.Ticketed(
+        withRecords(copy, changes, after, shard.settings().pageEntries()), firstTicket);
+  }
+
+  /** The values were current at their listings, whose standings they are taken under. */
+  private void ship(Link link, Copy copy, long leg) {
+    Exchange call = copy.call();
+    shipper.ship(
+        leg,
+        sent ->
+            paced(
+                copy, call, Work.FOREGROUND, Cost.CPU_ONLY, () -> answer(link, copy, call, sent)));
+  }
+
+  private long startOf(Body.PageRequest list) {
+    return store.replication().hasReached(list.after()) ? list.after().sequence() : 0;
+  }
+
   private static boolean isRoutine(Exchange call) {
     return call.standing().whole()
         || (call.body() instanceof Body.ListChanges list && list.purpose() == Body.Purpose.PURGE);
   }
 
   private Body.Answer changes(Copy copy, Body.ListChanges list, int limit) {
-    Partition replica = copy.replica();
-    long after = store.replication().hasReached(list.after()) ? list.after().sequence() : 0;
+    long after = startOf(list);
     Replication.Changes changes =
         list.purpose() == Body.Purpose.PURGE
             ? store.replication().tombstonesAfter(copy.id(), after, limit)
             : store.replication().changesAfter(copy.id(), after, limit);
+    return withRecords(copy, changes, after, limit);
+  }
+
+  private Body.Listing withRecords(Copy copy, Replication.Changes changes, long after, int limit) {
+    Partition replica = copy.replica();
     if (replica == null) {
       // A kept copy's records may be from before a purge, and none holds an acknowledged write.
       return new Body.Listing(
@@ -216,8 +266,7 @@ public final class Source {
       Entry entry = store.get(copy.id(), key);
       int valueBytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
       bytes += valueBytes;
-      if (!store.replication().isCached(copy.id(), key)
-          && !store.replication().isReadAhead(copy.id(), key)) {
+      if (!store.replication().isCached(copy.id(), key)) {
         reads++;
         readBytes += valueBytes;
       }

@@ -7,6 +7,7 @@ import io.steadytail.engine.WritableStore;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.replica.ShardReplicas;
+import io.steadytail.replica.catchup.Convoys;
 import io.steadytail.replica.peer.Peers;
 
 /** What all the partitions of one shard share. */
@@ -23,6 +24,7 @@ public record ShardContext(
     ReplicaCounters counters,
     RepairDebt debt,
     SourceLoad sourceLoad,
+    Convoys convoys,
     MissingKeys.Budget missingBudget,
     Reservations.Budget reservationBudget,
     Turns fencingTurns,
@@ -54,6 +56,7 @@ public record ShardContext(
         new ReplicaCounters(),
         new RepairDebt(loop, pacer),
         new SourceLoad(),
+        new Convoys(),
         new MissingKeys.Budget(settings.missingKeysBudget()),
         new Reservations.Budget(),
         new Turns(loop, 32),

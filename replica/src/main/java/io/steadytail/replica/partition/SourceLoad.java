@@ -8,7 +8,6 @@ import org.agrona.collections.Int2IntCounterMap;
  * its floor, so sending new ones elsewhere evens out the time that sources need.
  */
 public final class SourceLoad {
-  private static final int FAR_BUSIER = 8;
 
   private final Int2IntCounterMap pulls = new Int2IntCounterMap(0);
 
@@ -19,12 +18,6 @@ public final class SourceLoad {
       best = pulls.get(node) < pulls.get(best) ? node : best;
     }
     return best;
-  }
-
-  /** The node that expects the pull, unless another of them has much less to do. */
-  public int unlessFarBusier(int expecting, List<Integer> nodes) {
-    int other = leastBusy(nodes, 0);
-    return pulls.get(expecting) - pulls.get(other) > FAR_BUSIER ? other : expecting;
   }
 
   public void began(int node) {

@@ -14,6 +14,11 @@ public sealed interface Body {
   /** A body that answers a call. */
   sealed interface Answer extends Body {}
 
+  /** Asks for a page of the receiver's history. */
+  sealed interface PageRequest extends Body {
+    Position after();
+  }
+
   /** Asks only for the receiver's standing, after it has saved what it learned from this one. */
   record Hello() implements Body {}
 
@@ -21,7 +26,7 @@ public sealed interface Body {
   record News() implements Body {}
 
   /** Asks what changed after a position: everything, if that is not in the receiver's history. */
-  record ListChanges(Position after, Work work, Purpose purpose) implements Body {}
+  record ListChanges(Position after, Work work, Purpose purpose) implements PageRequest {}
 
   /** What a caller wants a listing for. */
   enum Purpose {
@@ -41,6 +46,27 @@ public sealed interface Body {
     }
   }
 
+  /**
+   * Asks for a page of changes whose values are to be shipped with those of other partitions.
+   *
+   * @param leg names the pages that go together
+   * @param upTo the last sequence number that it may list
+   */
+  record ListToShip(long leg, Position after, long upTo, int limit) implements PageRequest {}
+
+  /** Answers that. The entries have tickets that count up from the first. */
+  record Ticketed(Listing listing, long firstTicket) implements Answer {}
+
+  /** Asks for more of a leg's values, whichever partitions they are of. */
+  record Ship(long leg) implements Body {}
+
+  /**
+   * Values, each with the ticket of its entry.
+   *
+   * @param isEnd whether the leg has no more
+   */
+  record Shipment(long[] tickets, List<byte[]> values, boolean isEnd) implements Answer {}
+
   /** Asks which versions of some keys the receiver holds. */
   record ListVersions(List<byte[]> keys) implements Body {}
 
@@ -56,7 +82,12 @@ public sealed interface Body {
    */
   record Listing(
       List<Entry> entries, List<Entry> records, Stranded stranded, Position next, boolean last)
-      implements Answer {}
+      implements Answer {
+    /** The same stretch with other entries, and never as the last page. */
+    public Listing asPageOf(List<Entry> others) {
+      return new Listing(others, records, Stranded.NONE, next, false);
+    }
+  }
 
   /**
    * Fetched items.

@@ -12,6 +12,7 @@ import io.steadytail.protocol.net.Wire;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.proto.PeerProto;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,22 @@ final class BodyCodec {
                   .setAfter(Protos.write(list.after()))
                   .setWork(write(list.work()))
                   .setPurpose(twin(list.purpose(), PeerProto.ListChanges.Purpose::valueOf)));
-      case Body.Listing listing ->
-          head.setListing(
-              PeerProto.Listing.newBuilder()
-                  .setStranded(Protos.write(listing.stranded()))
-                  .setNext(Protos.write(listing.next()))
-                  .setLast(listing.last()));
+      case Body.Listing listing -> head.setListing(write(listing));
+      case Body.ListToShip list ->
+          head.setListToShip(
+              PeerProto.ListToShip.newBuilder()
+                  .setLeg(list.leg())
+                  .setAfter(Protos.write(list.after()))
+                  .setUpTo(list.upTo())
+                  .setLimit(list.limit()));
+      case Body.Ticketed page ->
+          head.setTicketed(
+              PeerProto.Ticketed.newBuilder()
+                  .setListing(write(page.listing()))
+                  .setFirstTicket(page.firstTicket()));
+      case Body.Ship ship -> head.setShip(PeerProto.Ship.newBuilder().setLeg(ship.leg()));
+      case Body.Shipment sent ->
+          head.setShipment(PeerProto.Shipment.newBuilder().setEnd(sent.isEnd()));
       case Body.Fetch fetch ->
           head.setFetch(
               PeerProto.Fetch.newBuilder()
@@ -87,6 +98,8 @@ final class BodyCodec {
         Wire.writeList(out, listing.entries(), BodyCodec::writeEntry);
         Wire.writeList(out, listing.records(), BodyCodec::writeEntry);
       }
+      case Body.Ticketed page -> writeBulk(out, page.listing());
+      case Body.Shipment sent -> writeShipment(out, sent);
       case Body.Fetch fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
       case Body.Items items -> Wire.writeList(out, items.items(), Wire::writeItem);
       case Body.FetchRecords fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
@@ -111,13 +124,17 @@ final class BodyCodec {
               Protos.read(head.getListChanges().getAfter()),
               read(head.getListChanges().getWork()),
               twin(head.getListChanges().getPurpose(), Body.Purpose::valueOf));
-      case LISTING ->
-          new Body.Listing(
-              Wire.readList(bulk, BodyCodec::readEntry),
-              Wire.readList(bulk, BodyCodec::readEntry),
-              Protos.read(head.getListing().getStranded()),
-              Protos.read(head.getListing().getNext()),
-              head.getListing().getLast());
+      case LISTING -> read(head.getListing(), bulk);
+      case LIST_TO_SHIP -> {
+        PeerProto.ListToShip list = head.getListToShip();
+        yield new Body.ListToShip(
+            list.getLeg(), Protos.read(list.getAfter()), list.getUpTo(), list.getLimit());
+      }
+      case TICKETED ->
+          new Body.Ticketed(
+              read(head.getTicketed().getListing(), bulk), head.getTicketed().getFirstTicket());
+      case SHIP -> new Body.Ship(head.getShip().getLeg());
+      case SHIPMENT -> readShipment(bulk, head.getShipment().getEnd());
       case FETCH ->
           new Body.Fetch(
               Wire.readList(bulk, Wire::readKey),
@@ -153,6 +170,52 @@ final class BodyCodec {
       case OUTBID -> new Body.Outbid(head.getOutbid().getNumber());
       case BODY_NOT_SET -> throw new IllegalArgumentException("an exchange of an unknown kind");
     };
+  }
+
+  private static PeerProto.Listing write(Body.Listing listing) {
+    return PeerProto.Listing.newBuilder()
+        .setStranded(Protos.write(listing.stranded()))
+        .setNext(Protos.write(listing.next()))
+        .setLast(listing.last())
+        .build();
+  }
+
+  private static void writeShipment(ByteBuf out, Body.Shipment sent) {
+    int bytes = Integer.BYTES;
+    for (byte[] value : sent.values()) {
+      bytes += Integer.BYTES + value.length + Long.BYTES;
+    }
+    out.ensureWritable(bytes); // Growing on the way would copy the values again.
+    Wire.writeList(out, sent.values(), Wire::writeValue);
+    for (long ticket : sent.tickets()) {
+      out.writeLong(ticket);
+    }
+  }
+
+  private static Body.Shipment readShipment(ByteBuf bulk, boolean isEnd) {
+    List<byte[]> values = Wire.readList(bulk, BodyCodec::readShipped);
+    long[] tickets = new long[values.size()];
+    for (int i = 0; i < tickets.length; i++) {
+      tickets[i] = bulk.readLong();
+    }
+    return new Body.Shipment(tickets, values, isEnd);
+  }
+
+  private static byte[] readShipped(ByteBuf in) {
+    byte[] value = Wire.readValue(in);
+    if (value == null) {
+      throw new IllegalArgumentException("a shipment lacks a value");
+    }
+    return value;
+  }
+
+  private static Body.Listing read(PeerProto.Listing listing, ByteBuf bulk) {
+    return new Body.Listing(
+        Wire.readList(bulk, BodyCodec::readEntry),
+        Wire.readList(bulk, BodyCodec::readEntry),
+        Protos.read(listing.getStranded()),
+        Protos.read(listing.getNext()),
+        listing.getLast());
   }
 
   private static PeerProto.Work write(Work work) {

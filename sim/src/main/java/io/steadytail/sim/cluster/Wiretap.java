@@ -68,6 +68,9 @@ final class Wiretap implements SimNetwork.Filter {
             List.of(exchange.partition(), to.host(), exchange.from()),
             exchange.standing().eras().clean());
       }
+      if (exchange.body() instanceof Body.Shipment sent && !sent.values().isEmpty()) {
+        coverage.count("replica: shipments");
+      }
       noteProof(from.host(), exchange, before);
       noteMove(exchange.partition(), exchange.standing().placement());
     } else if (message instanceof Control.Envelope(_, AppendEntriesRequest append) && !mayFork) {

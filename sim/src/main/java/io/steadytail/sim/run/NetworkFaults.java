@@ -37,6 +37,8 @@ final class NetworkFaults {
           body(Body.News.class),
           body(Body.ListChanges.class),
           body(Body.Listing.class),
+          body(Body.Ticketed.class),
+          body(Body.Shipment.class),
           body(Body.Fetch.class),
           body(Body.Items.class));
 
