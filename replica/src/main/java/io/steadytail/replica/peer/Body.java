@@ -1,6 +1,7 @@
 package io.steadytail.replica.peer;
 
 import io.steadytail.core.Item;
+import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
@@ -108,8 +109,18 @@ public sealed interface Body {
   /** One step of a round (C4). A replica that abstains answers with {@link Noted}. */
   sealed interface Step extends OfRecords {}
 
-  /** Answered by a {@link Promise}. */
-  record Prepare(byte[] key, Ballot ballot) implements Step {}
+  /**
+   * Answered by a {@link Promise}.
+   *
+   * @param version with {@code rank}, the item and the record that the proposer has itself
+   * @param forUnread whether the promises are to stand in for a request's read (C12)
+   */
+  record Prepare(byte[] key, Ballot ballot, Version version, Version rank, boolean forUnread)
+      implements Step {
+    public Prepare(byte[] key, Ballot ballot) {
+      this(key, ballot, Version.ABSENT, Version.ABSENT, false);
+    }
+  }
 
   /**
    * A pin or a proposal. Answered by {@link Voted}.
@@ -129,10 +140,31 @@ public sealed interface Body {
   /** A vote for a step. */
   sealed interface Vote extends OfRecords, Answer, Stamped {}
 
-  /** Its fields are all from the moment of the promise, which the standing may not be. */
-  record Promise(Stamp stamp, Eras eras, KeyCopy copy, Time time) implements Vote {}
+  /**
+   * Its fields are all from the moment of the promise, which the standing may not be.
+   *
+   * @param bare whether the copy has only its versions, since the proposer has as much
+   * @param clear whether it admits a write, and no version is reserved above its item (C12)
+   */
+  record Promise(Stamp stamp, Eras eras, KeyCopy copy, Time time, boolean bare, boolean clear)
+      implements Vote {
+    public Promise(Stamp stamp, Eras eras, KeyCopy copy, Time time) {
+      this(stamp, eras, copy, time, false, false);
+    }
 
-  /** What the step carried is durable. */
+    /** Whether the two hold the bytes of the newer item and of the higher record. */
+    public boolean completes(Promise other) {
+      return bare ? other.covers(this) : !other.bare || covers(other);
+    }
+
+    private boolean covers(Promise other) {
+      return !bare
+          && copy.version().isAtLeast(other.copy.version())
+          && copy.rank().isAtLeast(other.copy.rank());
+    }
+  }
+
+  /** What the step carried is durable. A pin or a trace is only in the log's queue. */
   record Voted(Stamp stamp) implements Vote {}
 
   /** The step came too late. A new round with a higher number may do. */

@@ -69,7 +69,8 @@ final class BodyCodec {
               PeerProto.Prepare.newBuilder()
                   .setFenceRank(prepare.ballot().fenceRank())
                   .setEpoch(prepare.ballot().epoch())
-                  .setNumber(prepare.ballot().number()));
+                  .setNumber(prepare.ballot().number())
+                  .setForUnread(prepare.forUnread()));
       case Body.Accept accept ->
           head.setAccept(
               PeerProto.Accept.newBuilder().setEra(accept.era()).setSettled(accept.settled()));
@@ -82,7 +83,9 @@ final class BodyCodec {
                   .setStamp(write(promise.stamp()))
                   .setEras(Protos.write(promise.eras()))
                   .setMillis(promise.time().millis())
-                  .setTimeSettled(promise.time().settled()));
+                  .setTimeSettled(promise.time().settled())
+                  .setBare(promise.bare())
+                  .setIsClear(promise.clear()));
       case Body.Voted voted ->
           head.setVoted(PeerProto.Voted.newBuilder().setStamp(write(voted.stamp())));
       case Body.Outbid outbid ->
@@ -104,7 +107,11 @@ final class BodyCodec {
       case Body.Items items -> Wire.writeList(out, items.items(), Wire::writeItem);
       case Body.FetchRecords fetch -> Wire.writeList(out, fetch.keys(), Wire::writeKey);
       case Body.Copies copies -> Wire.writeList(out, copies.copies(), BodyCodec::writeCopy);
-      case Body.Prepare prepare -> Wire.writeKey(out, prepare.key());
+      case Body.Prepare prepare -> {
+        Wire.writeKey(out, prepare.key());
+        Wire.writeVersion(out, prepare.version());
+        Wire.writeVersion(out, prepare.rank());
+      }
       case Body.Accept accept -> Wire.writeItem(out, accept.record());
       case Body.Commit commit -> writeCopy(out, commit.copy());
       case Body.Promise promise -> writeCopy(out, promise.copy());
@@ -151,7 +158,10 @@ final class BodyCodec {
         PeerProto.Prepare prepare = head.getPrepare();
         yield new Body.Prepare(
             Wire.readKey(bulk),
-            new Ballot(prepare.getFenceRank(), prepare.getEpoch(), prepare.getNumber()));
+            new Ballot(prepare.getFenceRank(), prepare.getEpoch(), prepare.getNumber()),
+            Wire.readVersion(bulk),
+            Wire.readVersion(bulk),
+            prepare.getForUnread());
       }
       case ACCEPT ->
           new Body.Accept(
@@ -164,7 +174,9 @@ final class BodyCodec {
             read(promise.getStamp()),
             Protos.read(promise.getEras()),
             readCopy(bulk),
-            new Time(promise.getMillis(), promise.getTimeSettled()));
+            new Time(promise.getMillis(), promise.getTimeSettled()),
+            promise.getBare(),
+            promise.getIsClear());
       }
       case VOTED -> new Body.Voted(read(head.getVoted().getStamp()));
       case OUTBID -> new Body.Outbid(head.getOutbid().getNumber());
