@@ -150,7 +150,7 @@ final class Replica {
     }
     if (!isOut && state.fence().yieldsTo(theirs)) {
       Escrow escrow = peer.escrow();
-      partition.adopt(theirs, escrow == null ? null : escrow.forPartner());
+      partition.follow(theirs, escrow == null ? null : escrow.forPartner());
     }
     cleanAlongWith(peer);
     partition.barrier.noteShown(from, peer);

@@ -26,6 +26,7 @@ class MoveTest {
 
     rig.publish(rig.placement().promoted());
     rig.awaitWhole(rig.spare);
+    rig.idle();
     assertThat(rig.spare.value("early")).isEqualTo("1");
     assertThat(rig.spare.value("late")).isEqualTo("2");
     assertThat(rig.c.status().values()).isZero();
@@ -45,6 +46,7 @@ class MoveTest {
     assertThat(rig.c.status().values()).isOne();
     rig.network.heal();
     rig.awaitWhole(rig.spare);
+    rig.idle();
     assertThat(rig.spare.value("early")).isEqualTo("1");
   }
 

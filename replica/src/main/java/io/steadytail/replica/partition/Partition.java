@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copy of one partition: its saved state, and its way to the other holders.
  *
- * <p>Invariant: neither a vote nor a standing leaves while a change of state is unsaved. So
- * whatever others have seen of this replica survives a crash.
+ * <p>Invariant: no standing, and no vote for a write, leaves while a change of state is unsaved. So
+ * whatever others rely on survives a crash. Reads go on meanwhile, under a {@link ReadStamp}.
  */
 public final class Partition {
   /** Listings and fetches wait their turn at the peer, so only silence fails them quickly. */
@@ -61,6 +61,7 @@ public final class Partition {
   public final Map<Integer, Position> deletesTaken = new TreeMap<>();
 
   private final Consumer<PeerMessage> onAnswer;
+  private final ReadStamp readStamp = new ReadStamp(this);
   private boolean whole;
   private boolean knowsEveryVersion;
   private int attempt;
@@ -125,6 +126,10 @@ public final class Partition {
     }
     knowsEveryVersion = hasEveryVersion;
     whole = hasEveryValue;
+    // Becoming whole changes the state, and is about to be saved.
+    if (!hasEveryVersion || (!hasEveryValue && !isSaving())) {
+      renewReadStamp();
+    }
   }
 
   /** Rises each time that catch-up starts over, which abandons whatever was under way. */
@@ -134,11 +139,22 @@ public final class Partition {
 
   public void abandonAttempt() {
     attempt++;
+    readStamp.forget();
     reservations.forgetOpen();
   }
 
   public Stamp stamp() {
     return stamp;
+  }
+
+  /** For a voter's answer to a read. Null if it can give none until its state is saved. */
+  public @Nullable Stamp stampForReads() {
+    return isSaving() ? readStamp.get() : stamp;
+  }
+
+  /** As {@link #holdsEveryWrite}, to go with that stamp. */
+  public boolean isSealedForReads() {
+    return holdsEveryWrite() && (!isSaving() || readStamp.wasSealed());
   }
 
   public long floor() {
@@ -246,6 +262,12 @@ public final class Partition {
     spreadNews();
   }
 
+  /** Moves to a fence that a peer has shown, and so has saved. */
+  public void follow(Fence fence, @Nullable Escrow held) {
+    adopt(fence, held);
+    readStamp.onPeersFence();
+  }
+
   /** Raises its own watermarks to these, where they are higher. */
   public void inherit(Watermarks others) {
     if (state.inherit(others)) {
@@ -270,12 +292,12 @@ public final class Partition {
         });
   }
 
-  /** Saves the state, and holds back votes and messages until it is durable. */
+  /** Saves the state, and holds back messages and votes for writes until it is durable. */
   public void save() {
     derive();
     saveCursors();
     savesInFlight++;
-    shard.store().whenDurable(() -> savesInFlight--);
+    shard.store().whenDurable(this::onSaved);
   }
 
   /** Saves without holding anything back: a cursor that a crash sets back only costs a listing. */
@@ -400,6 +422,20 @@ public final class Partition {
     voter = false;
     whole = false;
     state.markDamaged();
+  }
+
+  private void onSaved() {
+    if (--savesInFlight == 0) {
+      renewReadStamp();
+    }
+  }
+
+  private void renewReadStamp() {
+    if (voter && knowsEveryVersion) {
+      readStamp.onSaved();
+    } else {
+      readStamp.forget();
+    }
   }
 
   /** Copies what every request needs, since each object that it would reach is a cache miss. */

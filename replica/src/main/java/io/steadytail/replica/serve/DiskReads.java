@@ -10,7 +10,6 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
-import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 
 /** Completes a vote with a value from the disk, unless too many wait for the disk already. */
@@ -35,10 +34,15 @@ final class DiskReads {
     return largeBytes;
   }
 
-  /** {@code onNoRoom} takes over if a large value has come, and its link no longer has room. */
+  /**
+   * The vote is cast now. The disk only delays it, as the network might. {@code onNoRoom} takes
+   * over if a large value has come, and its link no longer has room.
+   */
   void read(
       Link link,
-      Partition partition,
+      int partition,
+      Stamp stamp,
+      boolean sealed,
       Request.Read read,
       Entry entry,
       Time time,
@@ -54,9 +58,6 @@ final class DiskReads {
     }
     shard.counters().add(Event.VALUE_READS, 1);
     shard.counters().add(Event.DISK_READS, 1);
-    // The vote is cast now. The disk only delays it, as the network might.
-    Stamp stamp = partition.stamp();
-    boolean sealed = partition.holdsEveryWrite();
     // A large value's wait tells of its size, not of the disk.
     boolean large = entry.valueBytes() >= Bulky.LARGE_BYTES;
     boolean timed = queues && !large;
@@ -68,7 +69,7 @@ final class DiskReads {
     shard
         .store()
         .readValue(
-            partition.id,
+            partition,
             read.key(),
             queues ? Work.FOREGROUND : Work.REBALANCE,
             arrivedNanos + read.budgetMicros() * 1000L,

@@ -11,6 +11,7 @@ import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.ScanMark;
+import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.partition.Partition;
 import java.util.ArrayList;
@@ -40,18 +41,19 @@ final class Scans {
     if (!Holdups.mayVote(link, partition, scan.id())) {
       return;
     }
+    Stamp stamp = partition.stampForReads();
     if (!partition.isWhole()) {
       Holdups.decline(link, scan.id(), Reason.CATCHING_UP);
     } else if (scan.toDelete() && !partition.reservations.namesAllKeys()) {
       Holdups.decline(link, scan.id(), Reason.ABSTAINS);
-    } else if (partition.isSaving()) {
+    } else if (stamp == null || (scan.toDelete() && partition.isSaving())) {
       holdups.await(link, scan.id(), partition::whenSaved, () -> scan(link, partition, scan));
     } else if (holdups.admitRead(link, scan.id(), false, false)) {
-      link.send(list(partition, scan));
+      link.send(list(partition, stamp, scan));
     }
   }
 
-  private Reply.Keys list(Partition partition, Request.Scan scan) {
+  private Reply.Keys list(Partition partition, Stamp stamp, Request.Scan scan) {
     Store.Page page =
         store.scan(
             partition.id,
@@ -70,12 +72,12 @@ final class Scans {
     List<Reply.Listed> keys = new ArrayList<>();
     for (Reply.Listed key : listed.headMap(end).values()) {
       if (keys.size() == MAX_REPLY_KEYS) {
-        return new Reply.Keys(scan.id(), partition.stamp(), keys, key.mark());
+        return new Reply.Keys(scan.id(), stamp, keys, key.mark());
       } else if (!key.mark().isBefore(scan.from())) {
         keys.add(key);
       }
     }
-    return new Reply.Keys(scan.id(), partition.stamp(), keys, end);
+    return new Reply.Keys(scan.id(), stamp, keys, end);
   }
 
   private static void add(

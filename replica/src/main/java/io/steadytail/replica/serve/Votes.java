@@ -13,6 +13,7 @@ import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
@@ -78,8 +79,13 @@ final class Votes {
     if (!mayVote(link, partition, read)) {
       return;
     }
-    if (partition.isSaving()) {
+    if (partition.isSaving() && isToWrite(read)) {
       lookUpWhenSaved(link, partition, read, arrivedNanos);
+      return;
+    }
+    Stamp stamp = stampOf(partition);
+    if (stamp == null) {
+      abstain(link, read);
       return;
     }
     Entry entry;
@@ -108,18 +114,27 @@ final class Votes {
       admitWrite(link, partition, read, entry, now);
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
       if (cached == null && !disk.isQuickEnoughFor(read)) {
-        voteFromMemory(link, partition, read, entry, null, now);
+        voteFromMemory(link, partition, stamp, read, entry, null, now);
       } else if (!replies.admits(
           link, entry.valueBytes(), cached == null ? disk.largeBytes() : 0)) {
         awaitRoom(link, partition, read, entry, arrivedNanos);
       } else if (cached != null) {
-        voteFromMemory(link, partition, read, entry, cached, now);
+        voteFromMemory(link, partition, stamp, read, entry, cached, now);
       } else if (holdups.admitRead(link, read.id(), read.hedge(), true)) {
-        readFromDisk(link, partition, read, entry, now, arrivedNanos);
+        readFromDisk(link, partition, stamp, read, entry, now, arrivedNanos);
       }
     } else {
-      voteFromMemory(link, partition, read, entry, null, now);
+      voteFromMemory(link, partition, stamp, read, entry, null, now);
     }
+  }
+
+  /** Readers may need its vote under the unsaved epoch or fence, and will then ask again. */
+  private @Nullable Stamp stampOf(Partition partition) {
+    Stamp stamp = partition.stampForReads();
+    if (partition.isSaving() && (stamp == null || !stamp.combinesWith(partition.stamp()))) {
+      store.hurry();
+    }
+    return stamp;
   }
 
   /** If the time may have come and is not yet proven, the coordinator asks again (R7). */
@@ -145,6 +160,7 @@ final class Votes {
   private void voteFromMemory(
       Link link,
       Partition partition,
+      Stamp stamp,
       Request.Read read,
       @Nullable Entry entry,
       @Nullable ByteBuffer value,
@@ -153,8 +169,7 @@ final class Votes {
       return;
     }
     counters.add(value == null ? Event.VERSION_READS : Event.VALUE_READS, 1);
-    Reply.Held vote =
-        voice.held(read.id(), partition.stamp(), entry, null, partition.holdsEveryWrite(), now);
+    Reply.Held vote = voice.held(read.id(), stamp, entry, null, partition.isSealedForReads(), now);
     if (value == null) {
       link.send(vote);
     } else if (value.remaining() < Bulky.LARGE_BYTES) {
@@ -209,9 +224,24 @@ final class Votes {
   }
 
   private void readFromDisk(
-      Link link, Partition partition, Request.Read read, Entry entry, Time now, long arrivedNanos) {
+      Link link,
+      Partition partition,
+      Stamp stamp,
+      Request.Read read,
+      Entry entry,
+      Time now,
+      long arrivedNanos) {
     Runnable onNoRoom = () -> awaitRoom(link, partition, read, entry, arrivedNanos);
-    disk.read(link, partition, read, entry, now, arrivedNanos, onNoRoom);
+    disk.read(
+        link,
+        partition.id,
+        stamp,
+        partition.isSealedForReads(),
+        read,
+        entry,
+        now,
+        arrivedNanos,
+        onNoRoom);
   }
 
   private void awaitRoom(
