@@ -68,6 +68,9 @@ final class Voice {
       Version reserved,
       Time time) {
     if (load == null) {
+      if (shard.loop().isCold()) {
+        meter.stayCool(nowNanos);
+      }
       load =
           meter.load(
               shard.pacer().lagMicros(),
