@@ -68,7 +68,8 @@ final class MeteredFile implements DiskFile {
           work,
           meter.timedCommit(from.byteSize() + mark.byteSize(), done));
     } else {
-      DiskFile.super.commit(offset, from, markOffset, mark, work, done);
+      var marking = new Writing(markOffset, mark, true, work, done);
+      new Writing(offset, from, true, work, marking.afterStep(marking::next)).next();
     }
   }
 

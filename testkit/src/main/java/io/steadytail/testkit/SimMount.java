@@ -176,6 +176,25 @@ final class SimMount implements Disk {
     public void write(
         long offset, MemorySegment from, boolean sync, Work work, Completion<Boolean> done) {
       checkUse(offset, from);
+      start(offset, from, sync, work, done);
+    }
+
+    @Override
+    public void commit(
+        long offset,
+        MemorySegment from,
+        long markOffset,
+        MemorySegment mark,
+        Work work,
+        Completion<Boolean> done) {
+      checkUse(markOffset, mark);
+      Completion<Boolean> thenMark =
+          done.afterStep(() -> start(markOffset, mark, true, work, done));
+      write(offset, from, true, work, thenMark);
+    }
+
+    private void start(
+        long offset, MemorySegment from, boolean sync, Work work, Completion<Boolean> done) {
       var write = new Write(file, offset, from);
       writesInFlight.add(write);
       later(

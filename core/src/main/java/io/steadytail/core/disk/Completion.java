@@ -7,4 +7,19 @@ public interface Completion<T> {
   void succeeded(T result);
 
   void failed(IOException cause);
+
+  /** For an earlier operation: its success runs the next, and its failure ends this one. */
+  default <U> Completion<U> afterStep(Runnable next) {
+    return new Completion<>() {
+      @Override
+      public void succeeded(U result) {
+        next.run();
+      }
+
+      @Override
+      public void failed(IOException cause) {
+        Completion.this.failed(cause);
+      }
+    };
+  }
 }

@@ -1,7 +1,6 @@
 package io.steadytail.core.disk;
 
 import io.steadytail.core.pace.Work;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 
 /** An open file. A buffer belongs to the disk until its operation completes. */
@@ -21,27 +20,13 @@ public interface DiskFile {
   void write(long offset, MemorySegment from, boolean sync, Work work, Completion<Boolean> done);
 
   /** Two writes with a sync after each. The second begins only once the first is durable. */
-  default void commit(
+  void commit(
       long offset,
       MemorySegment from,
       long markOffset,
       MemorySegment mark,
       Work work,
-      Completion<Boolean> done) {
-    Completion<Boolean> thenMark =
-        new Completion<>() {
-          @Override
-          public void succeeded(Boolean synced) {
-            write(markOffset, mark, true, work, done);
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            done.failed(cause);
-          }
-        };
-    write(offset, from, true, work, thenMark);
-  }
+      Completion<Boolean> done);
 
   /** Makes finished writes durable. If it fails, they may be lost although reads return them. */
   void sync(Work work, Completion<Boolean> done);

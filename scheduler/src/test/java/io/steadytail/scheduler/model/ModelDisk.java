@@ -28,6 +28,18 @@ record ModelDisk(Loop loop, Device device) implements Disk, DiskFile {
   }
 
   @Override
+  public void commit(
+      long offset,
+      MemorySegment from,
+      long markOffset,
+      MemorySegment mark,
+      Work work,
+      Completion<Boolean> done) {
+    write(
+        offset, from, true, work, done.afterStep(() -> write(markOffset, mark, true, work, done)));
+  }
+
+  @Override
   public void sync(Work work, Completion<Boolean> done) {
     write(0, MemorySegment.NULL, true, work, done);
   }
