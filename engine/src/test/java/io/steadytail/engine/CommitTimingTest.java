@@ -34,7 +34,15 @@ class CommitTimingTest {
   }
 
   @Test
-  void aStreamOfWritesSharesFewCommits() {
+  void aStreamOfWritesIsCommittedEveryTwoMillisecondsWhileTheLoopHasTime() {
+    rig.loop.seemBusy(0.5);
+    stream(5000);
+    assertThat(rig.store.stats().commits()).as("in a second").isBetween(490L, 510L);
+  }
+
+  @Test
+  void aStreamOfWritesSharesFewCommitsOnABusyLoop() {
+    rig.loop.seemBusy(0.7);
     stream(5000);
 
     assertThat(rig.store.stats().commits()).as("in a second").isBetween(240L, 260L);

@@ -35,7 +35,7 @@ final class StoreRig {
   LsmStore store;
   UnlimitedPacer pacer;
 
-  private SimLoop loop;
+  SimLoop loop;
   private IOException refusal;
   private long counter;
 

@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 /** A loop of a {@link SimWorld}. It can be paused and killed, and its wall clock can be wrong. */
 public final class SimLoop implements Loop {
   private final SimWorld world;
+  private double busyShare;
   private final RandomGenerator random;
   private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
   private long clockErrorMillis;
@@ -29,6 +30,16 @@ public final class SimLoop implements Loop {
   @Override
   public long bootNanos() {
     return nowNanos() + suspendedNanos;
+  }
+
+  /** Tasks take no simulated time, so a test says what share of it the loop has worked. */
+  public void seemBusy(double share) {
+    busyShare = share;
+  }
+
+  @Override
+  public long workedNanos() {
+    return (long) (busyShare * world.nowNanos());
   }
 
   @Override

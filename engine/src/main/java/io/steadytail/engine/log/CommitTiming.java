@@ -7,10 +7,18 @@ import io.steadytail.core.Loop;
  *
  * <p>A commit costs as much CPU as dozens of puts, and half a block of padding. So the interval
  * grows while changes keep coming throughout it. It shrinks when they pause, as they do when every
- * writer waits for its acknowledgement. See journal/log-cost.md.
+ * writer waits for its acknowledgement. It is longest only while the loop is short of time. See
+ * journal/log-cost.md and journal/commits.md.
  */
 final class CommitTiming {
-  private static final int LONGEST_OVER_LEAST = 4;
+  private static final int LONGEST_OVER_LEAST = 2;
+  private static final int LONGEST_WHILE_BUSY = 4;
+
+  /** Commits and the other threads take a fifth of the core, so this leaves little of it. */
+  private static final double BUSY_FROM = 0.65;
+
+  private static final double BUSY_DOWN_TO = 0.58;
+  private static final long LOAD_WINDOW_NANOS = 100_000_000;
   private static final long MILLI = 1_000_000;
 
   private final Loop loop;
@@ -22,6 +30,9 @@ final class CommitTiming {
   private long lastArrivalNanos;
   private boolean hasArrivals;
   private boolean keptShort;
+  private boolean loopIsBusy;
+  private long windowNanos;
+  private long workedNanos;
 
   /** Unix time less the loop's time. Readings in whole milliseconds narrow it down. */
   private long wallOffsetNanos;
@@ -32,6 +43,8 @@ final class CommitTiming {
     intervalNanos = leastNanos;
     startedNanos = loop.nowNanos();
     dueNanos = startedNanos;
+    windowNanos = startedNanos;
+    workedNanos = loop.workedNanos();
   }
 
   void changeArrived() {
@@ -61,6 +74,7 @@ final class CommitTiming {
 
   void commitStarted() {
     long now = loop.nowNanos();
+    measureLoad(now);
     long elapsed = now - startedNanos;
     boolean streaming =
         hasArrivals
@@ -71,11 +85,21 @@ final class CommitTiming {
         Math.clamp(
             streaming ? 2 * intervalNanos : intervalNanos / 2,
             leastNanos,
-            LONGEST_OVER_LEAST * leastNanos);
+            (loopIsBusy ? LONGEST_WHILE_BUSY : LONGEST_OVER_LEAST) * leastNanos);
     hasArrivals = false;
     startedNanos = now;
     keptShort = false;
     dueNanos = tickAfter(now);
+  }
+
+  private void measureLoad(long now) {
+    if (now - windowNanos >= LOAD_WINDOW_NANOS) {
+      long worked = loop.workedNanos();
+      loopIsBusy =
+          worked - workedNanos > (loopIsBusy ? BUSY_DOWN_TO : BUSY_FROM) * (now - windowNanos);
+      windowNanos = now;
+      workedNanos = worked;
+    }
   }
 
   /**
