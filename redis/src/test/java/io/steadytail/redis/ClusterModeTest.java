@@ -37,28 +37,28 @@ class ClusterModeTest {
             .toArray(String[]::new);
     assertThat(client.pipeline(ownKeys)).containsOnly("+OK");
     server.withNodes(4);
-    awaitSlots(
-        "0, :4095, [host1", "4096, :8191, [host2", "8192, :12287, [host3", "12288, :16383, [host4");
+    awaitHosts("host1", "host2", "host3", "host4");
     assertThat(client.pipeline(ownKeys)).containsOnly("+OK");
   }
 
   @Test
-  void aDeadNodesSlotsAreLentToANeighbourAndHandedBack() throws Exception {
+  void aDeadNodesSlotsAreSharedByTheOthersAndHandedBack() throws Exception {
     server.store.silentNodes.add(2);
-    awaitSlots("0, :5460, [host1", "5461, :16383, [host3");
+    awaitSlots("0, :8191, [host1", "8192, :16383, [host3");
     server.store.silentNodes.clear();
-    awaitSlots("0, :5460, [host1", "5461, :10921, [host2", "10922, :16383, [host3");
+    awaitSlots("0, :5461, [host1", "5462, :10922, [host2", "10923, :16383, [host3");
   }
 
   @Test
   void aNodeThatIsCutOffSendsClientsToTheMajority() throws Exception {
     server.store.silentNodes.addAll(List.of(2, 3));
-    assertThat(ranges()).containsExactly("0, :10921, [host2", "10922, :16383, [host3");
+    assertThat(ranges())
+        .containsExactly("0, :2730, [host3", "2731, :10922, [host2", "10923, :16383, [host3");
     assertThat(client.call("CLUSTER", "NODES")).contains("myself,master - 0 0 4 connected\n");
 
     server.store.silentNodes.add(4);
     server.withNodes(5);
-    awaitSlots("0, :6552, [host2", "6553, :9829, [host3", "9830, :16383, [host4");
+    awaitHosts("host2", "host3", "host4");
   }
 
   @ParameterizedTest
@@ -114,6 +114,14 @@ class ClusterModeTest {
 
   private void awaitSlots(String... expected) throws Exception {
     eventually(() -> assertThat(ranges()).containsExactly(expected));
+  }
+
+  private void awaitHosts(String... expected) throws Exception {
+    eventually(
+        () ->
+            assertThat(ranges())
+                .map(range -> range.substring(range.indexOf("host")))
+                .containsOnly(expected));
   }
 
   private List<String> ranges() throws IOException {

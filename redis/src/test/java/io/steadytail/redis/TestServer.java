@@ -25,7 +25,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +34,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A real port in front of {@link MemoryOperations}. It calls itself node 1. */
 final class TestServer implements AutoCloseable {
@@ -89,7 +89,10 @@ final class TestServer implements AutoCloseable {
       members.put(id, new Member(id, "n", "z", "host" + id, 7000, 1, Member.Status.ACTIVE));
     }
     var placements =
-        Collections.nCopies(MemoryOperations.PARTITIONS, Placement.stable(1, List.of(1, 2, 3)));
+        IntStream.range(0, MemoryOperations.PARTITIONS)
+            .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> 1 + i % Math.max(3, nodes)))
+            .map(ids -> Placement.stable(1, ids.toList()))
+            .toList();
     var map = new ClusterMap(new UUID(1, 1), 1 + nodes, members, placements);
     return onLoop(
         () -> {

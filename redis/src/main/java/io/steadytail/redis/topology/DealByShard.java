@@ -36,23 +36,11 @@ public record DealByShard(int shard, int portStep) implements Deal {
     return new Topology(map.clusterId(), map.version(), own, ranges);
   }
 
-  /** It depends on no other partition, so a move or a failure shifts only the slots it touches. */
   private Server holderOf(ClusterMap map, int partition, Set<Integer> down, Server otherwise) {
-    List<Integer> members = new ArrayList<>(map.placements().get(partition).members());
-    members.sort(null);
     // Multiples of the golden ratio spread evenly at any stride, and so over each shard's share.
-    int turn =
-        (int) ((Integer.toUnsignedLong(partition * GOLDEN_RATIO) * members.size() * 2) >>> 32);
-    int stride = turn % 2 == 0 ? 1 : members.size() - 1; // Two others share a dead node's slots.
-    for (int step = 0; step < members.size(); step++) {
-      Member member = map.member(members.get((turn / 2 + step * stride) % members.size()));
-      if (member != null
-          && member.status() == Member.Status.ACTIVE
-          && !down.contains(member.id())) {
-        return serverOf(member, member.shardOf(partition));
-      }
-    }
-    return otherwise;
+    int order = (int) ((Integer.toUnsignedLong(partition * GOLDEN_RATIO) * Holders.ORDERS) >>> 32);
+    Member holder = Holders.first(map, partition, order, down);
+    return holder == null ? otherwise : serverOf(holder, holder.shardOf(partition));
   }
 
   private Server serverOf(Member node, int index) {
