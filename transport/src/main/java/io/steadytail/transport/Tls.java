@@ -99,7 +99,7 @@ public final class Tls {
   }
 
   /** Key exchange takes milliseconds, so it runs away from the loop. */
-  SslHandler dial(ByteBufAllocator allocator, String host, int port) {
+  public SslHandler dial(ByteBufAllocator allocator, String host, int port) {
     return contexts.get().dialling().newHandler(allocator, host, port, SideThreads.DIALLING);
   }
 

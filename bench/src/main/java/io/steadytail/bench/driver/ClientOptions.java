@@ -23,7 +23,10 @@ public final class ClientOptions {
   public enum Via {
     JAVA,
     REDIS,
-    /** The Redis protocol, routed by slot. A rig gives each shard a port for it. */
+    /**
+     * The Redis protocol, routed by slot. It uses the shards' ports if the rig's settings open
+     * them.
+     */
     CLUSTER,
     /** The Redis protocol too; a rig starts a gateway for it. */
     GATEWAY,
@@ -155,13 +158,13 @@ public final class ClientOptions {
   }
 
   public Target open(Via via, List<InetSocketAddress> seeds, Access access) {
-    if (access.tls() != null && via != Via.JAVA) {
-      throw new IllegalArgumentException("only --via java speaks TLS, or a gateway to its nodes");
+    if (access.tls() != null && (via == Via.ECHO || via == Via.CASSANDRA)) {
+      throw new IllegalArgumentException("--via echo and --via cassandra speak no TLS");
     }
     return switch (via) {
       case JAVA -> openJava(seeds, access, coordinator());
-      case REDIS, GATEWAY -> openRedis(seeds, false);
-      case CLUSTER, VALKEY -> openRedis(seeds, true);
+      case REDIS, GATEWAY -> openRedis(seeds, access, false);
+      case CLUSTER, VALKEY -> openRedis(seeds, access, true);
       case ECHO ->
           isCrowd()
               ? Crowd.onOwnThreads(clients, () -> new EchoTarget(seeds, 1))
@@ -202,7 +205,7 @@ public final class ClientOptions {
         : Math.clamp(cores * 3 / 4, 1, MOST_DENSE_THREADS);
   }
 
-  private Target openRedis(List<InetSocketAddress> seeds, boolean cluster) {
+  private Target openRedis(List<InetSocketAddress> seeds, Access access, boolean cluster) {
     RedisThreads shared =
         new RedisThreads(
             new RedisSettings(
@@ -212,6 +215,7 @@ public final class ClientOptions {
                 pipeline,
                 Duration.ofNanos(1000L * flushMicros),
                 waitAof,
+                access,
                 Duration.ofMillis(timeoutMillis)));
     return isCrowd()
         ? Crowd.ofRedis(clients, shared, seeds, cluster)

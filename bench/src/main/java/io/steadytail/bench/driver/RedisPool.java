@@ -1,5 +1,7 @@
 package io.steadytail.bench.driver;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +16,9 @@ import io.netty.handler.codec.redis.RedisArrayAggregator;
 import io.netty.handler.codec.redis.RedisBulkStringAggregator;
 import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.codec.redis.RedisMessage;
+import io.steadytail.transport.Access;
+import io.steadytail.transport.Credentials;
+import io.steadytail.transport.Tls;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +27,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +59,7 @@ final class RedisPool {
   private final RedisFlusher flusher;
   private final Bootstrap sockets;
   private final EventLoop loop;
+  private final Access access;
   private final int pipeline;
   private final long timeoutNanos;
   private final Queue<Call<?>> waiting = new ConcurrentLinkedQueue<>();
@@ -67,6 +74,7 @@ final class RedisPool {
     this.flusher = flusher;
     this.sockets = sockets;
     loop = flusher.loop();
+    access = settings.access();
     pipeline = settings.pipeline();
     timeoutNanos = settings.timeout().toNanos();
     flusher.add(this);
@@ -109,6 +117,14 @@ final class RedisPool {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    Tls tls = access.tls();
+                    if (tls != null) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              tls.dial(
+                                  channel.alloc(), address.getHostString(), address.getPort()));
+                    }
                     channel
                         .pipeline()
                         .addLast(
@@ -130,12 +146,23 @@ final class RedisPool {
             });
   }
 
+  private static ByteBuf encode(List<byte[]> words, ByteBuf out) {
+    ByteBufUtil.writeAscii(out, "*" + words.size() + "\r\n");
+    for (byte[] word : words) {
+      ByteBufUtil.writeAscii(out, "$" + word.length + "\r\n");
+      out.writeBytes(word).writeByte('\r').writeByte('\n');
+    }
+    return out;
+  }
+
   private final class Connection extends SimpleChannelInboundHandler<RedisMessage> {
     private final Channel channel;
     private final ArrayDeque<Call<?>> sent = new ArrayDeque<>();
 
     /** The reply to the oldest call, while the one to its WAITAOF is still to come. */
     private @Nullable RedisMessage held;
+
+    private boolean signsIn;
 
     Connection(Channel channel) {
       this.channel = channel;
@@ -146,11 +173,7 @@ final class RedisPool {
       while (sent.size() < pipeline && !waiting.isEmpty()) {
         Call<?> call = waiting.remove();
         sent.add(call);
-        ByteBufUtil.writeAscii(out, "*" + call.words().size() + "\r\n");
-        for (byte[] word : call.words()) {
-          ByteBufUtil.writeAscii(out, "$" + word.length + "\r\n");
-          out.writeBytes(word).writeByte('\r').writeByte('\n');
-        }
+        encode(call.words(), out);
         if (call.waitsForAof()) {
           ByteBufUtil.writeAscii(out, WAITAOF);
         }
@@ -163,6 +186,17 @@ final class RedisPool {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      Credentials user = access.credentials();
+      signsIn = user != null;
+      if (user == null) {
+        takeCalls();
+      } else {
+        var words = Stream.of("AUTH", user.user(), user.password()).map(w -> w.getBytes(UTF_8));
+        channel.writeAndFlush(encode(words.toList(), channel.alloc().ioBuffer()));
+      }
+    }
+
+    private void takeCalls() {
       open.add(this);
       withRoom.add(this);
       flusher.request();
@@ -170,6 +204,15 @@ final class RedisPool {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, RedisMessage reply) {
+      if (signsIn) {
+        signsIn = false;
+        if (reply instanceof ErrorRedisMessage) {
+          channel.close();
+        } else {
+          takeCalls();
+        }
+        return;
+      }
       RedisMessage first = held;
       if (first == null && sent.element().waitsForAof()) {
         held = reply; // A write's reply holds no buffer.

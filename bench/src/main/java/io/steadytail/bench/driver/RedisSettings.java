@@ -1,5 +1,6 @@
 package io.steadytail.bench.driver;
 
+import io.steadytail.transport.Access;
 import java.time.Duration;
 
 /**
@@ -18,4 +19,5 @@ record RedisSettings(
     int pipeline,
     Duration flushGap,
     boolean waitAof,
+    Access access,
     Duration timeout) {}

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class SteadytailNodes {
   private static final int HTTP_OFFSET = 300;
 
-  /** Sixteen nodes of sixteen shards fit below the gateways' ports. */
-  private static final int SHARD_PORT_STEP = 16;
-
   private final Rig rig;
   private final @Nullable Secrets secrets;
   private final AdminClient admin;
@@ -94,10 +91,11 @@ public final class SteadytailNodes {
         .toList();
   }
 
-  /** Where a cluster client is told of the shards' ports. */
-  public List<InetSocketAddress> shardAddresses() {
+  /** A cluster client's seeds: the nodes' own ports, unless the shards were given some. */
+  public List<InetSocketAddress> clusterSeeds() {
+    int step = Integer.parseInt(rig.options().settings.getOrDefault("shard-port-step", "0"));
     return addresses().stream()
-        .map(node -> new InetSocketAddress(node.getAddress(), node.getPort() + SHARD_PORT_STEP))
+        .map(node -> new InetSocketAddress(node.getAddress(), node.getPort() + step))
         .toList();
   }
 
@@ -120,9 +118,6 @@ public final class SteadytailNodes {
     lines.put("listen", host(node));
     lines.put("http-listen", host(node));
     lines.put("port", "" + port(node));
-    if (rig.layout().slots() <= SHARD_PORT_STEP) {
-      lines.put("shard-port-step", "" + SHARD_PORT_STEP);
-    }
     lines.put("seeds", seeds());
     lines.put("shards", "" + rig.layout().coresPerNode());
     lines.put(

@@ -53,7 +53,7 @@ final class Site implements AutoCloseable {
         switch (via) {
           case ECHO -> throw new IllegalArgumentException("--via echo is for load, not for a rig");
           case JAVA, REDIS -> Objects.requireNonNull(nodes).addresses();
-          case CLUSTER -> Objects.requireNonNull(nodes).shardAddresses();
+          case CLUSTER -> Objects.requireNonNull(nodes).clusterSeeds();
           case GATEWAY -> List.of(Objects.requireNonNull(nodes).gateway());
           case CASSANDRA -> Objects.requireNonNull(cassandra).addresses();
           case VALKEY -> Objects.requireNonNull(valkey).addresses();
