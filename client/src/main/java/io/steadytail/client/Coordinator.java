@@ -11,6 +11,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Network;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,11 @@ public final class Coordinator implements Operations {
   @Override
   public boolean seemsDown(int nodeId) {
     return context.routes().seemsDown(nodeId);
+  }
+
+  @Override
+  public Optional<Boolean> isWarm(int nodeId) {
+    return context.routes().isWarm(nodeId);
   }
 
   private <T extends @Nullable Object> Outcome<T> noted(Outcome<T> outcome, boolean writes) {

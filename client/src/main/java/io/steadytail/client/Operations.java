@@ -7,6 +7,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Watch;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public interface Operations {
   /** Whether a node's links are known to be down or dead. False says nothing. */
   default boolean seemsDown(int nodeId) {
     return false;
+  }
+
+  /** Whether a node has lately said that it is warm. If it has said nothing, it is now asked. */
+  default Optional<Boolean> isWarm(int nodeId) {
+    return Optional.of(true);
   }
 
   /** Hears how an operation ended. It succeeds or fails once, maybe within the call. */

@@ -11,6 +11,7 @@ import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.Pulse;
 import io.steadytail.redis.pipeline.WalkPace;
+import io.steadytail.redis.topology.Absences;
 import io.steadytail.redis.topology.Deal;
 import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.Health;
@@ -78,6 +79,7 @@ public final class RedisFront {
     pulse = new Pulse(clock);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
+    var absences = new Absences(loop, operations, maps, selfId);
     var walks = new WalkPace(loop);
     hosts =
         deal ->
@@ -86,13 +88,14 @@ public final class RedisFront {
                 commands,
                 authenticator,
                 ownRights,
-                new TopologySource(loop, maps, selfId, operations::seemsDown, deal),
+                new TopologySource(loop, maps, selfId, absences, deal),
                 health,
                 maps,
                 walks,
                 part);
     nodePort = hosts.apply(new DealByNode());
     loop.execute(this::keepBeating);
+    loop.execute(absences::watch);
   }
 
   private void keepBeating() {

@@ -50,6 +50,37 @@ class ClusterModeTest {
   }
 
   @Test
+  void aNodeThatReturnsGetsItsSlotsOnceItIsWarmAndThenKeepsThem() throws Exception {
+    server.store.silentNodes.add(2);
+    awaitHosts("host1", "host3");
+    Thread.sleep(1000); // A shorter silence is no outage.
+    server.store.coldNodes.add(2);
+    assertThat(ranges()).hasSize(2);
+    server.store.silentNodes.clear();
+    eventually(() -> assertThat(server.store.asksForWarmth).hasValueGreaterThan(6));
+    assertThat(ranges()).noneMatch(range -> range.contains("host2"));
+
+    server.store.coldNodes.clear();
+    awaitHosts("host1", "host2", "host3");
+    server.store.coldNodes.add(2);
+    server.withNodes(4);
+    awaitHosts("host1", "host2", "host3", "host4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,host2 host3", "2,host1 host2 host3"})
+  void aColdNodeLeavesItselfOutUnlessOthersAreColdToo(int coldNodes, String hosts)
+      throws Exception {
+    try (var starting = new TestServer(Authenticator.OPEN)) {
+      IntStream.rangeClosed(1, coldNodes).forEach(starting.store.coldNodes::add);
+      String slots = starting.withNodes(3).connect().call("CLUSTER", "SLOTS");
+
+      assertThat(Pattern.compile("host\\d").matcher(slots).results().map(MatchResult::group))
+          .containsOnly(hosts.split(" "));
+    }
+  }
+
+  @Test
   void aNodeThatIsCutOffSendsClientsToTheMajority() throws Exception {
     server.store.silentNodes.addAll(List.of(2, 3));
     assertThat(ranges())

@@ -17,6 +17,7 @@ import io.steadytail.protocol.map.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,8 @@ final class MemoryOperations implements Operations {
   final Map<String, Failure> writeFailures = new ConcurrentHashMap<>();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
+  final Set<Integer> coldNodes = ConcurrentHashMap.newKeySet();
+  final AtomicInteger asksForWarmth = new AtomicInteger();
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
 
@@ -66,6 +69,12 @@ final class MemoryOperations implements Operations {
   @Override
   public boolean seemsDown(int nodeId) {
     return silentNodes.contains(nodeId);
+  }
+
+  @Override
+  public Optional<Boolean> isWarm(int nodeId) {
+    asksForWarmth.incrementAndGet();
+    return Optional.of(!coldNodes.contains(nodeId));
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.steadytail.redis.command.Session;
 import io.steadytail.redis.pipeline.WalkPace;
 import io.steadytail.redis.resp.Request;
 import io.steadytail.redis.resp.RequestParser;
+import io.steadytail.redis.topology.Absences;
 import io.steadytail.redis.topology.DealByNode;
 import io.steadytail.redis.topology.Health;
 import io.steadytail.redis.topology.TopologySource;
@@ -112,8 +113,8 @@ class RequestFuzzTest {
 
   private static Host host() {
     var loop = new SimWorld(1).newLoop();
-    var topologies =
-        new TopologySource(loop, new LocalMap(), () -> 1, _ -> false, new DealByNode());
+    var absences = new Absences(loop, new MemoryOperations(loop), new LocalMap(), () -> 1);
+    var topologies = new TopologySource(loop, new LocalMap(), () -> 1, absences, new DealByNode());
     var health = new Health(loop, new MemoryOperations(loop), new LocalMap());
     return new Host(
         loop,

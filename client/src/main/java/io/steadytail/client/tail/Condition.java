@@ -52,7 +52,11 @@ public final class Condition {
   }
 
   public Load load(long now) {
-    return now - loadNanos < FRESH_NANOS ? load : Load.NONE;
+    return knowsLoad(now) ? load : Load.NONE;
+  }
+
+  boolean knowsLoad(long now) {
+    return now - loadNanos < FRESH_NANOS;
   }
 
   /**

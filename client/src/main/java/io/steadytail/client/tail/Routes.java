@@ -1,5 +1,7 @@
 package io.steadytail.client.tail;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
@@ -7,6 +9,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Network;
+import io.steadytail.protocol.quorum.Load;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +104,32 @@ public final class Routes {
     long now = loop.nowNanos();
     return peers.subMap(keyOf(nodeId, 0), keyOf(nodeId + 1, 0)).values().stream()
         .anyMatch(peer -> peer.seemsDown(now));
+  }
+
+  /**
+   * Whether one of a node's shards has lately said that it is warm. If it has said nothing, it is
+   * asked.
+   */
+  public Optional<Boolean> isWarm(int nodeId) {
+    ClusterMap current = current();
+    Member member = current == null ? null : current.member(nodeId);
+    if (current == null || member == null || !isPresent(member) || closed) {
+      return Optional.empty();
+    }
+    long now = loop.nowNanos();
+    for (int tried = 0; tried < routes.length; tried++) {
+      byte[] key = ("warm:" + tried).getBytes(US_ASCII); // Only a vote tells.
+      int partition = current.partitionOf(key);
+      if (current.placements().get(partition).voters().contains(nodeId)) {
+        Peer shard = peer(member, member.shardOf(partition));
+        if (shard.condition.knowsLoad(now)) {
+          return Optional.of(shard.condition.load(now).warmth() == Load.WARM);
+        }
+        shard.probe(key, now);
+        break;
+      }
+    }
+    return Optional.empty();
   }
 
   public void close() {

@@ -9,6 +9,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,11 @@ public final class KeyRouter implements Operations {
   @Override
   public boolean seemsDown(int nodeId) {
     return home.coordinator.seemsDown(nodeId);
+  }
+
+  @Override
+  public Optional<Boolean> isWarm(int nodeId) {
+    return home.coordinator.isWarm(nodeId);
   }
 
   /** Null if the operation stays here. */

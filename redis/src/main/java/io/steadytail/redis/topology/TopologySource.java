@@ -1,17 +1,12 @@
 package io.steadytail.redis.topology;
 
-import static java.util.stream.Collectors.partitioningBy;
-import static java.util.stream.Collectors.toSet;
-
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import java.net.InetSocketAddress;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +17,7 @@ public final class TopologySource {
   private final Loop loop;
   private final MapSource maps;
   private final IntSupplier selfId;
-  private final IntPredicate seemsDown;
+  private final Absences absences;
   private final Deal deal;
   private @Nullable Topology topology;
   private long dealtVersion;
@@ -30,12 +25,12 @@ public final class TopologySource {
   private long checkedNanos;
 
   public TopologySource(
-      Loop loop, MapSource maps, IntSupplier selfId, IntPredicate seemsDown, Deal deal) {
+      Loop loop, MapSource maps, IntSupplier selfId, Absences absences, Deal deal) {
     this.deal = deal;
     this.loop = loop;
     this.maps = maps;
     this.selfId = selfId;
-    this.seemsDown = seemsDown;
+    this.absences = absences;
   }
 
   /** What to tell a client that reached this process at the given address; null if no map. */
@@ -66,7 +61,7 @@ public final class TopologySource {
     if (self == null) {
       return;
     }
-    Set<Integer> down = unusable(map, id);
+    Set<Integer> down = absences.current(map);
     if (topology == null || map.version() != dealtVersion || !down.equals(dealtWithout)) {
       dealtVersion = map.version();
       dealtWithout = down;
@@ -75,19 +70,5 @@ public final class TopologySource {
         topology = dealt;
       }
     }
-  }
-
-  /**
-   * The nodes that are silent. If those are the majority, it is this side that can serve next to
-   * nothing, so clients are sent to the other.
-   */
-  private Set<Integer> unusable(ClusterMap map, int id) {
-    Map<Boolean, Set<Integer>> bySilence =
-        map.present().stream()
-            .map(Member::id)
-            .collect(partitioningBy(node -> node != id && seemsDown.test(node), toSet()));
-    Set<Integer> silent = bySilence.getOrDefault(true, Set.of());
-    Set<Integer> reached = bySilence.getOrDefault(false, Set.of());
-    return silent.size() > reached.size() ? reached : silent;
   }
 }
