@@ -119,40 +119,12 @@ final class FirstRound extends Alarmed implements Call.Caller {
     return true;
   }
 
-  private int othersUp() {
+  private void askForVersion(long now) {
     int others = 0;
     for (int index = 0; index < route.size(); index++) {
       others |= index != source && route.voter(index).isUp() ? 1 << index : 0;
     }
-    return others;
-  }
-
-  /** The own replica has not cached the value, so its reply serves as the version. */
-  private boolean askAnotherForValue(long now) {
-    int others = othersUp();
-    if (Integer.bitCount(others) < 2) {
-      return false;
-    }
-    int next = context.choice.pick(route, others, slot, Errand.VALUE, now);
-    Call call =
-        send(next, Want.VALUE, Kind.VALUE, context.choice.diskMicros(route, next, now), now);
-    if (call == null) {
-      return false;
-    }
-    witness = source;
-    versionCall = valueCall;
-    versionReply = valueReply;
-    source = next;
-    valueCall = call;
-    valueReply = null;
-    ownCacheFirst = false;
-    context.counters.add(Count.VALUE_REQUESTS);
-    route.probeSilent(key, now);
-    return true;
-  }
-
-  private void askForVersion(long now) {
-    witness = context.choice.pick(route, othersUp(), slot, Errand.VERSION, now);
+    witness = context.choice.pick(route, others, slot, Errand.VERSION, now);
     if (witness != NONE) {
       versionCall = send(witness, Want.VERSION, Kind.VERSION, Request.Read.ANY_WAIT, now);
     }
@@ -191,11 +163,7 @@ final class FirstRound extends Alarmed implements Call.Caller {
 
   private void holdValue(Held held, long now) {
     int bytes = Math.max(0, held.valueBytes());
-    boolean leftOut = held.value() == null && held.valueBytes() >= 0;
-    if (leftOut && ownCacheFirst && askAnotherForValue(now)) {
-      return;
-    }
-    if (leftOut || !context.tryHoldValue(bytes)) {
+    if ((held.value() == null && held.valueBytes() >= 0) || !context.tryHoldValue(bytes)) {
       becomeRead(now);
       return;
     }
