@@ -22,26 +22,34 @@ final class RedisThreads {
   private final RedisSettings settings;
   private final EventLoopGroup group;
   private final List<RedisFlusher> flushers = new ArrayList<>();
+  private final RedisFlusher aside;
 
   RedisThreads(RedisSettings settings) {
     this.settings = settings;
     AtomicInteger started = new AtomicInteger();
     ThreadFactory threads =
         task -> new FastThreadLocalThread(task, "redis-" + started.getAndIncrement());
-    group =
-        new MultiThreadIoEventLoopGroup(
-            settings.threads(),
-            threads,
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = newGroup(settings.threads(), threads);
     for (int i = 0; i < settings.threads(); i++) {
       flushers.add(new RedisFlusher(group.next(), settings.flushGap().toNanos()));
     }
+    aside =
+        new RedisFlusher(
+            newGroup(1, task -> new FastThreadLocalThread(task, "topology")).next(), 0);
   }
 
   private RedisThreads(RedisThreads all, int thread) {
     settings = all.settings;
     group = all.group;
+    aside = all.aside;
     flushers.add(all.flushers.get(thread % all.flushers.size()));
+  }
+
+  private static EventLoopGroup newGroup(int size, ThreadFactory threads) {
+    return new MultiThreadIoEventLoopGroup(
+        size,
+        threads,
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Just one of them, for a client of a crowd. {@code thread} wraps around. */
@@ -59,7 +67,18 @@ final class RedisThreads {
 
   /** Opens a connection to each address. {@code thread} wraps around. */
   RedisPool open(int thread, List<InetSocketAddress> addresses) {
-    RedisFlusher flusher = flushers.get(thread % flushers.size());
+    return open(flushers.get(thread % flushers.size()), addresses);
+  }
+
+  /**
+   * A connection on a thread that carries no timed command. Parsing a topology takes milliseconds,
+   * which would hold up every client that shares the thread.
+   */
+  RedisPool openAside(InetSocketAddress address) {
+    return open(aside, List.of(address));
+  }
+
+  private RedisPool open(RedisFlusher flusher, List<InetSocketAddress> addresses) {
     EventLoop loop = flusher.loop();
     Bootstrap sockets =
         new Bootstrap()
@@ -69,6 +88,7 @@ final class RedisThreads {
   }
 
   void close() {
+    aside.loop().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 }

@@ -44,7 +44,7 @@ final class SlotRouting implements RedisRouting {
   /** Waits for the topology. */
   SlotRouting(RedisThreads threads, List<InetSocketAddress> addresses) {
     this.threads = threads;
-    addresses.forEach(seed -> seeds.add(threads.open(seeds.size(), List.of(seed))));
+    addresses.forEach(seed -> seeds.add(threads.openAside(seed)));
     for (int left = 3 * seeds.size(); !reload().join(); left--) {
       if (left == 0) {
         threads.close();
