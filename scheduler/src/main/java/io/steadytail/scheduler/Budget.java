@@ -5,21 +5,22 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.scheduler.SchedulerStats.Event;
 
 /**
- * Decides when a slice may run: when its kind's floor or the common ceiling has room. Every slice
- * counts against the ceiling, so background work gets the greater of the two, not their sum.
+ * Decides when a slice may run: when its kind's floor has room, or both its ceiling and the disk
+ * have. Every slice counts against those two, so work gets the greater of the paces, not their sum.
+ * Copying has one ceiling, and all other work shares another.
  */
 final class Budget {
   /** Nothing waits for a routine scrub, so it never hurries. */
   private static final double SCRUB_BYTES_PER_SECOND = 4e6;
 
-  /** Estimates that no disk operation follows are forgotten at this rate a window. */
-  private static final double PREPAID_DECAY = 0.5;
+  final Account upkeep = new Account();
+  final Account copying = new Account();
 
-  private final Buckets ceiling = new Buckets();
+  /** All background work. Its rates are what the disk has room for. */
+  final Account all = new Account();
+
   private final Buckets scrub = new Buckets();
   private final Buckets[] floors = new Buckets[Tally.WORKS.size()];
-  private final Rates prepaid = new Rates(0);
-  private final Rates charged = new Rates(0);
   private final Rates[] granted = new Rates[Tally.WORKS.size()];
   private final Rates[] grantedLately = new Rates[Tally.WORKS.size()];
   private final Tally tally;
@@ -41,10 +42,6 @@ final class Budget {
     scrubIsAwaited = awaited;
   }
 
-  Rates ceiling() {
-    return ceiling.rates;
-  }
-
   Rates floor(Work work) {
     return floors[work.ordinal()].rates;
   }
@@ -59,7 +56,11 @@ final class Budget {
     refill(nowNanos);
     Buckets floor = floors[work.ordinal()];
     long forFloor = floor.waitNanos(cost);
-    long forCeiling = mayExceedFloor ? ceiling.waitNanos(cost) : Long.MAX_VALUE;
+    Account account = accountOf(work);
+    long forCeiling =
+        mayExceedFloor
+            ? Math.max(account.buckets.waitNanos(cost), all.buckets.waitNanos(cost))
+            : Long.MAX_VALUE;
     long wait = Math.min(forFloor, forCeiling);
     boolean routineScrub = work == Work.SCRUB && !scrubIsAwaited;
     if (routineScrub) {
@@ -72,9 +73,9 @@ final class Budget {
       double amount = (double) resource.in(cost);
       floor.take(resource, forFloor == 0 ? amount : 0);
       scrub.take(resource, routineScrub ? amount : 0);
-      prepaid.add(resource, amount);
       granted[work.ordinal()].add(resource, amount);
-      charge(resource, amount);
+      account.prepay(resource, amount);
+      all.prepay(resource, amount);
     }
     tally.count(forFloor == 0 ? Event.SLICES_AT_FLOOR : Event.SLICES_ABOVE_FLOOR);
     tally.use(work, Resource.NETWORK_BYTES, cost.networkBytes());
@@ -85,9 +86,11 @@ final class Budget {
   void settle(Tally measured, boolean atFloor) {
     for (Resource resource : Resource.ALL) {
       double used = (double) measured.usedInBackground(resource);
-      double covered = Math.min(used, prepaid.get(resource));
-      prepaid.add(resource, -covered);
-      charge(resource, used - covered);
+      double copied =
+          (double) (measured.used(Work.REPAIR, resource) + measured.used(Work.REBALANCE, resource));
+      all.settle(resource, used);
+      copying.settle(resource, copied);
+      upkeep.settle(resource, used - copied);
     }
     for (Work work : Tally.WORKS) {
       double cpuNanos = (double) measured.used(work, Resource.CPU_NANOS);
@@ -96,21 +99,20 @@ final class Budget {
   }
 
   /** Ends a window, and blends what it was charged into an average rate. */
-  void closeWindow(double seconds, Rates spent) {
+  void closeWindow(double seconds) {
+    all.closeWindow(seconds);
+    copying.closeWindow(seconds);
+    upkeep.closeWindow(seconds);
     for (Resource resource : Resource.ALL) {
-      spent.blend(resource, charged.get(resource) / seconds);
-      charged.set(resource, 0);
       for (int work = 0; work < granted.length; work++) {
         grantedLately[work].blend(resource, granted[work].get(resource) / seconds);
         granted[work].set(resource, 0);
       }
-      prepaid.set(resource, PREPAID_DECAY * prepaid.get(resource));
     }
   }
 
-  private void charge(Resource resource, double amount) {
-    ceiling.take(resource, amount);
-    charged.add(resource, amount);
+  private Account accountOf(Work work) {
+    return work == Work.REPAIR || work == Work.REBALANCE ? copying : upkeep;
   }
 
   private void refill(long nowNanos) {
@@ -119,7 +121,9 @@ final class Budget {
     if (elapsedNanos > 0 || refilledAtNanos == 0) {
       refilledAtNanos = nowNanos;
       double seconds = Math.max(0, elapsedNanos) / 1e9;
-      ceiling.refill(seconds);
+      all.buckets.refill(seconds);
+      copying.buckets.refill(seconds);
+      upkeep.buckets.refill(seconds);
       scrub.refill(seconds);
       for (Buckets floor : floors) {
         floor.refill(seconds);

@@ -34,6 +34,7 @@ final class Controller {
   private volatile Orders orders;
   private volatile long holdNanos;
   private long windowStartNanos;
+  private boolean isServing;
 
   /** Of the last windows, the newest first. */
   private final Strain[] strains = new Strain[8];
@@ -82,13 +83,16 @@ final class Controller {
       return WINDOW_NANOS;
     }
     boolean mayExceedFloor =
-        settings.followsLatency() && !diskIsSlow && ladder.step() == Shedding.NOTHING;
+        settings.followsLatency()
+            && !diskIsSlow
+            && (ladder.step() == Shedding.NOTHING || !isServing);
     return budget.request(work, cost, mayExceedFloor, nowNanos);
   }
 
   /** Takes what a shard has measured since its last tick. */
   synchronized void report(int shard, Demand demand, Tally measured, long nowNanos) {
     shards.get(shard).copyFrom(demand);
+    isServing |= demand.isServing;
     window.add(measured);
     total.add(measured);
     budget.settle(measured, suffering != null || ladder.step() != Shedding.NOTHING);
@@ -102,6 +106,7 @@ final class Controller {
   }
 
   synchronized void dropHedgesNow() {
+    isServing = true;
     ladder.jumpToHedges();
     issueOrders();
   }
@@ -118,7 +123,7 @@ final class Controller {
 
   synchronized SchedulerStats stats() {
     Demand demand = Demand.of(shards);
-    Reporter reporter = new Reporter(settings, demand, total, budget, device);
+    Reporter reporter = new Reporter(settings, demand, total, planner.ceilings(), device);
     String why = reporter.explain(ladder.step(), suffering, isHoldingCompaction(), planner);
     return reporter.stats(ladder.step(), why);
   }
@@ -126,6 +131,7 @@ final class Controller {
   private void closeWindow(long lengthNanos) {
     holdNanos = Math.max(0, holdNanos - Math.min(lengthNanos, LONGEST_WINDOW_NANOS));
     Demand demand = Demand.of(shards);
+    isServing = demand.isServing;
     suffering = null;
     if (lengthNanos <= LONGEST_WINDOW_NANOS) {
       suffering = Pressure.find(window);
@@ -133,7 +139,13 @@ final class Controller {
         total.count(Event.BACKOFFS);
       }
       pressure.observe(window, ladder.step().includes(Shedding.HEDGES));
-      planner.observe(window, lengthNanos / 1e9, demand, suffering != null, shards.size());
+      planner.observe(
+          window,
+          lengthNanos / 1e9,
+          demand,
+          demand.isServing ? suffering != null : Pressure.isDiskSlow(window),
+          strain() != Strain.NONE,
+          shards.size());
     }
     planner.plan(demand, shards.size());
     ladder.moveToward(demand.needed);

@@ -8,6 +8,12 @@ final class Demand {
   final int[] waitingSlices = new int[Tally.WORKS.size()];
   Shedding needed = Shedding.NOTHING;
 
+  /** How much of the time the loop has lately been running. Of several, the busiest. */
+  double busyShare;
+
+  /** False while no client asks it to vote, as in a rebuild. Then nobody waits for its loop. */
+  boolean isServing;
+
   double urgency(Work work) {
     return urgency[work.ordinal()];
   }
@@ -16,6 +22,8 @@ final class Demand {
     System.arraycopy(other.urgency, 0, urgency, 0, urgency.length);
     System.arraycopy(other.waitingSlices, 0, waitingSlices, 0, waitingSlices.length);
     needed = other.needed;
+    busyShare = other.busyShare;
+    isServing = other.isServing;
   }
 
   /** The demand of all these shards together. */
@@ -27,6 +35,8 @@ final class Demand {
         all.waitingSlices[work] += shard.waitingSlices[work];
       }
       all.needed = all.needed.atLeast(shard.needed);
+      all.busyShare = Math.max(all.busyShare, shard.busyShare);
+      all.isServing |= shard.isServing;
     }
     return all;
   }

@@ -26,23 +26,39 @@ final class Planner {
   private final DeviceModel device;
   private final Ceiling ceiling = new Ceiling();
   private final Rates foreground = new Rates(0);
-  private final Rates spent = new Rates(0);
+  private final CopyPace copies = new CopyPace();
+  private final Rates spent;
+
+  /** For each resource, the ceiling of the work that uses more of it. */
+  private final Rates binding = new Rates(Buckets.UNLIMITED);
 
   Planner(SchedulerSettings settings, Budget budget, DeviceModel device) {
     this.settings = settings;
     this.budget = budget;
     this.device = device;
+    spent = budget.all.spent;
   }
 
-  void observe(Tally window, double seconds, Demand demand, boolean suffering, int shards) {
-    budget.closeWindow(seconds, spent);
+  void observe(
+      Tally window,
+      double seconds,
+      Demand demand,
+      boolean suffering,
+      boolean strained,
+      int shards) {
+    budget.closeWindow(seconds);
     for (Resource resource : Resource.DISK) {
       foreground.blend(resource, usedByClients(window, seconds, resource));
     }
     boolean urgent =
         demand.urgency(Work.COMPACTION) > URGENT || demand.urgency(Work.REPAIR) > URGENT;
-    device.observe(window, seconds, foreground, spent, budget.ceiling(), urgent);
-    ceiling.adjust(spent, suffering, shards);
+    device.observe(window, seconds, foreground, spent, binding, urgent);
+    ceiling.adjust(budget.upkeep.spent, suffering, shards);
+    copies.adjust(window, budget.copying.spent, demand, strained, shards);
+  }
+
+  Rates ceilings() {
+    return binding;
   }
 
   void plan(Demand demand, int shards) {
@@ -92,11 +108,14 @@ final class Planner {
 
   private void adapt(Resource resource, Demand demand, int shards) {
     boolean modelled = settings.policy() == Policy.ADAPTIVE;
-    double allowed = ceiling.get(resource, shards);
-    if (modelled) {
-      allowed = Math.min(allowed, device.room(resource, foreground));
-    }
-    budget.ceiling().set(resource, allowed);
+    double room = modelled ? device.room(resource, foreground) : Buckets.UNLIMITED;
+    double allowed = Math.min(ceiling.get(resource, shards), room);
+    double forCopies = Math.min(copies.ceiling.get(resource, shards), room);
+    budget.all.buckets.rates.set(resource, room);
+    budget.upkeep.buckets.rates.set(resource, allowed);
+    budget.copying.buckets.rates.set(resource, forCopies);
+    boolean mostlyCopies = budget.copying.spent.get(resource) > budget.upkeep.spent.get(resource);
+    binding.set(resource, mostlyCopies ? forCopies : allowed);
 
     double ingest = foreground.get(Resource.WRITE_BYTES);
     double urgency = 0;

@@ -23,19 +23,29 @@ final class Pressure {
   /** The wait that was too often slow in this window, if any. */
   static @Nullable Wait find(Tally window) {
     for (Wait wait : Wait.ALL) {
-      long slow = window.slowWaits(wait);
-      boolean suffers =
-          switch (wait) {
-            // One slow coordinator is its own problem.
-            case CLIENT_TAIL -> slow > 0.5 * window.waits(wait);
-            case LOOP_LAG -> slow >= 2 && slow > 0.15 * window.waits(wait);
-            case DISK_READ, DISK_WRITE -> slow >= 2 && slow > 0.02 * window.waits(wait);
-          };
-      if (suffers) {
+      if (suffers(window, wait)) {
         return wait;
       }
     }
     return null;
+  }
+
+  /** A late loop also collects its completions late, which is not the disk's fault. */
+  static boolean isDiskSlow(Tally window) {
+    return (suffers(window, Wait.DISK_READ) || suffers(window, Wait.DISK_WRITE))
+        && (window.slowWaits(Wait.LOOP_LAG) == 0
+            || window.hasStalled(Direction.READ)
+            || window.hasStalled(Direction.WRITE));
+  }
+
+  private static boolean suffers(Tally window, Wait wait) {
+    long slow = window.slowWaits(wait);
+    return switch (wait) {
+      // One slow coordinator is its own problem.
+      case CLIENT_TAIL -> slow > 0.5 * window.waits(wait);
+      case LOOP_LAG -> slow >= 2 && slow > 0.15 * window.waits(wait);
+      case DISK_READ, DISK_WRITE -> slow >= 2 && slow > 0.02 * window.waits(wait);
+    };
   }
 
   /** A standing queue must not become the norm, so a saturated node only lowers its baselines. */

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts the controller's state into figures and words. */
 record Reporter(
-    SchedulerSettings settings, Demand demand, Tally total, Budget budget, DeviceModel device) {
+    SchedulerSettings settings, Demand demand, Tally total, Rates allowed, DeviceModel device) {
   SchedulerStats stats(Shedding shedding, String explanation) {
-    Map<Resource, Long> ceilings = each(Resource.class, r -> Math.round(budget.ceiling().get(r)));
+    Map<Resource, Long> ceilings = each(Resource.class, r -> Math.round(allowed.get(r)));
     ceilings.values().removeIf(rate -> rate >= Buckets.UNLIMITED);
     return new SchedulerStats(
         shedding,

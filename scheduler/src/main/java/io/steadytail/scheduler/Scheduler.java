@@ -16,7 +16,8 @@ import java.util.List;
  *
  * <ul>
  *   <li>the {@link Ceiling} on background work, down when the foreground suffers, and never up to
- *       the limits in the {@link DeviceModel};
+ *       the limits in the {@link DeviceModel}. Copying has a ceiling of its own: see {@link
+ *       CopyPace};
  *   <li>the {@link Floors}, up with debt. Work within its floor runs whatever the ceiling says;
  *   <li>the {@link Ladder} of {@link Shedding}, one step at a time.
  * </ul>

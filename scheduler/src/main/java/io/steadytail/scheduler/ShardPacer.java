@@ -1,6 +1,7 @@
 package io.steadytail.scheduler;
 
 import io.steadytail.core.Loop;
+import io.steadytail.core.Spell;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
@@ -21,6 +22,7 @@ final class ShardPacer implements Pacer {
   private final DiskMeter disk;
   private final SliceQueues slices;
   private final Admission admission;
+  private final Spell serving = new Spell(0, 1_000_000_000);
   private final Runnable tick = this::tick;
   private boolean ticking;
   private boolean usedSinceTick;
@@ -28,6 +30,7 @@ final class ShardPacer implements Pacer {
   private long lastTickLateNanos;
   private long measuredAtNanos;
   private long lagNanos;
+  private long busyNanos;
   private int requests;
 
   ShardPacer(Loop loop, Controller controller) {
@@ -145,8 +148,21 @@ final class ShardPacer implements Pacer {
     }
   }
 
+  private void noteBusyTime(long elapsedNanos) {
+    long before = busyNanos;
+    busyNanos = loop.busyNanos();
+    double share = Math.clamp((double) (busyNanos - before) / Math.max(1, elapsedNanos), 0, 1);
+    double weight = Math.clamp((double) elapsedNanos / Controller.WINDOW_NANOS, 0, 1);
+    demand.busyShare += weight * (share - demand.busyShare);
+  }
+
   private void measure(long nowNanos, long lateNanos) {
+    noteBusyTime(nowNanos - measuredAtNanos);
     measuredAtNanos = nowNanos;
+    if (requests > 0) {
+      serving.note(true, nowNanos);
+    }
+    demand.isServing = serving.isOn(nowNanos);
     // A single pause is over by the time it is seen, so it counts for little.
     lagNanos += (Math.min(lateNanos, 2 * lagNanos + TICK_NANOS / 5) - lagNanos) / 2;
     tally.waited(Wait.LOOP_LAG, lateNanos, controller.orders().isSlow(Wait.LOOP_LAG, lateNanos));

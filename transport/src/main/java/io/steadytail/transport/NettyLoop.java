@@ -98,6 +98,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long busyNanos() {
+    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+  }
+
+  @Override
   public long wallMillis() {
     return System.currentTimeMillis();
   }

@@ -11,11 +11,17 @@ import java.util.Map;
 public final class RepairDebt {
   private static final long MEMORY_NANOS = 2_000_000_000L;
 
+  /** A lost copy should be back within this. Its urgency is full by then. */
+  private static final double DEADLINE_NANOS = 180e9;
+
   private final Loop loop;
   private final Pacer pacer;
   private final Map<Work, Peak> peaks = new EnumMap<>(Work.class);
 
   private final Spell fetching = new Spell(MEMORY_NANOS, MEMORY_NANOS / 4);
+  private final Spell atRisk = new Spell(0, 5 * MEMORY_NANOS);
+
+  private long atRiskSinceNanos;
 
   private record Peak(double urgency, long atNanos) {}
 
@@ -32,7 +38,7 @@ public final class RepairDebt {
     if (work != Work.REPAIR && work != Work.REBALANCE) {
       return;
     }
-    double urgency = work == Work.REBALANCE ? 0.5 : whole ? 0.1 : forVote ? 1 : 0.7;
+    double urgency = work == Work.REBALANCE ? 0.5 : whole ? 0.1 : forVote ? 1 : urgencyAtRisk();
     Peak peak = peaks.get(work);
     if (peak == null || urgency > peak.urgency()) {
       pacer.reportDebt(work, urgency);
@@ -52,6 +58,14 @@ public final class RepairDebt {
       fetching.note(true, loop.nowNanos());
     }
     note(work, false, routine && (!fetching.hasLasted(loop.nowNanos()) || pacer.dropsHedges()));
+  }
+
+  /** It rises in steps of a tenth. */
+  private double urgencyAtRisk() {
+    long now = loop.nowNanos();
+    atRiskSinceNanos = atRisk.isOn(now) ? atRiskSinceNanos : now;
+    atRisk.note(true, now);
+    return Math.min(1, 0.7 + Math.floor(3 * (now - atRiskSinceNanos) / DEADLINE_NANOS) / 10);
   }
 
   public void tick() {

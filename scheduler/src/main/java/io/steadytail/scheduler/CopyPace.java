@@ -1,0 +1,39 @@
+package io.steadytail.scheduler;
+
+import io.steadytail.core.pace.Work;
+
+/**
+ * Moves the ceiling on copying between nodes.
+ *
+ * <p>Compaction can wait, and yields to every slow window. On a busy machine a fifth of them are
+ * slow whatever runs, and that would hold copying at its floor while copies are at risk. So copying
+ * takes the loops' idle time, and yields only to a slow disk and to slowness that lasts.
+ */
+final class CopyPace {
+  /** Past this, requests queue for a loop. */
+  private static final double BUSY_SHARE = 0.75;
+
+  /** Where nobody waits for the loops, the rest is for the compilers, the collector and I/O. */
+  private static final double UNWATCHED_BUSY_SHARE = 0.9;
+
+  /** What copying keeps of busy loops at full urgency. */
+  private static final double MOST_OWED_SHARE = 0.2;
+
+  private static final double EASING = 0.95;
+
+  final Ceiling ceiling = new Ceiling();
+
+  void adjust(Tally window, Rates spent, Demand demand, boolean strained, int shards) {
+    double urgency = Math.max(demand.urgency(Work.REPAIR), demand.urgency(Work.REBALANCE));
+    boolean hasItsShare =
+        spent.get(Resource.CPU_NANOS) >= MOST_OWED_SHARE * urgency * urgency * shards * 1e9;
+    if (Pressure.isDiskSlow(window) || (strained && demand.isServing)) {
+      ceiling.adjust(spent, true, shards);
+    } else if (demand.busyShare > (demand.isServing ? BUSY_SHARE : UNWATCHED_BUSY_SHARE)
+        && hasItsShare) {
+      ceiling.ease(spent, EASING, shards);
+    } else {
+      ceiling.adjust(spent, false, shards);
+    }
+  }
+}
