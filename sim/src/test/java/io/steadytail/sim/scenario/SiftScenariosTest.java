@@ -126,6 +126,10 @@ class SiftScenariosTest extends BehindScene {
     restart(b);
     questions.awaitCatch();
     addSpare();
+    // Until a spare has the leaver's seat, the map would be lost too, and remove nobody.
+    List<Integer> founders = List.of(a.id(), b.id(), c.id());
+    awaitStatus(
+        status -> status.nodes().stream().anyMatch(it -> it.seat() && !founders.contains(it.id())));
     List.of(b, c).forEach(SimNode::destroy);
     List.of(b, c).forEach(cluster.operator()::remove);
     List.of(stall, questions, spread).forEach(Gate::lift);
