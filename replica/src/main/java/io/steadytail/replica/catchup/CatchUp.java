@@ -170,6 +170,8 @@ public final class CatchUp {
   private boolean isStalled() {
     return progress instanceof UnderFence step
         && !step.knowsEveryVersion()
+        // The rules imply this. It spares each tick of a long rebuild their cost.
+        && !lastShown.keySet().stream().allMatch(partition::reaches)
         && course(step.plan()).awaitsTrustee();
   }
 
