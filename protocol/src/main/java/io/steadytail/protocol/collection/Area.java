@@ -9,7 +9,7 @@ sealed interface Area {
   /** Distances are counted from it. */
   Point center();
 
-  boolean contains(Point point);
+  boolean contains(Point point, double metersFromCenter);
 
   /** Nothing outside it is in the area. */
   Frame frame();
@@ -31,6 +31,10 @@ sealed interface Area {
           center.latitude() - height,
           center.longitude() + width,
           center.latitude() + height);
+    }
+
+    double heightMeters() {
+      return Math.toRadians(north - south) * Point.EARTH_RADIUS_METERS;
     }
 
     /** The rows in a few squares of the grid that cover it. */
@@ -61,8 +65,8 @@ sealed interface Area {
 
   record Circle(Point center, double radius) implements Area {
     @Override
-    public boolean contains(Point point) {
-      return center.metersTo(point) <= radius;
+    public boolean contains(Point point, double metersFromCenter) {
+      return metersFromCenter <= radius;
     }
 
     @Override
@@ -74,7 +78,7 @@ sealed interface Area {
   /** Its width is measured at each point's own latitude. */
   record Box(Point center, double width, double height) implements Area {
     @Override
-    public boolean contains(Point point) {
+    public boolean contains(Point point, double metersFromCenter) {
       var corner = new Point(center.longitude(), point.latitude());
       return corner.metersTo(center) <= height / 2 && point.metersTo(corner) <= width / 2;
     }
@@ -105,7 +109,7 @@ sealed interface Area {
 
     /** A ray from a point inside crosses an odd number of edges. */
     @Override
-    public boolean contains(Point point) {
+    public boolean contains(Point point, double metersFromCenter) {
       boolean inside = false;
       Point from = corners.getLast();
       for (Point to : corners) {

@@ -193,22 +193,45 @@ final class GeoSearch {
 
   private List<Match> find() {
     Area area = around.apply(origin);
-    Point center = area.center();
     BitSet candidates = area.frame().candidates(rows);
+    int sign = order == 0 && count > 0 && !any ? 1 : order;
+    List<Match> matches =
+        sign > 0 && count > 0 && !any
+            ? nearest(area, candidates)
+            : within(area, Double.POSITIVE_INFINITY, candidates);
+    if (sign != 0) {
+      matches.sort(Comparator.comparingDouble(match -> sign * match.meters()));
+    }
+    return count > 0 && count < matches.size() ? matches.subList(0, (int) count) : matches;
+  }
+
+  /** At least the nearest {@code count}. Once a small circle holds so many, no others matter. */
+  private List<Match> nearest(Area area, BitSet candidates) {
+    double height = area.frame().heightMeters();
+    double likely = height * Math.sqrt((double) count / candidates.cardinality());
+    for (double meters = Math.max(1, likely); meters < height / 2; meters *= 2) {
+      List<Match> matches =
+          within(area, meters, new Area.Circle(area.center(), meters).frame().candidates(rows));
+      if (matches.size() >= count) {
+        return matches;
+      }
+    }
+    return within(area, Double.POSITIVE_INFINITY, candidates);
+  }
+
+  private List<Match> within(Area area, double mostMeters, BitSet candidates) {
+    Point center = area.center();
     List<Match> matches = new ArrayList<>();
     for (int place = candidates.nextSetBit(0);
         place >= 0 && !(any && matches.size() == count);
         place = candidates.nextSetBit(place + 1)) {
       Point point = Point.ofScore(rows.score(place));
-      if (area.contains(point)) {
-        matches.add(new Match(place, point, center.metersTo(point)));
+      double meters = center.metersTo(point);
+      if (meters <= mostMeters && area.contains(point, meters)) {
+        matches.add(new Match(place, point, meters));
       }
     }
-    int sign = order == 0 && count > 0 && !any ? 1 : order;
-    if (sign != 0) {
-      matches.sort(Comparator.comparingDouble(match -> sign * match.meters()));
-    }
-    return count > 0 && count < matches.size() ? matches.subList(0, (int) count) : matches;
+    return matches;
   }
 
   private Result show(List<Match> matches) {
