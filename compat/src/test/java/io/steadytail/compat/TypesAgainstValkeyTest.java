@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,17 +70,23 @@ class TypesAgainstValkeyTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void soDoCasesThatSeedsDoNotReach(int protocol) throws IOException {
-    compare(protocol, RealServer.script("typed-as-valkey.txt").stream().map(List::of).toList());
+    compare(
+        protocol,
+        RealServer.script("typed-as-valkey.txt").stream()
+            .map(line -> List.of(line.split("; ")))
+            .toList());
   }
 
   private void compare(int protocol, List<List<String>> steps) throws IOException {
     List<String> differences = new ArrayList<>();
+    int needlessAborts = 0;
+    // A slow round may be repeated, which a watch takes for a write. Its client then tries again.
+    int mostNeedlessAborts = 2 + steps.size() / 2000;
     try (var ours = new RawConnection(cluster.port);
         var theirs = new RawConnection(valkey.port())) {
       ours.call("HELLO " + protocol);
       theirs.call("HELLO " + protocol);
-      for (List<List<String>> pipeline :
-          steps.stream().gather(Gatherers.windowFixed(40)).toList()) {
+      for (List<List<String>> pipeline : pipelinesOf(steps)) {
         String bytes =
             pipeline.stream()
                 .flatMap(List::stream)
@@ -93,6 +98,14 @@ class TypesAgainstValkeyTest {
           for (String line : step) {
             String got = ours.reply();
             String expected = theirs.reply();
+            while (line.equals("EXEC") && isNil(got) && !isNil(expected)) {
+              assertThat(++needlessAborts)
+                  .as("needless aborts")
+                  .isLessThanOrEqualTo(mostNeedlessAborts);
+              for (String again : step) {
+                got = ours.call(again);
+              }
+            }
             String asked = line.equals("EXEC") ? step.toString() : line;
             if (!essence(asked, got).equals(essence(asked, expected)) && differences.size() < 20) {
               differences.add(
@@ -103,6 +116,25 @@ class TypesAgainstValkeyTest {
       }
     }
     assertThat(differences).isEmpty();
+  }
+
+  /** Each ends at a watched transaction, so that this can be sent again. */
+  private static List<List<List<String>>> pipelinesOf(List<List<String>> steps) {
+    List<List<List<String>>> pipelines = new ArrayList<>();
+    int from = 0;
+    for (int to = 1; to <= steps.size(); to++) {
+      if (to == steps.size()
+          || to - from == 40
+          || steps.get(to - 1).getFirst().startsWith("WATCH")) {
+        pipelines.add(steps.subList(from, to));
+        from = to;
+      }
+    }
+    return pipelines;
+  }
+
+  private static boolean isNil(String reply) {
+    return reply.equals("*-1\r\n") || reply.equals("_\r\n");
   }
 
   /** Two ways to print a double may differ in the last digit, and still mean the same one. */

@@ -121,7 +121,7 @@ final class Ranges {
   private static Bound scoreBound(byte[] word, boolean isUpper) {
     boolean excludes = word.length > 0 && word[0] == '(';
     byte[] digits = excludes ? Arrays.copyOfRange(word, 1, word.length) : word;
-    double score = digits.length == 0 ? 0 : Scores.parse(digits);
+    double score = digits.length == 0 ? 0 : Scores.parseBound(digits);
     if (Double.isNaN(score)) {
       throw new Objection("ERR min or max is not a float");
     }

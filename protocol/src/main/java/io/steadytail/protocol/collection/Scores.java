@@ -19,6 +19,15 @@ public final class Scores {
 
   /** NaN unless it is infinity by name, or a decimal number that neither overflows nor vanishes. */
   static double parse(byte[] word) {
+    return parse(word, false);
+  }
+
+  /** The end of a range may do either. */
+  static double parseBound(byte[] word) {
+    return parse(word, true);
+  }
+
+  private static double parse(byte[] word, boolean anySize) {
     if (word.length > Numbers.MAX_BYTES) {
       return Double.NaN;
     }
@@ -26,7 +35,7 @@ public final class Scores {
     if (decimal.matches()) {
       double number = Double.parseDouble(decimal.group());
       boolean vanished = number == 0 && decimal.group(1).chars().anyMatch(digit -> digit > '0');
-      return vanished || Double.isInfinite(number) ? Double.NaN : number;
+      return !anySize && (vanished || Double.isInfinite(number)) ? Double.NaN : number;
     } else if (Numbers.isInfinite(word)) {
       return word[0] == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }

@@ -1,7 +1,10 @@
 package io.steadytail.redis.command;
 
+import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command.IfUnchanged;
+import io.steadytail.protocol.change.Command.Look;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
@@ -53,9 +56,16 @@ final class Transaction {
   }
 
   Resp queue(Command command, Session session, Arguments words) {
-    // Planning a command with no key may already change the session.
     if (command.keys() == Command.Keys.NONE) {
-      throw notOnOneKey();
+      // Planning any other command with no key may already change the session.
+      Resp reply =
+          switch (command.name()) {
+            case "ping" -> ConnectionCommands.ping(words);
+            case "unwatch" -> Resp.OK;
+            default -> throw notOnOneKey();
+          };
+      commandBytes += reply.maxBytes();
+      return queue(new Atom(new Look(false), _ -> reply), Call.answered(reply).heldBytes());
     }
     try {
       return queue(command.handler().plan(session, words));
@@ -78,11 +88,15 @@ final class Transaction {
       throw Rejected.unlikeRedis(Atom.TOO_LARGE);
     }
     key = call.firstKey();
+    return queue(atom, call.heldBytes());
+  }
+
+  private Resp queue(Atom atom, int itsBytes) {
     if (abortedBy == null) {
       weight += atom.command().weight();
       valuesShown += atom.showsValue() ? 1 : 0;
       commandBytes += atom.command().bytes();
-      heldBytes += call.heldBytes();
+      heldBytes += itsBytes;
       if (weight > Commands.MAX_WEIGHT
           || valuesShown > MAX_VALUES_SHOWN
           || commandBytes > MAX_BYTES) {
@@ -117,7 +131,12 @@ final class Transaction {
     if (watching != null) {
       return execIfUnchanged(watching.key, watching.watch());
     }
-    return key == null ? Call.answered(Resp.EMPTY) : ChangeCall.of(key, atoms, Resp.Array::new);
+    if (key == null) {
+      var nothing = new Answer(Answer.Status.SKIPPED, Content.ABSENT, Content.ABSENT, 0);
+      return Call.answered(
+          new Resp.Array(atoms.stream().map(atom -> atom.reply(nothing)).toList()));
+    }
+    return ChangeCall.of(key, atoms, Resp.Array::new);
   }
 
   private Call execIfUnchanged(byte[] watched, @Nullable Watch watch) {
