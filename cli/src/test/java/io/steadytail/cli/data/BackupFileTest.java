@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -49,6 +50,29 @@ class BackupFileTest {
   void entriesComeBackAsTheyWent() throws IOException {
     try (var reader = new BackupFile.Reader(file)) {
       assertThat(reader.entries().toList()).usingRecursiveComparison().isEqualTo(ENTRIES);
+    }
+  }
+
+  /** Release 0.3.0 wrote it. Its string has the very bytes of a hash. */
+  @Test
+  void aBackupOfFormat1HoldsStrings() throws IOException {
+    Files.write(
+        file,
+        HexFormat.of()
+            .parseHex(
+                "53544459424b555000000001db2aa37e63f73d10bd13011ac310e853d9e230bc"
+                    + "00010000000a00000000000000006b000100000000070162799de29bb3ffff3d"
+                    + "d048a0"));
+    try (var reader = new BackupFile.Reader(file)) {
+      assertThat(reader.entries().toList())
+          .usingRecursiveComparison()
+          .isEqualTo(
+              List.of(
+                  new Entry(
+                      new byte[] {'k'},
+                      HexFormat.of().parseHex("00010000000007016279"),
+                      0,
+                      ValueType.STRING)));
     }
   }
 
