@@ -58,6 +58,16 @@ class TailTest {
     assertThat(rig.coordinator.seemsDown(1)).isFalse();
   }
 
+  /** Cluster clients would be sent elsewhere, and their commands could overtake each other. */
+  @Test
+  void aNodeThatStallsBrieflyDoesNotSeemDown() {
+    rig.loop(1).pause();
+    load(150);
+    assertThat(rig.coordinator.seemsDown(1)).isFalse();
+    load(500);
+    assertThat(rig.coordinator.seemsDown(1)).isTrue();
+  }
+
   @Test
   void aFreezeFindsTheReserveAlthoughSlowReadsUseUpTheBudget() {
     rig = warmRig(Rig.IN_ORDER);

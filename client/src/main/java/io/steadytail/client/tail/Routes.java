@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Routes {
   private static final int MOST_SHARDS_CONNECTED_EAGERLY = 48;
 
+  /** Reads avoid a silent node far sooner, but that is no reason to shift its slots. */
+  private static final long LONGEST_STALL_NANOS = 500_000_000;
+
   private final Loop loop;
   private final Network network;
   private final MapSource maps;
@@ -103,6 +106,7 @@ public final class Routes {
   public boolean seemsDown(int nodeId) {
     long now = loop.nowNanos();
     return peers.subMap(keyOf(nodeId, 0), keyOf(nodeId + 1, 0)).values().stream()
+        .filter(peer -> !peer.isUp() || peer.condition.silentNanos(now) >= LONGEST_STALL_NANOS)
         .anyMatch(peer -> peer.seemsDown(now));
   }
 
