@@ -19,6 +19,7 @@ public enum Count {
   HEDGES("Requests sent because a read was late"),
   HEDGE_VOTES("Version requests that go with a hedge when there is no third replica"),
   WRITE_HEDGES("Version requests sent because a write's first step was late"),
+  RESERVATIONS("Requests sent because a write's first two replicas reserved different versions"),
   THIRD_REPLIES("Requests to the third replica because two disagreed"),
   VALUE_REFETCHES("Requests for the value of the version that a read chose"),
   WRITE_BACKS("Requests that a replica fetch a newer version"),

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /** Many coordinators, on replicas that serve 4,000 requests a second each and never say "busy". */
 final class Crowd {
-  /** A write is eight requests. */
-  static final int WRITES_A_SECOND = 1_500;
+  /** A write is five requests. */
+  static final int WRITES_A_SECOND = 2_400;
 
   /** A read is two. */
   static final int READS_A_SECOND = 6_000;

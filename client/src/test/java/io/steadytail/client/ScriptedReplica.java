@@ -148,6 +148,8 @@ final class ScriptedReplica implements Receiver {
           after(syncNanos.getAsLong(), () -> propose(link, change));
         }
       }
+      case Request.Read read when read.writer() != Request.Read.NO_WRITER ->
+          link.send(proposal(read));
       case Request.Read read -> {
         boolean wanted = read.want() == Want.VALUE;
         long wait = wanted && !caches.test(read.key()) ? diskNanos.getAsLong() : 0;
@@ -196,7 +198,7 @@ final class ScriptedReplica implements Receiver {
               peers.apply(settle.holder()).item(settle.key()),
               () -> link.send(held(settle.id(), settle.key(), false)));
       case Request.Scan scan -> link.send(list(scan));
-      case Request.Latency _ -> {}
+      case Request.Release _, Request.Latency _ -> {}
     }
   }
 
@@ -271,7 +273,16 @@ final class ScriptedReplica implements Receiver {
     return meter.load(0, dropsHedges, keepsUp(), loop.nowNanos());
   }
 
+  private Reply.Held proposal(Request.Read read) {
+    long bar = Math.max(floor, item(read.key()).version().counter());
+    return held(read.id(), read.key(), false, new Version(bar + 1, read.writer(), 0));
+  }
+
   private Reply.Held held(long id, byte[] key, boolean withValue) {
+    return held(id, key, withValue, reserved);
+  }
+
+  private Reply.Held held(long id, byte[] key, boolean withValue, Version highestReserved) {
     Item item = item(key);
     int bytes = item.value() == null ? -1 : item.value().length;
     return new Reply.Held(
@@ -283,7 +294,7 @@ final class ScriptedReplica implements Receiver {
         withValue ? item.value() : null,
         sealed,
         floor,
-        item.version().isAtLeast(reserved) ? Version.ABSENT : reserved,
+        item.version().isAtLeast(highestReserved) ? Version.ABSENT : highestReserved,
         new Time(nowMillis, clocksAgree),
         load());
   }

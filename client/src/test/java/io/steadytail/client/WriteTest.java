@@ -31,6 +31,16 @@ class WriteTest {
   }
 
   @Test
+  void aWriteIsFiveRequestsIfItsFirstTwoReplicasReserveTheSameVersion() {
+    rig.put("new").success();
+    rig.world.runFor(Duration.ofMillis(1));
+
+    assertThat(rig.heard(Request.Read.class)).hasSize(2);
+    assertThat(rig.heard(Request.Write.class)).hasSize(3);
+    assertThat(rig.heard(Request.class)).hasSize(5);
+  }
+
+  @Test
   void onlyAWriteThatHoldsUpReadsIsPrompt() {
     rig.put("plain").success();
     assertThat(rig.heard(Request.Write.class)).isNotEmpty().noneMatch(Request.Write::prompt);
@@ -256,8 +266,9 @@ class WriteTest {
 
   @Test
   void noValueIsSentBeforeTwoReplicasHaveReservedItsVersion() {
+    rig.node(2).floor = 9_000;
     rig.node(1).declines =
-        rig.node(2).declines = request -> request instanceof Request.Reserve ? Reason.BUSY : null;
+        rig.node(3).declines = request -> request instanceof Request.Reserve ? Reason.BUSY : null;
 
     assertThat(rig.put("new").failure).isEqualTo(Failure.REFUSED);
     assertThat(rig.heard(Request.Write.class)).isEmpty();
@@ -279,7 +290,7 @@ class WriteTest {
 
     assertThat(rig.node(1).heard(Request.Write.class).getLast().fence()).isEqualTo(2);
     assertThat(rig.node(1).heard(Request.Reserve.class))
-        .hasSizeGreaterThan(1)
+        .isNotEmpty()
         .extracting(Request.Reserve::version)
         .containsOnly(rig.node(1).item(KEY).version());
   }

@@ -49,6 +49,8 @@ class ServingTest {
                 return countingLookups(real);
               }
             });
+    // The first batch of a millisecond also checks the lease.
+    shard.serve(requests(key -> ServingRig.read(key, Want.VERSION)), BATCH);
     for (Want want : Want.values()) {
       lookups = 0;
       shard.clockReadings = 0;

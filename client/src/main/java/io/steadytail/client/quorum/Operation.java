@@ -120,6 +120,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return false;
   }
 
+  /** Runs before its caller hears of a failure. */
+  void onFailure() {}
+
   final long leftNanos(long now) {
     return deadlineNanos - now;
   }
@@ -349,6 +352,7 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     if (!done) {
       accountIfSlow();
       finish();
+      onFailure();
       context.counters.add(mayHaveApplied() ? Count.UNCERTAIN : Count.REFUSED);
       outcome.failed(mayHaveApplied() ? Failure.UNCERTAIN : failure, reason);
     }

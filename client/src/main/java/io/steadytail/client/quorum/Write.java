@@ -23,8 +23,8 @@ import io.steadytail.protocol.quorum.Time;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A put or a delete (R1): learn the version from two voters, reserve a higher one on two, and then
- * store it on two.
+ * A put or a delete (R1): have two voters reserve a version above all that they know of the key,
+ * and then store it on two.
  *
  * <p>The item and its era are fixed once. Choosing again could make one value take effect twice.
  *
@@ -33,9 +33,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Write extends Operation<Boolean> {
   private static final int BULKY_BYTES = 64 << 10;
-  private static final int STEPS = 3;
+
+  /** It usually takes two, but can't know that when it is admitted. */
+  private static final int MOST_STEPS = 3;
+
   private static final int STORES_IN_FLIGHT = 1024;
 
+  private enum Phase {
+    /** Two voters each reserve the key's next version. The write takes the higher. */
+    PROPOSING,
+    /** Only if they differed, or a fence has moved since: two must reserve that very version. */
+    RESERVING,
+    STORING
+  }
+
+  private final long writer;
   private final byte[] key;
   private final byte @Nullable [] value;
   private final Expiry expiry;
@@ -47,10 +59,15 @@ public final class Write extends Operation<Boolean> {
   /** Only for a large value, once its version is reserved. */
   private @Nullable Copies copies;
 
+  /** The voters that it last asked for anything, which may hold a reservation. */
+  private @Nullable Seats asked;
+
+  /** Whether it asked others before it started over. */
+  private boolean askedOthers;
+
   private @Nullable Item item;
   private int era;
   private boolean existed;
-  private boolean reserving;
   private boolean sent;
 
   private Write(
@@ -62,6 +79,7 @@ public final class Write extends Operation<Boolean> {
       long deadlineNanos,
       Outcome<Boolean> outcome) {
     super(context, Slots.of(key), background, deadlineNanos, outcome);
+    writer = context.newWriter();
     this.key = key;
     this.value = value;
     this.expiry = expiry;
@@ -94,7 +112,7 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   int weight() {
-    return STEPS;
+    return MOST_STEPS;
   }
 
   @Override
@@ -109,7 +127,11 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   Votes<?> votes() {
-    return item == null ? versions : permit.isGranted() ? acknowledgements : permit.votes();
+    return switch (phase()) {
+      case PROPOSING -> versions;
+      case RESERVING -> permit.votes();
+      case STORING -> acknowledgements;
+    };
   }
 
   @Override
@@ -123,18 +145,9 @@ public final class Write extends Operation<Boolean> {
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
     if (item == null && reply instanceof Held held) {
-      versions.put(seat.index, held);
-      if (versions.quorum() != 0) {
-        seats.avoidOutvoted(now);
-        Basis basis = Basis.of(versions, elapsedNanos(now));
-        if (!awaitsTheTime(basis)) {
-          chooseVersion(basis, now);
-        } else if (basis.time().settled()) {
-          askAgainSoon(EXPIRING, now);
-        }
-      }
+      weighProposal(seats, seat, held, now);
     } else if (item != null && reply instanceof Reply.Reserved reserved) {
-      countReservation(seat, reserved, now);
+      countReservation(seat.index, reserved, now);
     } else if (item != null && reply instanceof Reply.Stored stored) {
       acknowledge(seat, stored, now);
     } else if (item != null && copies != null && reply instanceof Held held) {
@@ -148,21 +161,15 @@ public final class Write extends Operation<Boolean> {
 
   @Override
   void plan(Seats seats, long now) {
-    if (item == null && versions.quorum() != 0 && hasWaitedForClocks(now)) {
-      fail(Failure.REFUSED, Time.DISPUTED);
-    } else if (item == null) {
-      gather(seats, now);
-    } else if (!reserving
-        && context.heldWrites.holds(seats, seats.storeMoreThan(STORES_IN_FLIGHT, now))) {
-      if (isHalfwayToDeadline(now)) {
-        fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them");
-      }
+    if (phase() == Phase.PROPOSING) {
+      planProposals(seats, now);
     } else if (Integer.bitCount(votes().voted()) >= 2 || permit.isDisputed()) {
       retryStamps(seats, now);
     } else {
       for (Seat seat : seats.all) {
         if (votes().of(seat.index) == null && seat.isFree(now)) {
-          askToVote(seats, seat, seat.asks == 0 ? Count.FIRST_REQUESTS : cause, now);
+          boolean isFirst = seat.asks == 0 && phase() == Phase.STORING;
+          askToVote(seats, seat, isFirst ? Count.FIRST_REQUESTS : cause, now);
         }
       }
     }
@@ -173,18 +180,19 @@ public final class Write extends Operation<Boolean> {
   Request voteRequest(long id, boolean hedge, long now) {
     Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
     return item == null
-        ? new Request.Read(id, key, want, false, background, budgetMicros(now))
+        ? new Request.Read(
+            id, key, want, false, background, budgetMicros(now), Request.Read.ANY_WAIT, writer)
         : new Request.Reserve(id, key, item.version(), budgetMicros(now));
   }
 
   @Override
   Kind voteKind() {
-    return item == null ? Kind.VERSION : Kind.UNTIMED;
+    return phase() == Phase.PROPOSING ? Kind.VERSION : Kind.UNTIMED;
   }
 
   @Override
   boolean mayHedge(Call call) {
-    return item == null && super.mayHedge(call);
+    return phase() == Phase.PROPOSING && super.mayHedge(call);
   }
 
   @Override
@@ -203,13 +211,56 @@ public final class Write extends Operation<Boolean> {
     if (item != null && permit.allows(seat.index) && !unreserved && !doubted) {
       return store(seats, seat, item, why, now);
     }
-    reserving = item != null;
+    askedOthers |= asked != null && asked != seats;
+    asked = seats;
     return super.askToVote(seats, seat, why, now);
   }
 
   @Override
   boolean hedge(Seats seats, Seat seat, int diskMicros, long now) {
     return askToVote(seats, seat, Count.WRITE_HEDGES, now);
+  }
+
+  /** A reservation that is left to lapse holds up the key's conditional writes for seconds. */
+  @Override
+  void onFailure() {
+    if (asked == null || sent) {
+      return;
+    }
+    for (Seat seat : asked.all) {
+      if (item != null || seat.asks > (seat.declined == null ? 0 : 1) || askedOthers) {
+        seat.peer.release(key, writer);
+      }
+    }
+  }
+
+  private Phase phase() {
+    return item == null ? Phase.PROPOSING : permit.isGranted() ? Phase.STORING : Phase.RESERVING;
+  }
+
+  private void planProposals(Seats seats, long now) {
+    if (versions.quorum() != 0 && hasWaitedForClocks(now)) {
+      fail(Failure.REFUSED, Time.DISPUTED);
+    } else if (asked != null
+        || !context.heldWrites.holds(seats, seats.storeMoreThan(STORES_IN_FLIGHT, now))) {
+      gather(seats, now);
+    } else if (isHalfwayToDeadline(now)) {
+      fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them");
+    }
+  }
+
+  private void weighProposal(Seats seats, Seat seat, Held held, long now) {
+    versions.put(seat.index, held);
+    if (versions.quorum() == 0) {
+      return;
+    }
+    seats.avoidOutvoted(now);
+    Basis basis = Basis.of(versions, elapsedNanos(now));
+    if (!awaitsTheTime(basis)) {
+      chooseVersion(seats, basis, now);
+    } else if (basis.time().settled()) {
+      askAgainSoon(EXPIRING, now);
+    }
   }
 
   private boolean store(Seats seats, Seat seat, Item stored, Count why, long now) {
@@ -236,13 +287,13 @@ public final class Write extends Operation<Boolean> {
     if (acknowledgements.quorum() != 0) {
       succeed(existed);
     } else {
-      countReservation(seat, vote, now);
+      countReservation(seat.index, vote, now);
     }
   }
 
   /** A write that begins after this finds the version, so the caller is asked for only now. */
-  private void countReservation(Seat seat, Stamped vote, long now) {
-    if (permit.add(seat.index, vote) && mayGoOn(now)) {
+  private void countReservation(int voter, Stamped vote, long now) {
+    if (permit.add(voter, vote) && mayGoOn(now)) {
       long fence = permit.votes().one().stamp().fence();
       if (!sent) {
         // The third needs the value, and no reservation. A large one takes other links.
@@ -268,19 +319,29 @@ public final class Write extends Operation<Boolean> {
         : expiry instanceof Expiry.After && !basis.time().settled();
   }
 
-  private void chooseVersion(Basis basis, long now) {
+  private void chooseVersion(Seats seats, Basis basis, long now) {
     Invariant.check(item == null && !sent, "a write has one version");
-    if (!mayGoOn(now)) {
-      return;
-    }
     if (basis.counter() < 0) {
       fail(Failure.REFUSED, "the key's version can't be raised");
-    } else {
-      Version version = new Version(basis.counter(), context.newWriter(), 0);
-      item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
-      era = basis.era();
-      existed = basis.existed();
+      return;
+    }
+    Version version = new Version(basis.counter(), writer, 0);
+    item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
+    era = basis.era();
+    existed = basis.existed();
+    if (atWorkNanos(now) > leftNanos(now) / 2 && !seats.route.requests.areLimited(now)) {
+      // One more step tells a pause that is over from a queue, while the write can still be
+      // refused.
       startOver();
+    }
+    for (int voter = 0; voter < 3 && !permit.isGranted(); voter++) {
+      Held proposal = versions.of(voter);
+      if (proposal != null && proposal.reserved().equals(version)) {
+        countReservation(voter, proposal, now);
+      }
+    }
+    if (!isDone() && !permit.isGranted() && mayGoOn(now)) {
+      cause = Count.RESERVATIONS;
     }
   }
 

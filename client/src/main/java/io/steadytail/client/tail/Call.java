@@ -42,6 +42,7 @@ public final class Call {
   boolean open = true;
   boolean hedge;
   boolean store;
+  boolean reserves;
 
   Call(Kind kind, long sentNanos, long graceNanos, @Nullable Caller caller) {
     this.kind = kind;

@@ -99,6 +99,7 @@ public final class Peer {
     Call call = new Call(kind, now, graceNanos(request, kind, now), caller);
     call.hedge = request instanceof Request.Read read && read.hedge();
     call.store = request instanceof Request.Write;
+    call.reserves = request instanceof Request.Read read && read.writer() != Request.Read.NO_WRITER;
     calls.add(call);
     condition.sent(call);
     return call;
@@ -131,6 +132,11 @@ public final class Peer {
   /** See {@link Request.Confirm}. */
   public void confirm(long ticket, int question) {
     link.send(new Request.Confirm(ticket, question));
+  }
+
+  /** See {@link Request.Release}. */
+  public void release(byte[] key, long writer) {
+    link.send(new Request.Release(key, writer));
   }
 
   /** Writes, and the few other requests that wait for a sync. */
@@ -190,6 +196,8 @@ public final class Peer {
     } else if (reply instanceof Reply.Reserved) {
       requests.record(call.tookNanos, now);
       stores.follow(requests);
+    }
+    if (reply instanceof Reply.Reserved || (call.reserves && reply instanceof Reply.Held)) {
       stores.widenForLink(requests, call.tookNanos, now);
     }
     if (call.caller != null) {

@@ -21,6 +21,7 @@ import io.steadytail.protocol.quorum.Request.Change;
 import io.steadytail.protocol.quorum.Request.Confirm;
 import io.steadytail.protocol.quorum.Request.Latency;
 import io.steadytail.protocol.quorum.Request.Read;
+import io.steadytail.protocol.quorum.Request.Release;
 import io.steadytail.protocol.quorum.Request.Reserve;
 import io.steadytail.protocol.quorum.Request.Scan;
 import io.steadytail.protocol.quorum.Request.Settle;
@@ -45,6 +46,7 @@ public final class QuorumCodec implements Codec {
   private static final int CHANGE = 6;
   private static final int RESERVE = 7;
   private static final int CONFIRM = 8;
+  private static final int RELEASE = 9;
   private static final int HELD = 16;
   private static final int STORED = 17;
   private static final int KEYS = 18;
@@ -53,8 +55,9 @@ public final class QuorumCodec implements Codec {
   private static final int RESERVED = 21;
   private static final int PENDING = 22;
 
-  // A read's want, hedge and background share one byte.
-  private static final int WANT_MASK = 0x3f;
+  // A read's want and flags share one byte.
+  private static final int WANT_MASK = 0x1f;
+  private static final int HAS_WRITER = 0x20;
   private static final int HEDGE = 0x40;
   private static final int BACKGROUND = 0x80;
 
@@ -83,7 +86,7 @@ public final class QuorumCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return (type >= READ && type <= CONFIRM) || (type >= HELD && type <= PENDING);
+    return (type >= READ && type <= RELEASE) || (type >= HELD && type <= PENDING);
   }
 
   @Override
@@ -100,6 +103,10 @@ public final class QuorumCodec implements Codec {
         Wire.writeKey(out.writeByte(RESERVE).writeLong(reserve.id()), reserve.key());
         Wire.writeVersion(out, reserve.version());
         out.writeInt(reserve.budgetMicros());
+      }
+      case Release release -> {
+        Wire.writeKey(out.writeByte(RELEASE), release.key());
+        out.writeLong(release.writer());
       }
       case Reserved reserved ->
           writeStamp(out.writeByte(RESERVED).writeLong(reserved.id()), reserved.stamp());
@@ -153,6 +160,7 @@ public final class QuorumCodec implements Codec {
               Wire.readKey(in),
               Wire.readVersion(in),
               notNegative(in.readInt(), "budget"));
+      case RELEASE -> new Release(Wire.readKey(in), in.readLong());
       case RESERVED -> new Reserved(in.readLong(), readStamp(in));
       case CHANGE -> readChange(in);
       case CHANGED -> new Changed(in.readLong(), KeptAnswers.read(in));
@@ -176,8 +184,12 @@ public final class QuorumCodec implements Codec {
   private static void writeRead(ByteBuf out, Read read) {
     Wire.writeKey(out.writeLong(read.id()), read.key());
     int flags = (read.hedge() ? HEDGE : 0) | (read.background() ? BACKGROUND : 0);
-    out.writeByte(read.want().ordinal() | flags);
+    boolean hasWriter = read.writer() != Read.NO_WRITER;
+    out.writeByte(read.want().ordinal() | flags | (hasWriter ? HAS_WRITER : 0));
     out.writeInt(read.budgetMicros()).writeInt(read.diskMicros());
+    if (hasWriter) {
+      out.writeLong(read.writer());
+    }
   }
 
   private static Read readRead(ByteBuf in) {
@@ -192,7 +204,8 @@ public final class QuorumCodec implements Codec {
         (flags & HEDGE) != 0,
         (flags & BACKGROUND) != 0,
         notNegative(in.readInt(), "budget"),
-        notNegative(in.readInt(), "wait for the disk"));
+        notNegative(in.readInt(), "wait for the disk"),
+        (flags & HAS_WRITER) != 0 ? in.readLong() : Read.NO_WRITER);
   }
 
   private static void writeChange(ByteBuf out, Change change) {

@@ -29,6 +29,8 @@ public sealed interface Request extends Message {
    * @param budgetMicros how long the coordinator will still wait
    * @param diskMicros a value that is not cached is left out of the reply, unless the disk should
    *     take less than this
+   * @param writer for a plain write's first step, or else {@link #NO_WRITER}. The replica reserves
+   *     the key's next version for it, if it has room
    */
   record Read(
       long id,
@@ -37,10 +39,23 @@ public sealed interface Request extends Message {
       boolean hedge,
       boolean background,
       int budgetMicros,
-      int diskMicros)
+      int diskMicros,
+      long writer)
       implements Request {
     public static final int CACHE_ONLY = 0;
     public static final int ANY_WAIT = Integer.MAX_VALUE;
+    public static final long NO_WRITER = 0;
+
+    public Read(
+        long id,
+        byte[] key,
+        Want want,
+        boolean hedge,
+        boolean background,
+        int budgetMicros,
+        int diskMicros) {
+      this(id, key, want, hedge, background, budgetMicros, diskMicros, NO_WRITER);
+    }
 
     public Read(
         long id, byte[] key, Want want, boolean hedge, boolean background, int budgetMicros) {
@@ -55,12 +70,15 @@ public sealed interface Request extends Message {
   record Settle(long id, byte[] key, Version version, int holder) implements Request {}
 
   /**
-   * A write's second step: "this version may be stored from now on". Answered by {@link
-   * Reply.Reserved}.
+   * For a write whose first two replicas did not reserve the same version: "this version may be
+   * stored from now on". Answered by {@link Reply.Reserved}.
    *
    * @param budgetMicros how long the coordinator will still wait
    */
   record Reserve(long id, byte[] key, Version version, int budgetMicros) implements Request {}
+
+  /** "This write has been refused, and its value was never sent." Not answered. */
+  record Release(byte[] key, long writer) implements Request {}
 
   /**
    * Answered by {@link Reply.Stored}.

@@ -63,6 +63,8 @@ class QuorumCodecTest {
                 new Request.Write(3, new Item(new byte[0], VERSION, 0, new byte[0]), 3, 4, false),
                 new Request.Write(4, Item.tombstone(KEY, VERSION), 3, 4, true),
                 new Request.Reserve(4, KEY, VERSION, 5),
+                new Request.Read(4, KEY, Request.Want.TO_DELETE, true, true, 5, 6, -7),
+                new Request.Release(KEY, -7),
                 new Reply.Reserved(4, STAMP),
                 new Request.Scan(5, 2047, new ScanMark(12, KEY), 100, true),
                 new Request.Latency(1234),

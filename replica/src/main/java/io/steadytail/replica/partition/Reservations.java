@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that writes have reserved here, and may have stored anywhere (R1). A later plain
- * write outranks them all. A later conditional write can't (C2), so it waits for its own key's.
+ * write outranks those of its key. A later conditional write can't (C2), so it waits for them.
  *
  * <p>Invariant: of any two voters, one holds or knows each version that a member has or may yet be
  * sent. A start may forget them, since its fence voids the stores in flight, and its catch-up finds
@@ -31,10 +31,21 @@ public final class Reservations {
   /** No more are open in one partition, so that a seal can copy them all by name. */
   private static final int MOST_LISTED_BYTES = 1 << 20;
 
+  /** After this long with no write, those that stored nothing here have probably failed. */
+  private static final long LULL_NANOS = 100_000_000;
+
   private final Partition partition;
   private final ReservedVersions open;
   private final ReservedVersions stranded;
   private long highest;
+
+  /**
+   * Proposals exceed it. It follows the stores, which reach all three members together, so that
+   * they propose alike. And it rises with time, so that a lapse spares the writes that began later.
+   */
+  private long passed;
+
+  private long lastReservedNanos;
   private @Nullable Proof proof;
 
   private record Proof(long counter, Fence fence, Placement placement) {}
@@ -56,9 +67,42 @@ public final class Reservations {
     stranded.addAll(partition.state.stranded(), partition.shard.now());
   }
 
-  /** The counter that a new write must exceed. */
+  /** A write that exceeds this counter outranks every reservation, of any key. */
   public long highest() {
     return Math.max(highest, partition.state.watermarks().lapsed());
+  }
+
+  /**
+   * Reserves the key's next version for a write. A repeat never lowers it, since the write may have
+   * gone by the first answer.
+   *
+   * @return ABSENT if there is no room, or no next version
+   */
+  public Version propose(byte[] key, @Nullable Entry held, long writer, long now, long dueNanos) {
+    if (now - lastReservedNanos > LULL_NANOS) {
+      passed = Math.max(passed, highest);
+    }
+    lastReservedNanos = now;
+    Version known = open.ofOtherWriters(key, writer).orNewer(stranded.of(key));
+    long ofKey = Math.max(known.counter(), held == null ? 0 : held.version().counter());
+    long ofAll =
+        Math.max(passed, Math.max(partition.floor(), partition.state.watermarks().lapsed()));
+    long bar = Math.max(Math.max(ofKey, ofAll), open.of(key).counter() - 1);
+    if (bar == Long.MAX_VALUE) {
+      return Version.ABSENT;
+    }
+    Version next = new Version(bar + 1, writer, 0);
+    return reserve(key, next, dueNanos) ? next : Version.ABSENT;
+  }
+
+  /** On its coordinator's word that no value was sent. One that has been merged must lapse. */
+  public void release(byte[] key, long writer) {
+    open.removeOf(key, writer);
+  }
+
+  /** Hears of a coordinator's store as soon as it is taken. */
+  public void onStored(Version version) {
+    passed = Math.max(passed, version.counter());
   }
 
   public boolean hasLapsed(Version version) {
@@ -72,8 +116,7 @@ public final class Reservations {
    *     long as any of them can't lapse
    */
   public boolean reserve(byte[] key, Version version, long dueNanos) {
-    if (!open.wouldFitIn(MOST_LISTED_BYTES, key)
-        || !open.tryAdd(key, new Reserved(version, dueNanos))) {
+    if (!open.wouldFitIn(MOST_LISTED_BYTES, key) || !open.tryAdd(key, version, dueNanos)) {
       return false;
     }
     long counter = version.counter();
@@ -103,13 +146,13 @@ public final class Reservations {
   }
 
   public void onDurable(byte[] key, Version version) {
-    open.removeUpTo(key, version);
+    open.removeEndedBy(key, version);
   }
 
   /** Forgets the versions that are durable here, and says whether any others are left. */
   public boolean prune() {
-    open.removeKeys(this::isHeld);
-    stranded.removeKeys(this::isHeld);
+    open.removeIf(this::isHeld);
+    stranded.removeIf(this::isHeld);
     return !open.isEmpty() || !stranded.isEmpty();
   }
 
@@ -117,12 +160,12 @@ public final class Reservations {
   public long overdueUpTo(long now) {
     Predicate<Reserved> overdue = reserved -> now - reserved.dueNanos() >= 0;
     long leastLive =
-        open.all()
+        open.named().stream()
             .filter(overdue.negate())
             .mapToLong(reserved -> reserved.version().counter())
             .min()
             .orElse(Long.MAX_VALUE);
-    return open.all()
+    return open.named().stream()
         .mapToLong(reserved -> reserved.version().counter())
         .filter(counter -> counter < leastLive)
         .max()
@@ -150,7 +193,7 @@ public final class Reservations {
 
   /** For those that no member can still be sent, and that this replica has if any has. */
   public void forgetOpenUpTo(long counter) {
-    open.removeUpTo(counter);
+    open.removeIf(reserved -> reserved.version().counter() <= counter);
   }
 
   public boolean hasStranded() {
@@ -208,6 +251,7 @@ public final class Reservations {
   /** A replica begins to vote. It may have reserved anything up to the ceiling in a past life. */
   void resume() {
     highest = partition.state.watermarks().ceiling();
+    passed = Math.max(passed, highest);
   }
 
   /** For a catch-up that has not seen all that may yet turn up. It takes every key for reserved. */
@@ -218,7 +262,7 @@ public final class Reservations {
 
   /** A member is being left out. */
   void strand() {
-    open.removeKeys(this::isHeld);
+    open.removeIf(this::isHeld);
     Stranded all = open.list(Integer.MAX_VALUE);
     open.clear();
     stranded.addAll(all, partition.shard.now());
@@ -235,12 +279,12 @@ public final class Reservations {
   }
 
   private Stranded stranded(int mostBytes) {
-    stranded.removeKeys(this::isHeld);
+    stranded.removeIf(this::isHeld);
     return stranded.isEmpty() ? Stranded.NONE : stranded.list(mostBytes);
   }
 
-  private boolean isHeld(byte[] key, Version version) {
-    Entry held = partition.shard.store().get(partition.id, key);
-    return held != null && held.version().isAtLeast(version);
+  private boolean isHeld(Reserved reserved) {
+    Entry held = partition.shard.store().get(partition.id, reserved.key());
+    return held != null && reserved.isEndedBy(held.version());
   }
 }

@@ -1,40 +1,76 @@
 package io.steadytail.replica.partition;
 
 import io.steadytail.core.Version;
+import io.steadytail.engine.KeyOrder;
 import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.replica.peer.Stranded;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The highest reserved version of each of some keys. Those of a list that find no room are merged
- * into one that applies to more keys than theirs, so it can only overstate.
+ * The reserved versions of some keys. Those that find no room are merged: with another of their
+ * key, or if they come in a list, into one that applies to more keys. So it can only overstate.
+ *
+ * <p>It is nearly always tiny and out of the processor's cache, so it is a bare hash table.
  */
 final class ReservedVersions {
-  private static final int HEAP_BYTES_PER_KEY = 200;
-  private static final int ENCODED_BYTES_PER_KEY = 32;
+  private static final int HEAP_BYTES_EACH = 200;
+  private static final int ENCODED_BYTES_EACH = 32;
+  private static final int FEWEST_BUCKETS = 4;
+  private static final int MOST_OF_ONE_KEY = 16;
 
   private final Heap heap;
   private final int mostBytes;
-  private final Map<ByteBuffer, Reserved> byKey = new LinkedHashMap<>();
+  private @Nullable Reserved[] buckets = new Reserved[FEWEST_BUCKETS];
+  private int size;
   private long encodedBytes;
-  private @Nullable Reserved rest;
+  private Version rest = Version.ABSENT;
   private KeyFilter restKeys = KeyFilter.NONE;
 
-  /** By {@code dueNanos}, its coordinator has given up. */
-  record Reserved(Version version, long dueNanos) {
-    Reserved with(@Nullable Reserved other) {
-      return other == null
-          ? this
-          : new Reserved(
-              version.orNewer(other.version),
-              dueNanos - other.dueNanos > 0 ? dueNanos : other.dueNanos);
+  /** One write's version, or the highest of several. */
+  static final class Reserved {
+    private final byte[] key;
+    private Version version;
+    private long dueNanos;
+    private boolean merged;
+    private @Nullable Reserved next;
+
+    private Reserved(byte[] key, Version version, long dueNanos, boolean merged) {
+      this.key = key;
+      this.version = version;
+      this.dueNanos = dueNanos;
+      this.merged = merged;
+    }
+
+    byte[] key() {
+      return key;
+    }
+
+    Version version() {
+      return version;
+    }
+
+    /** By then, its coordinator has given up. */
+    long dueNanos() {
+      return dueNanos;
+    }
+
+    /** A write stores one version, so that ends its reservation even if it is the lower. */
+    boolean isEndedBy(Version stored) {
+      return stored.isAtLeast(version) || isOnlyOf(stored.writer());
+    }
+
+    private boolean isOnlyOf(long writer) {
+      return !merged && version.writer() == writer;
+    }
+
+    private void set(Version other, long otherDueNanos) {
+      version = merged ? version.orNewer(other) : other;
+      dueNanos = dueNanos - otherDueNanos > 0 ? dueNanos : otherDueNanos;
     }
   }
 
@@ -48,143 +84,211 @@ final class ReservedVersions {
     this.mostBytes = mostBytes;
   }
 
-  /** Returns false, and changes nothing, if the key is new and there is no room. */
-  boolean tryAdd(byte[] key, Reserved reserved) {
-    ByteBuffer name = ByteBuffer.wrap(key);
-    Reserved before = byKey.get(name);
-    if (before == null && heap.bytes + bytesOf(name) > mostBytes) {
-      return false;
-    }
-    count(name, before == null ? 1 : 0);
-    byKey.put(name, reserved.with(before));
-    return true;
+  /**
+   * Replaces what the version's writer had reserved. Returns false, and changes nothing, if the key
+   * is new and there is no room.
+   */
+  boolean tryAdd(byte[] key, Version version, long dueNanos) {
+    return tryAdd(key, version, dueNanos, false);
   }
 
   /** Whether a list of that size could name them all, with one more key. */
   boolean wouldFitIn(int listBytes, byte[] key) {
-    return encodedBytes + ENCODED_BYTES_PER_KEY + key.length <= listBytes;
+    return encodedBytes + ENCODED_BYTES_EACH + key.length <= listBytes;
   }
 
   void addAll(Stranded stranded, long dueNanos) {
     List<byte[]> unnamed = new ArrayList<>();
     Version others = Version.ABSENT;
     for (Stranded.Write write : stranded.writes()) {
-      if (!tryAdd(write.key(), new Reserved(write.version(), dueNanos))) {
+      if (!tryAdd(write.key(), write.version(), dueNanos, true)) {
         unnamed.add(write.key());
         others = others.orNewer(write.version());
       }
     }
     if (!unnamed.isEmpty()) {
-      addToRest(new Reserved(others, dueNanos), KeyFilter.of(unnamed));
+      addToRest(others, KeyFilter.of(unnamed));
     }
     if (!stranded.rest().equals(Version.ABSENT)) {
-      addToRest(new Reserved(stranded.rest(), dueNanos), stranded.restKeys());
+      addToRest(stranded.rest(), stranded.restKeys());
     }
   }
 
   /** Whether it applies to more keys that it can't name than the list does. */
   boolean isVaguerThan(Stranded list) {
-    return rest != null
+    return !namesAll()
         && (list.rest().equals(Version.ABSENT) || restKeys.bitsSet() > list.restKeys().bitsSet());
   }
 
   Version of(byte[] key) {
-    Reserved own = byKey.isEmpty() ? null : byKey.get(ByteBuffer.wrap(key));
-    Version ofRest = rest == null || !restKeys.mayHold(key) ? Version.ABSENT : rest.version;
-    return own == null ? ofRest : own.version.orNewer(ofRest);
+    return highest(key, _ -> true);
+  }
+
+  Version ofOtherWriters(byte[] key, long writer) {
+    return highest(key, each -> !each.isOnlyOf(writer));
   }
 
   boolean isEmpty() {
-    return byKey.isEmpty() && rest == null;
+    return size == 0 && namesAll();
   }
 
   boolean namesAll() {
-    return rest == null;
+    return rest.equals(Version.ABSENT);
   }
 
   Stream<byte[]> keys() {
-    return byKey.keySet().stream().map(ReservedVersions::keyOf);
+    return highestOfEachKey().map(Reserved::key);
   }
 
-  Stream<Reserved> all() {
-    return Stream.concat(byKey.values().stream(), Stream.ofNullable(rest));
+  /** Those whose keys it can name. */
+  List<Reserved> named() {
+    List<Reserved> all = new ArrayList<>(size);
+    for (Reserved first : buckets) {
+      for (Reserved each = first; each != null; each = each.next) {
+        all.add(each);
+      }
+    }
+    return all;
   }
 
-  void removeUpTo(byte[] key, Version version) {
-    ByteBuffer name = ByteBuffer.wrap(key);
-    Reserved reserved = byKey.get(name);
-    if (reserved != null && version.isAtLeast(reserved.version)) {
-      byKey.remove(name);
-      count(name, -1);
+  void removeEndedBy(byte[] key, Version stored) {
+    if (size > 0) {
+      unlink(bucketOf(key), each -> each.isEndedBy(stored) && Arrays.equals(each.key, key));
     }
   }
 
-  void removeUpTo(long counter) {
-    removeKeys((_, version) -> version.counter() <= counter);
-    rest = rest == null || rest.version.counter() <= counter ? null : rest;
+  void removeOf(byte[] key, long writer) {
+    if (size > 0) {
+      unlink(bucketOf(key), each -> each.isOnlyOf(writer) && Arrays.equals(each.key, key));
+    }
   }
 
-  void removeKeys(BiPredicate<byte[], Version> test) {
-    for (var each = byKey.entrySet().iterator(); each.hasNext(); ) {
-      var entry = each.next();
-      if (test.test(keyOf(entry.getKey()), entry.getValue().version)) {
-        count(entry.getKey(), -1);
-        each.remove();
-      }
+  void removeIf(Predicate<Reserved> test) {
+    for (int bucket = 0; size > 0 && bucket < buckets.length; bucket++) {
+      unlink(bucket, test);
     }
   }
 
   void forgetRest() {
-    rest = null;
+    rest = Version.ABSENT;
   }
 
   void clear() {
-    removeUpTo(Long.MAX_VALUE);
+    removeIf(_ -> true);
+    forgetRest();
   }
 
   /** Fits in about that many bytes, which must have room for a {@link KeyFilter}. */
-  Stranded list(int mostBytes) {
+  Stranded list(int listBytes) {
     List<Stranded.Write> writes = new ArrayList<>();
-    Version others = rest == null ? Version.ABSENT : rest.version;
+    Version others = rest;
     List<byte[]> unnamed = new ArrayList<>();
 
-    long bytes = rest == null && encodedBytes <= mostBytes ? 0 : KeyFilter.BYTES;
-    for (var entry : byKey.entrySet()) {
-      bytes += encodedBytesOf(entry.getKey());
-      if (bytes <= mostBytes) {
-        writes.add(new Stranded.Write(keyOf(entry.getKey()), entry.getValue().version));
+    long bytes = namesAll() && encodedBytes <= listBytes ? 0 : KeyFilter.BYTES;
+    for (Reserved each : highestOfEachKey().toList()) {
+      bytes += ENCODED_BYTES_EACH + each.key.length;
+      if (bytes <= listBytes) {
+        writes.add(new Stranded.Write(each.key, each.version));
       } else {
-        others = others.orNewer(entry.getValue().version);
-        unnamed.add(keyOf(entry.getKey()));
+        others = others.orNewer(each.version);
+        unnamed.add(each.key);
       }
     }
     return new Stranded(writes, others, withRestKeys(KeyFilter.of(unnamed)));
   }
 
-  private void count(ByteBuffer name, int keys) {
-    heap.bytes += (long) keys * bytesOf(name);
-    encodedBytes += (long) keys * encodedBytesOf(name);
+  private boolean tryAdd(byte[] key, Version version, long dueNanos, boolean merged) {
+    int bucket = bucketOf(key);
+    Reserved latest = null;
+    int ofKey = 0;
+    for (Reserved each = buckets[bucket]; each != null; each = each.next) {
+      if (!Arrays.equals(each.key, key)) {
+        continue;
+      }
+      if (!merged && each.isOnlyOf(version.writer())) {
+        each.set(version, dueNanos);
+        return true;
+      }
+      latest = latest == null ? each : latest;
+      ofKey++;
+    }
+    boolean hasRoom = heap.bytes + HEAP_BYTES_EACH + key.length <= mostBytes;
+    if (latest != null && (merged || !hasRoom || ofKey >= MOST_OF_ONE_KEY)) {
+      latest.merged = true;
+      latest.set(version, dueNanos);
+      return true;
+    }
+    if (hasRoom) {
+      link(new Reserved(key, version, dueNanos, merged), bucket);
+      count(key, 1);
+      if (size > buckets.length) {
+        List<Reserved> all = named();
+        buckets = new Reserved[4 * buckets.length];
+        all.forEach(each -> link(each, bucketOf(each.key)));
+      }
+    }
+    return hasRoom;
   }
 
-  private void addToRest(Reserved reserved, KeyFilter keys) {
+  private Version highest(byte[] key, Predicate<Reserved> counts) {
+    Version highest = !namesAll() && restKeys.mayHold(key) ? rest : Version.ABSENT;
+    Reserved named = size == 0 ? null : highestNamed(key, counts);
+    return named == null ? highest : named.version.orNewer(highest);
+  }
+
+  private @Nullable Reserved highestNamed(byte[] key, Predicate<Reserved> counts) {
+    Reserved highest = null;
+    for (Reserved each = buckets[bucketOf(key)]; each != null; each = each.next) {
+      boolean isHigher = highest == null || !highest.version.isAtLeast(each.version);
+      highest = isHigher && counts.test(each) && Arrays.equals(each.key, key) ? each : highest;
+    }
+    return highest;
+  }
+
+  private Stream<Reserved> highestOfEachKey() {
+    return named().stream().filter(each -> each.equals(highestNamed(each.key, _ -> true)));
+  }
+
+  private void link(Reserved reserved, int bucket) {
+    reserved.next = buckets[bucket];
+    buckets[bucket] = reserved;
+  }
+
+  private void unlink(int bucket, Predicate<Reserved> test) {
+    Reserved kept = null;
+    for (Reserved each = buckets[bucket]; each != null; each = each.next) {
+      if (!test.test(each)) {
+        kept = each;
+        continue;
+      }
+      count(each.key, -1);
+      if (kept == null) {
+        buckets[bucket] = each.next;
+      } else {
+        kept.next = each.next;
+      }
+    }
+    if (size == 0 && buckets.length > FEWEST_BUCKETS * MOST_OF_ONE_KEY) {
+      buckets = new Reserved[FEWEST_BUCKETS];
+    }
+  }
+
+  private int bucketOf(byte[] key) {
+    return (int) KeyOrder.hash(key) & (buckets.length - 1);
+  }
+
+  private void count(byte[] key, int change) {
+    size += change;
+    heap.bytes += (long) change * (HEAP_BYTES_EACH + key.length);
+    encodedBytes += (long) change * (ENCODED_BYTES_EACH + key.length);
+  }
+
+  private void addToRest(Version version, KeyFilter keys) {
     restKeys = withRestKeys(keys);
-    rest = reserved.with(rest);
+    rest = rest.orNewer(version);
   }
 
   private KeyFilter withRestKeys(KeyFilter keys) {
-    return rest == null ? keys : keys.union(restKeys);
-  }
-
-  private static int encodedBytesOf(ByteBuffer name) {
-    return ENCODED_BYTES_PER_KEY + name.capacity();
-  }
-
-  @SuppressWarnings("ByteBufferBackingArray")
-  private static byte[] keyOf(ByteBuffer name) {
-    return name.array();
-  }
-
-  private static int bytesOf(ByteBuffer name) {
-    return HEAP_BYTES_PER_KEY + name.capacity();
+    return namesAll() ? keys : keys.union(restKeys);
   }
 }

@@ -81,6 +81,7 @@ final class Acknowledgements {
       return;
     }
     counters.add(Event.WRITES, 1);
+    partition.reservations.onStored(write.item().version());
     if (write.prompt()) {
       store.commitSoon();
     }

@@ -40,9 +40,9 @@ public final class Desk implements Inbox.Server {
     this.shard = shard;
     Holdups holdups = new Holdups(shard);
     voice = new Voice(shard, new LoadMeter(shard.now()));
-    votes = new Votes(shard, holdups, voice, pins);
+    reserving = new Reserving(shard, holdups, voice);
+    votes = new Votes(shard, holdups, voice, pins, reserving);
     writeBacks = new WriteBacks(shard, holdups, votes);
-    reserving = new Reserving(shard, holdups);
     acknowledgements = new Acknowledgements(shard, holdups, voice, reserving);
     scans = new Scans(shard.store(), holdups, rounds);
     hotKeys = new HotKeys(shard.loop().random());
@@ -58,6 +58,7 @@ public final class Desk implements Inbox.Server {
     switch (request) {
       case Request.Read _,
           Request.Reserve _,
+          Request.Release _,
           Request.Write _,
           Request.Settle _,
           Request.Scan _,
@@ -79,6 +80,7 @@ public final class Desk implements Inbox.Server {
         : switch (request) {
           case Request.Read read -> held.partitionOf(read.key());
           case Request.Reserve reserve -> held.partitionOf(reserve.key());
+          case Request.Release release -> held.partitionOf(release.key());
           case Request.Write write -> held.partitionOf(write.item().key());
           case Request.Settle settle -> held.partitionOf(settle.key());
           case Request.Change change -> held.partitionOf(change.key());
@@ -101,6 +103,8 @@ public final class Desk implements Inbox.Server {
       }
       case Request.Reserve reserve when partition != null ->
           reserving.reserve(link, partition, reserve);
+      case Request.Release release when partition != null ->
+          reserving.release(link, partition, release);
       case Request.Write write when partition != null ->
           acknowledgements.write(link, partition, write);
       case Request.Settle settle when partition != null ->
@@ -109,11 +113,12 @@ public final class Desk implements Inbox.Server {
       case Request.Change change when partition != null -> rounds.change(link, partition, change);
       case Request.Read read -> decline(link, read.id());
       case Request.Reserve reserve -> decline(link, reserve.id());
+      case Request.Release _ -> {}
       case Request.Write write -> decline(link, write.id());
       case Request.Settle settle -> decline(link, settle.id());
       case Request.Scan scan -> decline(link, scan.id());
       case Request.Change change -> decline(link, change.id());
-      default -> throw new AssertionError("only requests that are answered wait in the inbox");
+      default -> throw new AssertionError("only requests for a partition wait in the inbox");
     }
   }
 

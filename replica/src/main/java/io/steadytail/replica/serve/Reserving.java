@@ -1,14 +1,17 @@
 package io.steadytail.replica.serve;
 
 import io.steadytail.core.Version;
+import io.steadytail.engine.Entry;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
+import org.jspecify.annotations.Nullable;
 
 /** Reserves the versions of coordinators' writes (R1). */
 final class Reserving {
@@ -23,10 +26,35 @@ final class Reserving {
 
   private final ShardContext shard;
   private final Holdups holdups;
+  private final Voice voice;
 
-  Reserving(ShardContext shard, Holdups holdups) {
+  Reserving(ShardContext shard, Holdups holdups, Voice voice) {
     this.shard = shard;
     this.holdups = holdups;
+    this.voice = voice;
+  }
+
+  /** Answers a write's first step, once that has been admitted. */
+  void propose(
+      Link link,
+      Partition partition,
+      Request.Read read,
+      @Nullable Entry entry,
+      Time time,
+      long arrivedNanos) {
+    long dueNanos = arrivedNanos + patienceNanos(read.budgetMicros());
+    Version proposed =
+        read.writer() == Request.Read.NO_WRITER
+            ? Version.ABSENT
+            : partition.reservations.propose(
+                read.key(), entry, read.writer(), voice.nowNanos(), dueNanos);
+    cast(link, partition, voice.heldToWrite(read, partition, entry, proposed, time));
+  }
+
+  void release(Link link, Partition partition, Request.Release release) {
+    if (link.rights().include(Rights.WRITE)) {
+      partition.reservations.release(release.key(), release.writer());
+    }
   }
 
   void reserve(Link link, Partition partition, Request.Reserve reserve) {
@@ -48,14 +76,21 @@ final class Reserving {
       Holdups.decline(link, reserve.id(), Reason.OLD_ERA);
       return;
     }
-    long patienceNanos = Math.min(reserve.budgetMicros() * 1000L, MOST_PATIENCE_NANOS);
+    long patienceNanos = patienceNanos(reserve.budgetMicros());
     if (!partition.reservations.reserve(key, version, shard.now() + patienceNanos)) {
       shard.counters().add(Event.WRITES_REFUSED, 1);
       Holdups.decline(link, reserve.id(), Reason.BUSY);
       return;
     }
-    // The vote is cast now. The disk only delays it, as the network might.
-    Reply vote = new Reply.Reserved(reserve.id(), partition.stamp());
+    cast(link, partition, new Reply.Reserved(reserve.id(), partition.stamp()));
+  }
+
+  private static long patienceNanos(int budgetMicros) {
+    return Math.min(budgetMicros * 1000L, MOST_PATIENCE_NANOS);
+  }
+
+  /** A higher ceiling must be saved first. That only delays the vote, as the network might. */
+  private void cast(Link link, Partition partition, Reply vote) {
     if (partition.isSaving()) {
       sendWhenSaved(link, partition, vote);
     } else {

@@ -52,7 +52,12 @@ final class Voice {
   }
 
   /** For a write's first step, which must also learn what others have reserved (R1). */
-  Reply.Held heldToWrite(Request.Read read, Partition partition, @Nullable Entry entry, Time time) {
+  Reply.Held heldToWrite(
+      Request.Read read, Partition partition, @Nullable Entry entry, Version proposed, Time time) {
+    if (!proposed.equals(Version.ABSENT)) {
+      long below = proposed.counter() - 1;
+      return held(read.id(), partition.stamp(), entry, null, false, below, proposed, time);
+    }
     long floor = Math.max(partition.floor(), partition.reservations.highest());
     Version reserved = partition.reservations.above(read.key(), entry);
     return held(read.id(), partition.stamp(), entry, null, false, floor, reserved, time);

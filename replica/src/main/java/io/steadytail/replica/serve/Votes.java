@@ -40,12 +40,14 @@ final class Votes {
   private final Holdups holdups;
   private final Voice voice;
   private final Pins pins;
+  private final Reserving reserving;
   private final DiskReads disk;
   private final ReplyLine replies;
   private boolean hasVoted;
   private long askedNanos;
 
-  Votes(ShardContext shard, Holdups holdups, Voice voice, Pins pins) {
+  Votes(ShardContext shard, Holdups holdups, Voice voice, Pins pins, Reserving reserving) {
+    this.reserving = reserving;
     this.pins = pins;
     this.shard = shard;
     this.store = shard.store();
@@ -111,7 +113,7 @@ final class Votes {
     } else if (entry != null && due) {
       expireAndLookUp(link, partition, read, entry, arrivedNanos);
     } else if (isToWrite(read)) {
-      admitWrite(link, partition, read, entry, now);
+      admitWrite(link, partition, read, entry, now, arrivedNanos);
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
       if (cached == null && !disk.isQuickEnoughFor(read)) {
         voteFromMemory(link, partition, stamp, read, entry, null, now);
@@ -181,16 +183,22 @@ final class Votes {
 
   /** A write is admitted at its first step, so that a refusal means "not applied" (R1). */
   private void admitWrite(
-      Link link, Partition partition, Request.Read read, @Nullable Entry entry, Time now) {
+      Link link,
+      Partition partition,
+      Request.Read read,
+      @Nullable Entry entry,
+      Time now,
+      long arrivedNanos) {
     Reason refusal =
         pacer.admitWrite()
             ? holdups.reasonFor(store.room(entry == null, read.want() == Want.TO_DELETE))
             : Reason.BUSY;
     counters.add(refusal == null ? Event.VERSION_READS : Event.WRITES_REFUSED, 1);
-    link.send(
-        refusal == null
-            ? voice.heldToWrite(read, partition, entry, now)
-            : new Reply.Declined(read.id(), refusal));
+    if (refusal == null) {
+      reserving.propose(link, partition, read, entry, now, arrivedNanos);
+    } else {
+      Holdups.decline(link, read.id(), refusal);
+    }
   }
 
   /** Someone waits for a backup, so it gets a move's floor rather than a trickle. */

@@ -97,7 +97,7 @@ class FailedWriteScenariosTest extends Scene {
 
   @Scenario
   void aDeleteOutranksAFailedPutAfterTheOnlyOtherReplicaThatReservedItIsWiped() {
-    Gate unheard = stop(Request.Reserve.class).to(c);
+    Gate unheard = stop(Gate.RESERVATIONS).to(c);
     strandPutsOnA(3);
     unheard.lift();
     setEveryClockBack(1);
@@ -127,7 +127,7 @@ class FailedWriteScenariosTest extends Scene {
   @Scenario
   void norDoesOneWhoseCallerGoesWhileItsVersionIsBeingReserved() {
     SimClient gateway = newClient();
-    Gate slow = stop(Request.Reserve.class).from(gateway);
+    Gate slow = stop(Gate.RESERVATIONS).from(gateway);
     IntStream.range(0, 3).forEach(_ -> put(KEY));
     startPut(gateway, KEY);
     slow.awaitCatch();
@@ -207,7 +207,7 @@ class FailedWriteScenariosTest extends Scene {
   void restartsThatForgetAReservationAlsoVoidItsStores() {
     put(KEY);
     SimClient unlucky = newClient();
-    stop(Request.Reserve.class).from(unlucky).to(a);
+    stop(Gate.RESERVATIONS).from(unlucky).to(a);
     Gate stores = stop(Request.Write.class).from(unlucky);
     startPut(unlucky, KEY);
     stores.awaitCatch();
@@ -245,7 +245,7 @@ class FailedWriteScenariosTest extends Scene {
 
   @Scenario
   void aWipedDiskLearnsOfSuchAKeyFromItsPartner() {
-    Gate unheard = stop(Request.Reserve.class).to(c);
+    Gate unheard = stop(Gate.RESERVATIONS).to(c);
     strandPutsOnA(1);
     unheard.lift();
     wipeShards(b);

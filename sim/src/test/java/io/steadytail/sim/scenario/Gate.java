@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.sim.cluster.SimCluster;
@@ -13,6 +14,9 @@ import java.util.function.Predicate;
 
 /** Stops some messages. Those that it has caught are lost, unless it is told to deliver them. */
 final class Gate implements SimNetwork.Filter {
+  /** Both requests by which a write reserves a version. */
+  static final Predicate<Message> RESERVATIONS = Gate::reserves;
+
   private final SimCluster cluster;
   private final Predicate<Message> kind;
   private final List<Runnable> caught = new ArrayList<>();
@@ -24,6 +28,11 @@ final class Gate implements SimNetwork.Filter {
     this.cluster = cluster;
     this.kind = kind;
     cluster.network().addFilter(this);
+  }
+
+  private static boolean reserves(Message message) {
+    return message instanceof Request.Reserve
+        || (message instanceof Request.Read read && read.writer() != Request.Read.NO_WRITER);
   }
 
   static Predicate<Message> exchange(Predicate<Exchange> test) {

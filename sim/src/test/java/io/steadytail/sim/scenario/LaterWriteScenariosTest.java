@@ -3,12 +3,15 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -106,6 +109,82 @@ class LaterWriteScenariosTest extends Scene {
     awaitWhole(a);
 
     assertStands(put);
+  }
+
+  @Scenario
+  void writesThatOverlapNeedNoThirdStepThoughTheyAskDifferentReplicas() {
+    stop(Request.Reserve.class);
+    List<SimClient> writers = List.of(newClient(), newClient(), newClient());
+    for (int i = 0; i < 3; i++) {
+      stop(Gate.RESERVATIONS).from(writers.get(i)).to(cluster.members().get(i));
+    }
+
+    for (int round = 0; round < 3; round++) {
+      Gate stores = stop(Request.Write.class);
+      List<Operation> puts = writers.stream().map(each -> startPut(each, each.name())).toList();
+      pass(50);
+      stores.deliver();
+      puts.forEach(this::saved);
+      saved(startPut(writers.get(round)));
+    }
+  }
+
+  @Scenario
+  void aVersionThatOnlyOneReplicaProposedIsReservedOnAnotherBeforeItIsSent() {
+    SimClient later = blindTo(a, Duration.ZERO);
+    reserveOnlyOn(a, 2 * FAILED_WRITES, KEY);
+    failOnA(Duration.ZERO, this::startPut);
+
+    assertStands(startPut(later));
+  }
+
+  @Scenario
+  void aPutThatEndsUncertainKeepsItsReservations() {
+    SimClient unlucky = blindTo(c, Duration.ZERO);
+    stop(Request.Write.class).from(unlucky).to(b);
+    Operation put = finish(unlucky.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING));
+    assertThat(put.result()).isEqualTo(Result.UNCERTAIN);
+
+    assertRefused(finish(take(blindTo(a, Duration.ZERO))));
+  }
+
+  @Scenario
+  void aRefusedPutHoldsUpNoConditionalWrite() {
+    SimClient refused = blindTo(a, Duration.ZERO);
+    stop(Request.class).from(refused).to(c);
+    assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING)));
+
+    saved(take(blindTo(a, Duration.ZERO)));
+  }
+
+  @Scenario
+  void norDoesAHigherProposalThatCameTooLateToCount() {
+    reserveOnlyOn(c, FAILED_WRITES, "other");
+    pass(200);
+    SimClient writer = newClient();
+    Gate first = stop(Gate.RESERVATIONS).from(writer).to(a);
+    stop(Reply.Held.class).from(c).to(writer);
+    Operation put = startPut(writer);
+    pass(40);
+    first.deliver();
+    saved(put);
+    pass(20);
+
+    saved(take(blindTo(a, Duration.ZERO)));
+  }
+
+  private void reserveOnlyOn(SimNode node, int puts, String key) {
+    SimClient dying = newClient();
+    stop(Request.class).from(dying).to(allBut(node));
+    for (int i = 0; i < puts; i++) {
+      startPut(dying, key);
+    }
+    pass(60);
+    dying.crash();
+  }
+
+  private static Operation take(SimClient taker) {
+    return taker.change(KEY, List.of(new Command.Delete(null, true)), A_LITTLE, NOTHING);
   }
 
   /** Their client dies with time left, so no replica takes the writes for overdue. */

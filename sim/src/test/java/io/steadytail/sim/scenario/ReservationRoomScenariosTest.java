@@ -87,10 +87,11 @@ class ReservationRoomScenariosTest extends Scene {
 
   @Scenario
   void withNoRoomOnTwoNodesAWriteIsRefusedUntilTheyLapse() {
-    List<SimClient> unlucky = IntStream.range(0, 3).mapToObj(_ -> newClient()).toList();
+    List<SimClient> unlucky = IntStream.range(0, 4).mapToObj(_ -> newClient()).toList();
     unlucky.forEach(each -> stop(Request.Write.class).from(each));
-    for (int i = 0; i < 150; i++) {
-      unlucky.get(i % 3).put("key" + i, 20, Expiry.NEVER, SECOND, NOTHING);
+    // Each reserves on two nodes, which makes 150 for each.
+    for (int i = 0; i < 225; i++) {
+      unlucky.get(i % 4).put("key" + i, 20, Expiry.NEVER, SECOND, NOTHING);
     }
     pass(50);
     unlucky.forEach(SimClient::crash);
