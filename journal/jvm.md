@@ -1,5 +1,7 @@
 # The JVM: collector, heap and warm-up
 
+The heap's size and the compilers' priority [have since changed](cold-code.md).
+
 ## The rig
 
 An 8-core virtual machine. Three nodes, each pinned to two cores, with one shard; the generator had the other two cores

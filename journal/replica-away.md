@@ -1,5 +1,7 @@
 # The tail while a replica is away
 
+The heap's size and the compilers' priority [have since changed](cold-code.md).
+
 ## The problem
 
 With a node dead, half of a Slice's partitions have two replicas, and a read needs both. No hedge hides a survivor's stall, so

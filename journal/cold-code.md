@@ -1,0 +1,77 @@
+# Cold code, starved compilers and the heap
+
+This follows [the JVM](jvm.md) and [the tail while a replica is away](replica-away.md), and replaces their heap sizes and compiler priorities.
+
+## The problem
+
+Traces of `lost` and `rolling` in 0.3.0 showed three ways in which the JVM set the tail:
+
+- A loop spun for 20 to 350 ms in `handle_wrong_method`, nearly always just after C2, at nice 19, had been on its core.
+- A restarted node's cores were full for 30 s, but it was called healthy after about 15, and the next node stopped.
+- Under a pipelined load, young collections ran for 50 to 170 ms in every 600. A heap of 3 GiB took p99 from 23 ms to 3.7.
+
+All runs here were on a VM whose other cores were building, once each. So variants ran side by side, one on each of five one-core nodes under one load.
+
+## The rig was at fault too
+
+Unpinned, the generator's threads waited for each other, which was a third of the slow reads' time. They are now pinned, and 0.3.0 is timed on the same rig.
+Our first pinning left a small rig's compilers at full priority beside its timekeeping threads, and `node remove` took 11 s to get through on that core. They now run at nice 10.
+
+## How nice a compiler should be
+
+We infer that the spin is a priority inversion. The compiler loses the core between retiring a method's old code and installing the new, and the caller retries without blocking.
+It lasts until the compiler's next turn: its last run, at most a beat of the metronome, times the ratio of the two weights.
+
+A C probe put a thread that is always busy beside a loop that is 67% busy with Poisson requests, for 2 s. The loop's p99, in ms:
+
+| The other thread | Without the metronome | With it | And slices of 100 µs | A spin would last (computed) |
+|---|---|---|---|---|
+| None | 1.6 | 1.9 | | |
+| Nice 19 | 2.6 | 2.1 | 2.2 | 68 |
+| Nice 10 | 5.1 | 3.1 | 2.7 | 9 |
+| Nice 5 | 7.4 | 8.3 | 7.8 | 3 |
+
+We had hoped that short slices for the compilers would end their turns sooner. They did not, and nor did `SCHED_BATCH`. We took nice 13, the lowest priority whose spin, 18 ms, fits the objective for p999.
+
+## The collector
+
+50,000 ops/s, 30 s of warm code. *Late* is the share of a loop's ticks that ran over 1, 2 and 4 ms late.
+
+| Node | Late, % | Loop's CPU | Collector's CPU | Safepoints |
+|---|---|---|---|---|
+| ZGC at nice 5, 480 MiB | 0.55, 0.15, 0.03 | 46.4% | 0.7% | 9 |
+| Nice 10, three workers | 0.89, 0.31, 0.12 | 47.5% | 0.7% | 9 |
+| Nice 10, compact headers, huge pages, tenuring at once | 1.10, 0.37, 0.18 | 47.7% | 0.7% | 9 |
+| Nice 10, 1,440 MiB | 0.55, 0.09, 0.03 | 46.7% | 0.5% | 3 |
+| Generational Shenandoah, compact headers, huge pages | 3.44, 0.93, 0.34 | 54.9% | 3.0% | 8 |
+
+All but the first also had their compilers at nice 10. Shenandoah's C2 was still taking 29% of the core after 90 s. At this load only the heap's size helped, and little.
+
+So the heap now grows with the cache, up to three times its old size, where memory is left over. It can't simply be larger: `big` has no room under its budget, and the Slice's nodes keep 480 MiB or so.
+
+## Less to compile
+
+CPU seconds of each compiler in a node's first 100 s or so, and its loop's CPU once warm. Cells are for four clients at 50,000 ops/s, and for one at 100,000.
+
+| Flags | C2 | C1 | Loop, % |
+|---|---|---|---|
+| As they were | 15.8, 15.5 | 4.2, 4.4 | 49.3, 50.0 |
+| `FreqInlineSize=100 InlineSmallCode=500 MaxInlineLevel=9` | 9.8, 9.7 | 4.2, 4.6 | 50.1, 51.5 |
+| That, without loop optimisations | 9.3 | 4.5 | 49.2 |
+| `FreqInlineSize=150 MaxInlineLevel=6` (one client) | 12.7 | 4.5 | 52.6 |
+| C2's thresholds eight times as high | 10.6 | 4.1 | 51.5 |
+| C1 alone | | 3.6 | 60.8 |
+| An ahead-of-time cache with profiles, trained on a loaded node (one client) | 13.7 | 4.0 | 51.5 |
+
+Java 25's cache holds no compiled code, so it saved an eighth of C2's work. That does not pay for 53 MB that are tied to one JDK, and a training cluster at each build.
+
+## Failure paths
+
+A kill loaded 160 classes a second for 3 s on the node that became the map's leader, but by their names nearly all on the control thread. The shards linked a few dozen lambdas, in bursts of under 10 ms, and some 15 compiled methods were discarded.
+A removal discarded 45. C2 then took a tenth of a core throughout the rebuild. We did not build a rehearsal of failures: [the last rehearsal](jvm.md#no-rehearsal) only kept a node away for longer.
+Nor did we try a core for the JVM's threads. On the Slice that is half a node, whose one loop could not carry the load.
+
+## Readiness
+
+A busy node is now *cold* until C2 has had work in fewer than half of the last two seconds' samples, for 30 s at most. Meanwhile it is not ready, and asks for a quarter of its reads.
+An idle node is warm at once, since waiting would warm nothing.
