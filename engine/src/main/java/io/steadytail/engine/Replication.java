@@ -32,6 +32,8 @@ public final class Replication {
   private static final int MAX_REMOVAL_BYTES =
       ChangeCodec.maxBytes(new Change.Remove(0, new byte[Limits.MAX_KEY_BYTES], 0));
 
+  public final Digests digests;
+
   private final Parts parts;
   private final Index index;
   private final Entries entries;
@@ -45,6 +47,7 @@ public final class Replication {
     this.upkeep = upkeep;
     index = parts.index;
     entries = index.entries;
+    digests = new Digests(index);
   }
 
   /** Call it once the folder is recovered. */

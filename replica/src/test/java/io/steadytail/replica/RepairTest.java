@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
+import io.steadytail.core.pace.Work;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
@@ -16,12 +17,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   private static final int PARTITIONS = 128;
 
+  private static final Rig.Parts RESCANNING =
+      new Rig.Parts() {
+        @Override
+        public Duration rescanInterval() {
+          return Duration.ofMinutes(2);
+        }
+      };
+
   private final Rig rig = new Rig(PARTITIONS);
   private int listings;
+  private int listedKeys;
 
   @Test
   void anIdleShardSkipsMostListings() {
@@ -61,7 +73,45 @@ class RepairTest {
     }
   }
 
-  /** No sum of hashes can tell these copies apart. */
+  @Test
+  void ofManyWritesOnlyThoseBesideAMissedOneAreListed() {
+    Rig single = new Rig();
+    single.idle();
+    countListedKeys(single);
+    for (int i = 0; i < 500; i++) {
+      Item item = item("key" + i, 1, "v");
+      for (Rig.Host host :
+          i == 250 ? List.of(single.a, single.b) : List.of(single.a, single.b, single.c)) {
+        host.store.put(0, item, Work.FOREGROUND);
+      }
+      single.world.runFor(Rig.FAST.repairInterval().dividedBy(10));
+    }
+    single.idle();
+
+    assertThat(single.c.value("key250")).isEqualTo("v");
+    assertThat(listedKeys).as("of 3,000 changes that peers had").isBetween(1, 600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void aFullComparisonFindsWhatCursorsHavePassed(int lost) {
+    Rig single = new Rig(1, 32, RESCANNING);
+    for (int i = 0; i < 500; i++) {
+      single.a.write(item("key" + i, 1, "v"));
+    }
+    single.idle();
+    single.c.store.replication().purge(0, Long.MAX_VALUE, lost, _ -> true);
+    single.idle();
+    assertThat(single.c.store.size(0).values()).isEqualTo(500 - lost);
+    countListedKeys(single);
+
+    single.world.runFor(RESCANNING.rescanInterval().multipliedBy(2));
+
+    assertThat(single.c.store.size(0).values()).isEqualTo(500);
+    assertThat(listedKeys).isLessThan(100 + 5 * lost);
+  }
+
+  /** No sum of the index's hashes can tell these copies apart. */
   @Test
   void keysThatWereCraftedToCollideHideNoMissedWrite() {
     Item one = craftedItem(1);
@@ -99,6 +149,16 @@ class RepairTest {
 
       assertThat(rig.c.value("key" + i)).isEqualTo("v");
     }
+  }
+
+  private void countListedKeys(Rig of) {
+    of.network.addFilter(
+        (from, to, message, release) -> {
+          if (message instanceof Exchange call && call.body() instanceof Body.Listing listing) {
+            listedKeys += listing.entries().size();
+          }
+          return true;
+        });
   }
 
   private static Version reservedOn(Rig.Host host, Item item) {

@@ -79,6 +79,10 @@ final class Rig {
       return EngineSettings.tiny();
     }
 
+    default Duration rescanInterval() {
+      return FAST.rescanInterval();
+    }
+
     default Loop loop(Loop real) {
       return real;
     }
@@ -112,7 +116,7 @@ final class Rig {
             FAST.repairInterval(),
             FAST.sealAfter(),
             FAST.eraInterval(),
-            FAST.rescanInterval(),
+            parts.rescanInterval(),
             pageEntries,
             FAST.missingKeysBudget(),
             FAST.pairPurgesAt(),

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Digest;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Pulse;
@@ -92,6 +93,11 @@ class PeerCodecFuzzTest {
                 new Body.News(),
                 new Body.Noted(),
                 new Body.ListChanges(new Position(5, 6), Work.REPAIR, Body.Purpose.VOTE),
+                new Body.ListChanges(
+                    Position.START,
+                    Work.REPAIR,
+                    Body.Purpose.FETCH,
+                    new Digest(3, new long[] {4, -5}, new Digest.Range(6, 7))),
                 new Body.Fetch(List.of(key, key), Work.FOREGROUND),
                 new Body.ListToShip(-3, new Position(5, 6), 70, 8),
                 new Body.Ticketed(

@@ -254,6 +254,18 @@ public final class Index {
     }
   }
 
+  /** The place in {@link KeyOrder} that is about so many keys further. It splits no tag's keys. */
+  public long placeAfter(int partition, long fromPlace, int count) {
+    PartitionIndex in = at(partition);
+    return in == null ? KeyOrder.END : in.placeAfter(fromPlace, count);
+  }
+
+  /** Visits the entries between two such places. False if the visitor stopped it. */
+  public boolean walkPlaces(int partition, long fromPlace, long toPlace, IntPredicate visitor) {
+    PartitionIndex in = at(partition);
+    return in == null || in.walkPlaces(fromPlace, toPlace, visitor);
+  }
+
   public Store.Page scan(int partition, long fromPlace, int limit) {
     PartitionIndex in = at(partition);
     return in == null || fromPlace >= KeyOrder.END

@@ -8,6 +8,7 @@ import io.steadytail.engine.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 
 /** One partition's entries, reachable by key and by sequence number. */
 final class PartitionIndex {
@@ -50,6 +51,26 @@ final class PartitionIndex {
     return ref;
   }
 
+  long placeAfter(long fromPlace, int count) {
+    int tag = table.nextTag((int) (fromPlace >>> PLACE_BITS_BELOW_TAG));
+    for (int passed = 0; tag != NONE && passed < count; passed++) {
+      tag = tagAfter(tag);
+    }
+    return placeOf(tag);
+  }
+
+  boolean walkPlaces(long fromPlace, long toPlace, IntPredicate visitor) {
+    int tag = table.nextTag((int) (fromPlace >>> PLACE_BITS_BELOW_TAG));
+    for (; placeOf(tag) < toPlace; tag = tagAfter(tag)) {
+      for (int ref = table.first(tag); ref != NONE; ref = table.next()) {
+        if (!visitor.test(ref)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   Store.Page scan(long fromPlace, int limit) {
     record Placed(long place, Entry entry) {}
     var found = new ArrayList<Placed>();
@@ -62,13 +83,19 @@ final class PartitionIndex {
           found.add(new Placed(place, entries.entry(ref, key)));
         }
       }
-      tag = tag == Integer.MAX_VALUE ? NONE : table.nextTag(tag + 1);
+      tag = tagAfter(tag);
     }
     found.sort(
         Comparator.comparingLong(Placed::place)
             .thenComparing(placed -> placed.entry().key(), Arrays::compareUnsigned));
-    return new Store.Page(
-        found.stream().map(Placed::entry).toList(),
-        tag == NONE ? KeyOrder.END : (long) tag << PLACE_BITS_BELOW_TAG);
+    return new Store.Page(found.stream().map(Placed::entry).toList(), placeOf(tag));
+  }
+
+  private int tagAfter(int tag) {
+    return tag == Integer.MAX_VALUE ? NONE : table.nextTag(tag + 1);
+  }
+
+  private static long placeOf(int tag) {
+    return tag == NONE ? KeyOrder.END : (long) tag << PLACE_BITS_BELOW_TAG;
   }
 }

@@ -4,6 +4,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Digest;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Store;
@@ -100,7 +101,12 @@ final class Pull {
   }
 
   void start() {
-    list(partition.state.cursorInto(source).position());
+    startHolding(null);
+  }
+
+  /** The same, but the source need not list what a digest shows to be here. */
+  void startHolding(@Nullable Digest held) {
+    list(partition.state.cursorInto(source).position(), held);
   }
 
   /**
@@ -123,12 +129,13 @@ final class Pull {
   }
 
   /**
-   * Compares everything, and leaves the cursor alone, since purging rests on it. It takes no
-   * tombstone for a key that is absent here, or purged ones would be handed back and forth.
+   * Compares everything, or a digest's range, and leaves the cursor alone, since purging rests on
+   * it. It takes no tombstone for a key that is absent here, or purged ones would be handed back
+   * and forth.
    */
-  void rescan() {
+  void rescan(@Nullable Digest held) {
     rescanning = true;
-    list(Position.START);
+    list(Position.START, held);
   }
 
   /** Compares everything with a copy that the source only keeps, into which there is no cursor. */
@@ -174,8 +181,12 @@ final class Pull {
   }
 
   private void list(Position after) {
+    list(after, null);
+  }
+
+  private void list(Position after, @Nullable Digest held) {
     Body.Purpose purpose = listOnly == null ? Body.Purpose.FETCH : Body.Purpose.VOTE;
-    call(new Body.ListChanges(after, work, purpose), this::onListing);
+    call(new Body.ListChanges(after, work, purpose, held), this::onListing);
   }
 
   private void onListing(@Nullable Exchange answer) {

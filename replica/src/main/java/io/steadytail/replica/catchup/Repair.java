@@ -1,6 +1,8 @@
 package io.steadytail.replica.catchup;
 
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Digest;
+import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Cursor;
@@ -15,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a whole replica up to date, by pulling from each peer every few seconds. It always lists: a
- * sum of hashes would be cheaper to compare, but writers can choose keys that fool it.
+ * Keeps a whole replica up to date, by pulling from each peer every few seconds. It sends a {@link
+ * Digest} of its own changes, so that writes which reached both are not listed.
  */
 public final class Repair {
   private static final int ROUNDS_BETWEEN_SAVES = 4;
@@ -26,6 +28,10 @@ public final class Repair {
   private final ShardContext shard;
   private final Map<Integer, Standing> lastShown;
   private final Map<Integer, Standing> lastPulled = new TreeMap<>();
+
+  /** By peer, the head of our own log at the start of the last pull that ended well. */
+  private final Map<Integer, Long> comparedUpTo = new TreeMap<>();
+
   private long dueNanos;
   private long rescanDueNanos;
   private int life;
@@ -108,19 +114,32 @@ public final class Repair {
     }
     int source = sources.getFirst();
     BooleanSupplier wanted = () -> mine == life;
+    Runnable next = () -> pullFrom(sources.subList(1, sources.size()), mine, release);
+    if (rescanning) {
+      new Rescan(partition, source, wanted, next).start();
+    } else {
+      pullChanges(source, wanted, next);
+    }
+  }
+
+  private void pullChanges(int source, BooleanSupplier wanted, Runnable next) {
+    Replication own = shard.store().replication();
+    long head = own.head().sequence();
+    Digest held =
+        own.digests.ofChanges(
+            partition.id,
+            comparedUpTo.getOrDefault(source, head),
+            Source.PAGES_COMPARED * shard.settings().pageEntries(),
+            shard.loop().random().nextLong());
     Consumer<@Nullable Standing> done =
         last -> {
-          if (last != null && mine == life && !rescanning) {
+          if (last != null && wanted.getAsBoolean()) {
+            comparedUpTo.put(source, head);
             noteHead(source, last);
           }
-          pullFrom(sources.subList(1, sources.size()), mine, release);
+          next.run();
         };
-    Pull pull = new Pull(partition, source, Work.REPAIR, null, false, wanted, done);
-    if (rescanning) {
-      pull.rescan();
-    } else {
-      pull.start();
-    }
+    new Pull(partition, source, Work.REPAIR, null, false, wanted, done).startHolding(held);
   }
 
   /**

@@ -4,6 +4,8 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Digest;
+import io.steadytail.engine.Digests;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * from the moment when it was read.
  */
 public final class Source {
+  /** Hashing so many pages of entries takes about as long as listing one. */
+  static final int PAGES_COMPARED = 8;
+
   private static final int MAX_WAITING = 4096;
   private static final int LISTED_BYTES_PER_KEY = 56;
 
@@ -198,6 +203,19 @@ public final class Source {
 
   private Body.Answer changes(Copy copy, Body.ListChanges list, int limit) {
     long after = startOf(list);
+    Partition replica = copy.replica();
+    Digest held = list.held();
+    if (held != null && replica != null) {
+      Digests.Difference left =
+          store.replication().digests.compare(copy.id(), after, held, PAGES_COMPARED * limit);
+      if (left != null && left.entries().size() <= limit && left.records().size() <= limit) {
+        Position head = store.replication().head();
+        return new Body.Listing(
+            left.entries(), left.records(), replica.reservations.stranded(), head, true);
+      } else if (held.range() != null) {
+        return new Body.Noted();
+      }
+    }
     Replication.Changes changes =
         list.purpose() == Body.Purpose.PURGE
             ? store.replication().tombstonesAfter(copy.id(), after, limit)

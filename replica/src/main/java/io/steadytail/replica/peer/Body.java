@@ -3,12 +3,14 @@ package io.steadytail.replica.peer;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Digest;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Stamped;
 import io.steadytail.protocol.quorum.Time;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an exchange says besides the sender's standing. */
 public sealed interface Body {
@@ -26,8 +28,17 @@ public sealed interface Body {
   /** Spreads a change at once. Not answered. */
   record News() implements Body {}
 
-  /** Asks what changed after a position: everything, if that is not in the receiver's history. */
-  record ListChanges(Position after, Work work, Purpose purpose) implements PageRequest {}
+  /**
+   * Asks what changed after a position: everything, if that is not in the receiver's history.
+   *
+   * @param held what need not be listed. If it has a range, only those keys are asked for
+   */
+  record ListChanges(Position after, Work work, Purpose purpose, @Nullable Digest held)
+      implements PageRequest {
+    public ListChanges(Position after, Work work, Purpose purpose) {
+      this(after, work, purpose, null);
+    }
+  }
 
   /** What a caller wants a listing for. */
   enum Purpose {

@@ -7,11 +7,13 @@ import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Digest;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.net.Wire;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.proto.PeerProto;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +33,7 @@ final class BodyCodec {
       case Body.Noted _ -> head.setNoted(PLAIN);
       case Body.ListVersions _ -> head.setListVersions(PLAIN);
       case Body.Versions _ -> head.setVersions(PLAIN);
-      case Body.ListChanges list ->
-          head.setListChanges(
-              PeerProto.ListChanges.newBuilder()
-                  .setAfter(Protos.write(list.after()))
-                  .setWork(write(list.work()))
-                  .setPurpose(twin(list.purpose(), PeerProto.ListChanges.Purpose::valueOf)));
+      case Body.ListChanges list -> head.setListChanges(write(list));
       case Body.Listing listing -> head.setListing(write(listing));
       case Body.ListToShip list ->
           head.setListToShip(
@@ -126,11 +123,7 @@ final class BodyCodec {
       case NOTED -> new Body.Noted();
       case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(bulk, Wire::readKey));
       case VERSIONS -> new Body.Versions(Wire.readList(bulk, BodyCodec::readEntry));
-      case LIST_CHANGES ->
-          new Body.ListChanges(
-              Protos.read(head.getListChanges().getAfter()),
-              read(head.getListChanges().getWork()),
-              twin(head.getListChanges().getPurpose(), Body.Purpose::valueOf));
+      case LIST_CHANGES -> read(head.getListChanges());
       case LISTING -> read(head.getListing(), bulk);
       case LIST_TO_SHIP -> {
         PeerProto.ListToShip list = head.getListToShip();
@@ -228,6 +221,45 @@ final class BodyCodec {
         Protos.read(listing.getStranded()),
         Protos.read(listing.getNext()),
         listing.getLast());
+  }
+
+  private static PeerProto.ListChanges write(Body.ListChanges list) {
+    var out =
+        PeerProto.ListChanges.newBuilder()
+            .setAfter(Protos.write(list.after()))
+            .setWork(write(list.work()))
+            .setPurpose(twin(list.purpose(), PeerProto.ListChanges.Purpose::valueOf));
+    Digest held = list.held();
+    if (held != null) {
+      var digest = PeerProto.Digest.newBuilder().setSalt(held.salt());
+      for (long sum : held.sums()) {
+        digest.addSums(sum);
+      }
+      if (held.range() instanceof Digest.Range(long from, long to)) {
+        digest.setFromPlace(from).setToPlace(to);
+      }
+      out.setHeld(digest);
+    }
+    return out.build();
+  }
+
+  private static Body.ListChanges read(PeerProto.ListChanges list) {
+    return new Body.ListChanges(
+        Protos.read(list.getAfter()),
+        read(list.getWork()),
+        twin(list.getPurpose(), Body.Purpose::valueOf),
+        list.hasHeld() ? read(list.getHeld()) : null);
+  }
+
+  private static Digest read(PeerProto.Digest digest) {
+    long[] sums = new long[digest.getSumsCount()];
+    Arrays.setAll(sums, digest::getSums);
+    return new Digest(
+        digest.getSalt(),
+        sums,
+        digest.getToPlace() == 0
+            ? null
+            : new Digest.Range(digest.getFromPlace(), digest.getToPlace()));
   }
 
   private static PeerProto.Work write(Work work) {
