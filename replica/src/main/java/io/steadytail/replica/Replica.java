@@ -36,6 +36,7 @@ final class Replica {
   private final Purge purge;
   private final Lapse lapse;
   private final ExpirySweep expiry;
+  private final Rest rest;
 
   /** What each holder last showed in this epoch. Any entry may be old, or from a past life. */
   private final Map<Integer, Standing> lastShown = new TreeMap<>();
@@ -55,9 +56,14 @@ final class Replica {
     this.purge = new Purge(partition, lastShown);
     this.lapse = new Lapse(partition, repair.lastPulled());
     this.expiry = new ExpirySweep(partition);
+    this.rest = new Rest(partition, lastShown);
   }
 
   void tick() {
+    if (rest.lasts()) {
+      return;
+    }
+    rest.end();
     catchUp.tick();
     boolean purgeWaits = purge.tick();
     if (partition.isWhole()) {
@@ -68,6 +74,9 @@ final class Replica {
       }
       repair.tick();
       expiry.tick();
+      if (!lapse.isWaiting() && !purge.isUrgent()) {
+        rest.takeUntil(repair.dueNanos());
+      }
     } else {
       seal.tickWhileBehind();
       if (purgeWaits) {
@@ -79,6 +88,7 @@ final class Replica {
 
   /** Stops voting, and runs R4 as after a start. */
   void startOver() {
+    rest.end();
     sealPull.cancel();
     repair.cancel();
     purge.cancel();
@@ -94,6 +104,7 @@ final class Replica {
     boolean promoted = last.phase() == Placement.Phase.SWAPPED && next.equals(last.promoted());
     state.moveTo(next);
     lastShown.clear();
+    rest.end();
     if (isNewcomer && next.phase() == Placement.Phase.COPYING && hasItems()) {
       // They are left from a move whose end it never saw.
       state.markOldCopy();
@@ -154,6 +165,7 @@ final class Replica {
     }
     cleanAlongWith(peer);
     partition.barrier.noteShown(from, peer);
+    rest.endIfUnsettled();
   }
 
   void close() {

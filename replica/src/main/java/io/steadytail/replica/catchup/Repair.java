@@ -87,6 +87,14 @@ public final class Repair {
     shard.repairTurns().take(inLine);
   }
 
+  /** When it next needs a tick. A round that is under way goes on by itself. */
+  public long dueNanos() {
+    if (hurried) {
+      return shard.now();
+    }
+    return busy ? shard.now() + shard.settings().repairInterval().toNanos() / 2 : dueNanos;
+  }
+
   /** Someone waits for a round that starts after now. */
   public void hurry() {
     hurried = true;

@@ -21,6 +21,7 @@ public final class Lapse {
   private final Reservations reservations;
   private final Map<Integer, Standing> lastPulled;
   private long lastLapsed;
+  private boolean waits;
 
   /**
    * @param lastPulled what each peer showed when its log was last pulled to the head
@@ -35,7 +36,7 @@ public final class Lapse {
 
   /** Returns whether a pull from the peers would now end a reservation, here or at a peer. */
   public boolean tick() {
-    boolean waits = reservations.prune();
+    waits = reservations.prune();
     // A newcomer may have copied what its source has since lost, and nobody pulls from it. While it
     // is only copying, that source's start makes it an old copy, which is sifted.
     if (state.placement().phase() == Placement.Phase.SWAPPED) {
@@ -62,6 +63,11 @@ public final class Lapse {
       reservations.forgetStranded();
     }
     return mayHelpAPeer || overdue > Math.max(0, proven) || (mayEndStranded && proven < 0);
+  }
+
+  /** Whether the last tick found reservations whose values had not come. */
+  public boolean isWaiting() {
+    return waits;
   }
 
   /** Negative until each has been pulled under this fence. One that is out takes no store of it. */

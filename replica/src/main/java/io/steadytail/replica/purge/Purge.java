@@ -51,7 +51,7 @@ public final class Purge {
   }
 
   /** Routine pulls do, unless room is short or the next start may come before them. */
-  private boolean isUrgent() {
+  public boolean isUrgent() {
     return partition.awaitsPurge()
         && (barrier.ageNanos() < shard.settings().eraInterval().toNanos() || proof.isShortOfRoom());
   }
