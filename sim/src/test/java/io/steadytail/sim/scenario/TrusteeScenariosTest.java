@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A member that has ended a seal needs only one of the pair for the rest of its return (R4). */
 class TrusteeScenariosTest extends Scene {
+  /** These rules must hold against snapshots that no pulse shows up. */
+  @Override
+  Blueprint blueprint() {
+    return super.blueprint().withRarePulses();
+  }
+
   @Scenario
   void theThirdComesBackThoughOneOfThePairDiesAsItLists() {
     String before = putMissing(a, "before");
