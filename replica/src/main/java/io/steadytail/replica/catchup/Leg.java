@@ -32,6 +32,14 @@ final class Leg {
   private static final int SHIPMENTS_AT_ONCE = 8;
   private static final int FINISHES_AT_ONCE = 16;
 
+  /**
+   * Neighbours in a shipment are of different partitions, and each partition's objects are a dozen
+   * cache misses. So values are held until several of one page can be stored together.
+   */
+  private static final int HELD_BYTES_PER_PAGE = 8 << 10;
+
+  private static final int MAX_HELD_BYTES = 4 << 20;
+
   /** Below this, a value's location would take the log about as much room as the value does. */
   private static final int WORTH_WRITING_AHEAD_BYTES = 128;
 
@@ -54,18 +62,19 @@ final class Leg {
     }
   }
 
-  /** A shipment's items, and where the entry of each is. */
+  /** The items that one slice stores, and where the entry of each is. */
   private static final class Cargo {
-    final List<Item> items;
-    final Page[] pages;
-    final int[] places;
+    static final int MAX_ITEMS = 256;
+    static final int FULL_BYTES = 120_000;
+
+    final List<Item> items = new ArrayList<>(MAX_ITEMS);
+    final Page[] pages = new Page[MAX_ITEMS];
+    final int[] places = new int[MAX_ITEMS];
     long bytes;
     int stored;
 
-    Cargo(int most) {
-      items = new ArrayList<>(most);
-      pages = new Page[most];
-      places = new int[most];
+    boolean isFull() {
+      return items.size() == MAX_ITEMS || bytes >= FULL_BYTES;
     }
 
     void add(Page page, int place, Item item) {
@@ -80,6 +89,12 @@ final class Leg {
   private final long id;
   private final List<Page> pages = new ArrayList<>();
   private long[] firstTickets = {};
+
+  /** The values that wait to be stored, by page and place. */
+  private byte[][] @Nullable [] held = {};
+
+  private long heldBytes;
+  private int nextToUnload;
 
   Leg(ShardContext shard) {
     this.shard = shard;
@@ -125,6 +140,7 @@ final class Leg {
         Comparator.<Page>comparingLong(page -> page.firstTicket)
             .thenComparingInt(page -> page.entries.length));
     firstTickets = pages.stream().mapToLong(page -> page.firstTicket).toArray();
+    held = pages.stream().map(page -> new byte[page.entries.length][]).toArray(byte[][][]::new);
     Countdown all = new Countdown(SHIPMENTS_AT_ONCE, done);
     for (int i = 0; i < SHIPMENTS_AT_ONCE; i++) {
       askForMore(all::tick);
@@ -150,46 +166,75 @@ final class Leg {
     Rider caller =
         pages.stream().map(page -> page.rider).filter(Rider::isAboard).findFirst().orElse(null);
     if (caller == null || !shard.store().replication().hasRoomForCopy(true)) {
-      done.run();
+      unload(0, done);
       return;
     }
     caller.call(
         new Body.Ship(id),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Shipment sent && !sent.isEnd()) {
-            Cargo cargo = unpack(sent);
-            shard.counters().add(Event.REPAIR_KEYS_FETCHED, cargo.items.size());
-            shard.counters().add(Event.REPAIR_BYTES_FETCHED, cargo.bytes);
-            shard.debt().noteFetch(Work.REPAIR, false);
-            Cost cost = new Cost(0, 0, cargo.bytes, cargo.bytes);
-            shard.pacer().submit(Work.REPAIR, cost, () -> write(cargo, () -> askForMore(done)));
+            hold(sent);
+            long keptBytes = Math.min(MAX_HELD_BYTES, (long) HELD_BYTES_PER_PAGE * pages.size());
+            unload(keptBytes, () -> askForMore(done));
           } else {
-            done.run();
+            unload(0, done);
           }
         });
   }
 
-  private Cargo unpack(Body.Shipment sent) {
-    Cargo cargo = new Cargo(sent.values().size());
+  private void hold(Body.Shipment sent) {
     for (int i = 0; i < sent.values().size(); i++) {
-      byte[] value = sent.values().get(i);
-      Page page = pageOf(sent.tickets()[i]);
-      long place = sent.tickets()[i] - page.firstTicket;
-      Entry entry = place >= 0 && place < page.entries.length ? page.entries[(int) place] : null;
-      if (entry != null && entry.valueBytes() == value.length) {
-        cargo.add(page, (int) place, entry.with(value));
+      int page = pageOf(sent.tickets()[i]);
+      long place = sent.tickets()[i] - firstTickets[page];
+      if (place >= 0 && place < held[page].length && held[page][(int) place] == null) {
+        held[page][(int) place] = sent.values().get(i);
+        heldBytes += heapBytes(sent.values().get(i));
       }
     }
-    return cargo;
+  }
+
+  private void unload(long keptBytes, Runnable then) {
+    if (heldBytes <= keptBytes) {
+      then.run();
+      return;
+    }
+    Cargo cargo = new Cargo();
+    while (heldBytes > 0 && !cargo.isFull()) {
+      takeHeld(pages.get(nextToUnload), held[nextToUnload], cargo);
+      nextToUnload = cargo.isFull() ? nextToUnload : (nextToUnload + 1) % pages.size();
+    }
+    shard.counters().add(Event.REPAIR_KEYS_FETCHED, cargo.items.size());
+    shard.counters().add(Event.REPAIR_BYTES_FETCHED, cargo.bytes);
+    shard.debt().noteFetch(Work.REPAIR, false);
+    Cost cost = new Cost(0, 0, cargo.bytes, cargo.bytes);
+    shard.pacer().submit(Work.REPAIR, cost, () -> write(cargo, () -> unload(keptBytes, then)));
+  }
+
+  private void takeHeld(Page page, byte[] @Nullable [] values, Cargo cargo) {
+    for (int place = 0; place < values.length && !cargo.isFull(); place++) {
+      byte[] value = values[place];
+      if (value != null) {
+        values[place] = null;
+        heldBytes -= heapBytes(value);
+        Entry entry = page.entries[place];
+        if (entry != null && entry.valueBytes() == value.length) {
+          cargo.add(page, place, entry.with(value));
+        }
+      }
+    }
+  }
+
+  private static int heapBytes(byte[] value) {
+    return 2 * Long.BYTES + value.length;
   }
 
   /** The last that starts at or before a ticket, or else the first. */
-  private Page pageOf(long ticket) {
+  private int pageOf(long ticket) {
     int low = 0;
     for (int span = firstTickets.length; span > 1; span -= span / 2) {
       low += firstTickets[low + span / 2] <= ticket ? span / 2 : 0;
     }
-    return pages.get(low);
+    return low;
   }
 
   private void write(Cargo cargo, Runnable then) {
