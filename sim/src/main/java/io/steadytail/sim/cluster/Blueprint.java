@@ -67,12 +67,14 @@ public record Blueprint(
             oneOf(random, 700, 1 << 20, 1 << 20, 1 << 20),
             // A snapshot from since the last pulse passes for a restart, and must be tried too.
             Duration.ofMillis(pingMillis % 2 == 0 ? 6000 : 5 * pingMillis));
+    // Partitions are rebuilt in a convoy only if several share a source.
+    int several = pingMillis % 3 == 0 ? 2 : 4;
     return new Blueprint(
         nodes,
         oneOf(random, 1, 1, 1, 2),
         random.nextInt(4) == 0,
         ClusterSettings.defaults()
-            .withPartitions(nodes > 3 ? oneOf(random, 2, 4) : oneOf(random, 1, 1, 2)),
+            .withPartitions(nodes > 3 ? oneOf(random, 2, 4) : oneOf(random, 1, 1, several)),
         replica,
         engine(
             oneOf(random, 2 * KIB, 4 * KIB, 64 * KIB),
