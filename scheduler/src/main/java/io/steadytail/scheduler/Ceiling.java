@@ -5,11 +5,8 @@ package io.steadytail.scheduler;
  * the work back, and shrinks when unused, so a new burst starts gently and finds its own pace.
  */
 final class Ceiling {
-  /** A window's growth: 10 MB/s becomes 300 MB/s in seven seconds. */
-  private static final double GROWTH = 1.05;
-
   /** For some seconds after a backoff, the edge is known to be near. */
-  private static final double WARY_GROWTH = 1.015;
+  private static final double WARY_SHARE_OF_GROWTH = 0.3;
 
   private static final int WARY_WINDOWS = 20;
   private static final double BACKOFF = 0.7;
@@ -25,7 +22,12 @@ final class Ceiling {
   /** In units of the full floor, which for CPU depends on the number of shards. */
   private final Rates scale = new Rates(RESTING);
 
+  private final double usualGrowth;
   private int waryWindows;
+
+  Ceiling(double growthPerWindow) {
+    usualGrowth = growthPerWindow;
+  }
 
   double get(Resource resource, int shards) {
     return scale.get(resource) * Floors.fullFloor(resource, shards);
@@ -43,7 +45,7 @@ final class Ceiling {
 
   void adjust(Rates spent, boolean suffering, int shards) {
     waryWindows = suffering ? WARY_WINDOWS : Math.max(0, waryWindows - 1);
-    double growth = waryWindows > 0 ? WARY_GROWTH : GROWTH;
+    double growth = waryWindows > 0 ? 1 + WARY_SHARE_OF_GROWTH * (usualGrowth - 1) : usualGrowth;
     for (Resource resource : Resource.ALL) {
       double unit = Floors.fullFloor(resource, shards);
       double now = scale.get(resource);

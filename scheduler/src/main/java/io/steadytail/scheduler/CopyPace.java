@@ -21,7 +21,10 @@ final class CopyPace {
 
   private static final double EASING = 0.95;
 
-  final Ceiling ceiling = new Ceiling();
+  /** In a window: 15 MB/s becomes 450 MB/s in four seconds. */
+  private static final double GROWTH = 1.09;
+
+  final Ceiling ceiling = new Ceiling(GROWTH);
 
   void adjust(Tally window, Rates spent, Demand demand, boolean strained, int shards) {
     double urgency = Math.max(demand.urgency(Work.REPAIR), demand.urgency(Work.REBALANCE));

@@ -100,6 +100,11 @@ final class DeviceModel {
         : Buckets.UNLIMITED;
   }
 
+  /** Whether a limit has been met only once. */
+  boolean isDoubted(Resource resource) {
+    return Resource.DISK.contains(resource) && !limit(resource).isConfirmed();
+  }
+
   /** What all floors together may come to. Urgent work takes a share even from the foreground. */
   double roomForFloors(Resource resource, Rates foreground, double urgency) {
     if (!Resource.DISK.contains(resource) || !limit(resource).isConfirmed()) {

@@ -16,6 +16,11 @@ final class Limit {
 
   private static final double PROBE_GROWTH = 1.005;
 
+  /** A limit that was met once may be noise, which must not hold pressing work back for long. */
+  private static final double DOUBTED_REST_SECONDS = 2;
+
+  private static final double DOUBTED_PROBE_GROWTH = 1.015;
+
   /** A calm second this far beyond the limit shows that it is gone. */
   private static final double DISPROVED = 1.2;
 
@@ -80,7 +85,9 @@ final class Limit {
     }
     restedSeconds += binding ? seconds : 0;
     double rest = FIRST_REST_SECONDS * StrictMath.pow(3, sightings - 1);
-    if (binding
+    if (binding && urgent && !isConfirmed() && restedSeconds > DOUBTED_REST_SECONDS) {
+      assumed *= DOUBTED_PROBE_GROWTH;
+    } else if (binding
         && restedSeconds > Math.min(rest, urgent ? URGENT_REST_SECONDS : LONGEST_REST_SECONDS)) {
       assumed *= PROBE_GROWTH;
     }

@@ -14,6 +14,9 @@ final class Planner {
   /** Work is expected to want this much more than it lately had. */
   private static final double HEADROOM = 1.25;
 
+  /** In a window: 10 MB/s becomes 300 MB/s in seven seconds. */
+  private static final double GROWTH = 1.05;
+
   private static final double CUT = 0.07;
   private static final int MOST_CUTS = 160;
   private static final int LEAST_READS = 4;
@@ -24,7 +27,7 @@ final class Planner {
   private final SchedulerSettings settings;
   private final Budget budget;
   private final DeviceModel device;
-  private final Ceiling ceiling = new Ceiling();
+  private final Ceiling ceiling = new Ceiling(GROWTH);
   private final Rates foreground = new Rates(0);
   private final CopyPace copies = new CopyPace();
   private final Rates spent;
@@ -110,8 +113,10 @@ final class Planner {
     boolean modelled = settings.policy() == Policy.ADAPTIVE;
     double room = modelled ? device.room(resource, foreground) : Buckets.UNLIMITED;
     double allowed = Math.min(ceiling.get(resource, shards), room);
-    double forCopies = Math.min(copies.ceiling.get(resource, shards), room);
-    budget.all.buckets.rates.set(resource, room);
+    // A stall harms nobody while no client is served, so a doubted limit is then tested at once.
+    double most = !demand.isServing && device.isDoubted(resource) ? Buckets.UNLIMITED : room;
+    double forCopies = Math.min(copies.ceiling.get(resource, shards), most);
+    budget.all.buckets.rates.set(resource, most);
     budget.upkeep.buckets.rates.set(resource, allowed);
     budget.copying.buckets.rates.set(resource, forCopies);
     boolean mostlyCopies = budget.copying.spent.get(resource) > budget.upkeep.spent.get(resource);

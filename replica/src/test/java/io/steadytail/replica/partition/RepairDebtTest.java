@@ -26,6 +26,15 @@ class RepairDebtTest {
     assertThat(pacer.debt(Work.REPAIR)).isEqualTo(away);
   }
 
+  @Test
+  void aCopyAtRiskGrowsMoreUrgentUntilItsDeadline() {
+    fetchEvery(100, 100);
+    assertThat(pacer.debt(Work.REPAIR)).isEqualTo(0.7);
+
+    fetchEvery(100, 1800);
+    assertThat(pacer.debt(Work.REPAIR)).isEqualTo(1);
+  }
+
   private void fetchEvery(int millis, int times) {
     for (int i = 0; i < times; i++) {
       world.runFor(Duration.ofMillis(millis));

@@ -11,6 +11,7 @@ final class Core implements Loop {
   private final RandomGenerator random;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private long spentNanos;
+  private long busyNanos;
   private boolean running;
 
   Core(SimWorld world) {
@@ -20,6 +21,12 @@ final class Core implements Loop {
 
   void spend(long nanos) {
     spentNanos += nanos;
+    busyNanos += nanos;
+  }
+
+  @Override
+  public long busyNanos() {
+    return busyNanos;
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class ModelNode {
   public double valuesToServe;
 
   public double valuesToStore;
+  public long storeCpuNanos;
   public double repairUrgency = 0.7;
 
   public long readsServed;

@@ -175,8 +175,10 @@ final class ModelShard {
         pacer.submit(
             Work.REPAIR,
             new Cost(0, 0, bytes, bytes),
-            () ->
-                file.write(0, BYTES.asSlice(0, bytes), true, Work.REPAIR, then(ok -> next.run())));
+            () -> {
+              core.spend(REPAIR_VALUES * node.storeCpuNanos);
+              file.write(0, BYTES.asSlice(0, bytes), true, Work.REPAIR, then(ok -> next.run()));
+            });
       }
     }
   }
