@@ -31,6 +31,7 @@ final class ShardPacer implements Pacer {
   private long measuredAtNanos;
   private long lagNanos;
   private long busyNanos;
+  private long busyReadAtNanos;
   private int requests;
 
   ShardPacer(Loop loop, Controller controller) {
@@ -148,16 +149,19 @@ final class ShardPacer implements Pacer {
     }
   }
 
-  private void noteBusyTime(long elapsedNanos) {
-    long before = busyNanos;
-    busyNanos = loop.busyNanos();
-    double share = Math.clamp((double) (busyNanos - before) / Math.max(1, elapsedNanos), 0, 1);
-    double weight = Math.clamp((double) elapsedNanos / Controller.WINDOW_NANOS, 0, 1);
-    demand.busyShare += weight * (share - demand.busyShare);
+  /** Reading the thread's clock is a system call, so it is done once a window. */
+  private void noteBusyTime(long nowNanos) {
+    long elapsedNanos = nowNanos - busyReadAtNanos;
+    if (Math.abs(elapsedNanos) >= Controller.WINDOW_NANOS) {
+      long before = busyNanos;
+      busyNanos = loop.busyNanos();
+      busyReadAtNanos = nowNanos;
+      demand.busyShare = Math.clamp((double) (busyNanos - before) / elapsedNanos, 0, 1);
+    }
   }
 
   private void measure(long nowNanos, long lateNanos) {
-    noteBusyTime(nowNanos - measuredAtNanos);
+    noteBusyTime(nowNanos);
     measuredAtNanos = nowNanos;
     if (requests > 0) {
       serving.note(true, nowNanos);
