@@ -45,6 +45,7 @@ public final class Cleaner {
   private final Space space;
   private final Mover cold;
   private final Consumer<StoredValue> onDamage;
+  private final Grouping grouping = new Grouping();
   private boolean cleaning;
   private long ticks;
 
@@ -173,6 +174,7 @@ public final class Cleaner {
 
   private void clean(List<Segment> victims, Survey survey, @Nullable Window window) {
     if (window == null) {
+      grouping.release(cold::add);
       cold.drain(true, () -> log.whenDurable(() -> finish(victims)));
       return;
     }
@@ -185,7 +187,7 @@ public final class Cleaner {
           }
           device.soon(() -> clean(victims, survey));
         };
-    window.takeCached(index, cold::addCached);
+    window.takeCached(index, (value, ref) -> grouping.add(value, index.cached.get(ref, false)));
     window.read(
         index,
         device.paced(Work.COMPACTION),
@@ -193,10 +195,15 @@ public final class Cleaner {
           if (stored == null) {
             onDamage.accept(value);
           } else {
-            cold.add(value, stored);
+            grouping.add(value, stored);
           }
         },
-        _ -> cold.drain(endsSegment, next));
+        _ -> {
+          if (grouping.isFull() || space.isNearlyFull()) {
+            grouping.release(cold::add);
+          }
+          cold.drain(endsSegment, next);
+        });
   }
 
   private void finish(List<Segment> victims) {
