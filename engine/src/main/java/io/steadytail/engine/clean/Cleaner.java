@@ -45,7 +45,6 @@ public final class Cleaner {
   private final Space space;
   private final Mover cold;
   private final Consumer<StoredValue> onDamage;
-  private final Grouping grouping = new Grouping();
   private boolean cleaning;
   private long ticks;
 
@@ -174,7 +173,6 @@ public final class Cleaner {
 
   private void clean(List<Segment> victims, Survey survey, @Nullable Window window) {
     if (window == null) {
-      grouping.release(cold::add);
       cold.drain(true, () -> log.whenDurable(() -> finish(victims)));
       return;
     }
@@ -187,7 +185,7 @@ public final class Cleaner {
           }
           device.soon(() -> clean(victims, survey));
         };
-    window.takeCached(index, (value, ref) -> grouping.add(value, index.cached.get(ref, false)));
+    window.takeCached(index, cold::addCached);
     window.read(
         index,
         device.paced(Work.COMPACTION),
@@ -195,15 +193,10 @@ public final class Cleaner {
           if (stored == null) {
             onDamage.accept(value);
           } else {
-            grouping.add(value, stored);
+            cold.add(value, stored);
           }
         },
-        _ -> {
-          if (grouping.isFull() || space.isNearlyFull()) {
-            grouping.release(cold::add);
-          }
-          cold.drain(endsSegment, next);
-        });
+        _ -> cold.drain(endsSegment, next));
   }
 
   private void finish(List<Segment> victims) {
