@@ -1,9 +1,8 @@
 package io.steadytail.replica.change;
 
+import io.steadytail.core.ByteQueue;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Loop;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 
 /**
  * Bounds the bytes that one kind of round moves at once on a shard, and times its steps.
@@ -16,14 +15,13 @@ final class Lane {
   private static final long NANOS_PER_BYTE = 200;
 
   private final Loop loop;
-  private final long mostBytes;
-  private final SequencedSet<Turn> line = new LinkedHashSet<>();
+  private final ByteQueue<Turn> line;
   private long runningBytes;
   private long stepNanos;
 
   Lane(Loop loop, long mostBytes) {
     this.loop = loop;
-    this.mostBytes = mostBytes;
+    line = new ByteQueue<>(bytes -> runningBytes == 0 || runningBytes + bytes <= mostBytes);
   }
 
   /** One round's place in the line, and then its share of the lane. */
@@ -46,7 +44,7 @@ final class Lane {
 
     /** Call it once. A turn that is still queued then never starts. */
     void end() {
-      if (!line.remove(this)) {
+      if (!line.leave(this)) {
         runningBytes -= bytes;
         Invariant.check(runningBytes >= 0, "a turn ends once");
       }
@@ -58,9 +56,9 @@ final class Lane {
   Turn take(long bytes, boolean goesFirst, Runnable start) {
     Turn turn = new Turn(bytes, start);
     if (goesFirst) {
-      line.addFirst(turn);
+      line.joinFirst(turn, bytes);
     } else {
-      line.addLast(turn);
+      line.join(turn, bytes);
     }
     startSome();
     return turn;
@@ -81,11 +79,10 @@ final class Lane {
   }
 
   private void startSome() {
-    while (!line.isEmpty()
-        && (runningBytes == 0 || runningBytes + line.getFirst().bytes <= mostBytes)) {
-      Turn turn = line.removeFirst();
-      runningBytes += turn.bytes;
-      loop.execute(turn.start);
-    }
+    line.admit(
+        turn -> {
+          runningBytes += turn.bytes;
+          loop.execute(turn.start);
+        });
   }
 }
