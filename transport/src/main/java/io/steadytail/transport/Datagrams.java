@@ -9,7 +9,10 @@ import io.steadytail.linux.PacketVector;
 import io.steadytail.linux.RawAddress;
 import io.steadytail.protocol.net.Message;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ final class Datagrams {
   private final List<ByteBuf> slots = new ArrayList<>();
   private final List<Flow> owners = new ArrayList<>();
   private final Runnable endTurn = this::endTurn;
+  private final Set<Flow> hurried = new HashSet<>();
   private ByteBuf encoded = Unpooled.buffer(PACKET_BYTES);
   private @Nullable Sealer sealer;
   private boolean flushDue;
@@ -91,13 +95,21 @@ final class Datagrams {
     return endTurn.equals(flush);
   }
 
+  /** Sends a flow's datagrams after this turn's input and timers, though the others are held. */
+  void hurry(Flow flow) {
+    if (hurried.isEmpty()) {
+      loop.execute(this::flushHurried);
+    }
+    hurried.add(flow);
+  }
+
   void addProbe(Flow flow) {
     start(flow).writeZero(flow.roomBytes() - Flow.HEADER_BYTES);
   }
 
   private ByteBuf start(Flow flow) {
     if (owners.size() == MOST_OPEN) {
-      flush();
+      flushFrom(0);
     }
     if (!flushDue) {
       flushDue = true;
@@ -113,12 +125,26 @@ final class Datagrams {
 
   private void endTurn() {
     flushDue = false;
-    flush();
+    flushFrom(0);
   }
 
-  private void flush() {
+  private void flushHurried() {
+    int held = 0;
+    for (int i = 0; i < owners.size(); i++) {
+      if (!hurried.contains(owners.get(i))) {
+        Collections.swap(owners, i, held);
+        Collections.swap(slots, i, held);
+        owners.get(held).slot = held;
+        held++;
+      }
+    }
+    hurried.clear();
+    flushFrom(held);
+  }
+
+  private void flushFrom(int first) {
     int filled = 0;
-    for (int i = 0; i < owners.size() && !loop.isAbandoned(); i++) {
+    for (int i = first; i < owners.size() && !loop.isAbandoned(); i++) {
       Flow flow = owners.get(i);
       flow.slot = -1;
       flow.finish(slots.get(i), sealed, outgoing, filled++);
@@ -127,7 +153,7 @@ final class Datagrams {
         filled = 0;
       }
     }
-    owners.clear();
+    owners.subList(first, owners.size()).clear();
   }
 
   private static ByteBuf newPacket() {

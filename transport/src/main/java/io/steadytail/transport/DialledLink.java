@@ -38,7 +38,7 @@ final class DialledLink implements Link {
   private static final int PING_AFTER_SENDING_TICKS = 3;
   private static final int PING_WHEN_IDLE_TICKS = 30;
 
-  /** Its probes notice a dead node first. */
+  /** A large cluster has many. One that is in use notices a dead node much sooner. */
   private static final int TRUNK_IDLE_TICKS = 150;
 
   private static final int PONG_TICKS = 15;
@@ -82,6 +82,13 @@ final class DialledLink implements Link {
     current.unanswered = true;
     current.announceGap();
     return current.write(message);
+  }
+
+  @Override
+  public void hurry() {
+    if (attempt != null && network.longGapNanos() > 0) {
+      loop.execute(attempt::flush);
+    }
   }
 
   @Override
@@ -142,9 +149,9 @@ final class DialledLink implements Link {
   }
 
   /** As the kernel measures it, or zero if the link has been too quiet to tell. */
-  long recentRoundTripNanos() {
+  long recentQueueingNanos() {
     return attempt != null && isUp() && attempt.silentTicks <= 1
-        ? Sockets.roundTripNanos(attempt.channel)
+        ? Sockets.queueingNanos(attempt.channel)
         : 0;
   }
 

@@ -38,6 +38,7 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   private Loop.@Nullable Timer deadline;
   private Loop.@Nullable Timer nextLook;
   private @Nullable SignIn signIn;
+  private @Nullable Runnable awaitedHandshake;
   private boolean encrypted;
   private boolean decided;
   private boolean forFront;
@@ -75,13 +76,15 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     held = MERGE_CUMULATOR.cumulate(context.alloc(), held, (ByteBuf) bytes);
-    if (decided || !held.isReadable()) {
+    if (decided || awaitedHandshake != null || !held.isReadable()) {
       return;
     }
     byte first = held.getByte(held.readerIndex());
     Tls tls = listener.tls();
     if (tls != null && !encrypted && first == TLS_HANDSHAKE) {
-      startTls(context, tls);
+      channel.config().setAutoRead(false);
+      awaitedHandshake = () -> startTls(context, tls);
+      listener.handshakes().beginInTurn(awaitedHandshake);
     } else if (first == Hello.MAGIC) {
       readHello(tls != null && !encrypted);
     } else if (tls != null && !encrypted) {
@@ -104,11 +107,16 @@ final class Doorway extends ChannelInboundHandlerAdapter {
   }
 
   private void startTls(ChannelHandlerContext context, Tls tls) {
+    awaitedHandshake = null;
+    if (!channel.isActive()) {
+      return;
+    }
     encrypted = true;
+    channel.config().setAutoRead(true);
     var handler = tls.accept(context.alloc());
     handler.handshakeFuture().addListener(ignored -> stopDeadline());
     channel.pipeline().addFirst(handler);
-    channel.pipeline().fireChannelRead(takeHeld());
+    channel.pipeline().fireChannelRead(takeHeld()).fireChannelReadComplete();
   }
 
   private void toFront() {
@@ -287,6 +295,9 @@ final class Doorway extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    if (awaitedHandshake != null) {
+      listener.handshakes().forget(awaitedHandshake);
+    }
     stopDeadline();
     stopLooking();
     takeHeld().release();

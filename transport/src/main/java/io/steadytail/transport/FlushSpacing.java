@@ -6,11 +6,11 @@ import java.util.Arrays;
  * Lets a client loop's requests gather between flushes, when that saves many packets.
  *
  * <p>A packet costs each end as much as ten requests do. So the gap grows with the rate of calls,
- * and where round trips are slow it is at least an eighth of one. With many links it keeps to the
+ * and where packets queue it is at least an eighth of their wait. With many links it keeps to the
  * {@link PacketPace}. A quiet loop never waits.
  */
 final class FlushSpacing {
-  private static final int GAPS_PER_ROUND_TRIP = 8;
+  private static final int GAPS_PER_WAIT = 8;
 
   /** A shorter wait would cost more in timers than it saves in packets. */
   private static final long MIN_GAP_NANOS = 150_000;
@@ -36,12 +36,12 @@ final class FlushSpacing {
   private long calls;
   private boolean hurried;
 
-  /** Takes the round trips of the loop's links. The median ignores a few slow or nearby peers. */
-  void onRoundTrips(long[] nanos, int loops) {
+  /** Takes the queueing on the loop's links. The median ignores a few slow or nearby peers. */
+  void onQueueing(long[] nanos, int loops) {
     Arrays.sort(nanos);
     long median = nanos.length == 0 ? 0 : nanos[(nanos.length - 1) / 2];
-    gapForNetworkNanos = worthwhile(median / GAPS_PER_ROUND_TRIP, MAX_GAP_FOR_NETWORK_NANOS);
-    pace.onRoundTrip(median, nanos.length, loops);
+    gapForNetworkNanos = worthwhile(median / GAPS_PER_WAIT, MAX_GAP_FOR_NETWORK_NANOS);
+    pace.onQueueing(median, nanos.length, loops);
   }
 
   /**

@@ -51,9 +51,11 @@ public final class Gathering implements NettyLoop.Gate {
     spacing.onCall(blocks);
   }
 
-  /** Takes the round trips of the loop's sockets. Call it on the loop, a few times a second. */
-  public void onRoundTrips(long[] nanos) {
-    spacing.onRoundTrips(nanos, loops);
+  /**
+   * Takes each socket's {@link Sockets#queueingNanos}. Call it on the loop, a few times a second.
+   */
+  public void onQueueing(long[] nanos) {
+    spacing.onQueueing(nanos, loops);
   }
 
   @Override

@@ -41,6 +41,7 @@ public final class Listener implements AutoCloseable {
   private final NettyLoop loop;
   private final Headcount headcount;
   private final Standings standings;
+  private final Handshakes handshakes;
   private int lastFront;
   private int lastHome;
   private int port;
@@ -60,6 +61,7 @@ public final class Listener implements AutoCloseable {
     this.fronts = List.copyOf(fronts);
     this.loop = loop;
     standings = new Standings(loop);
+    handshakes = new Handshakes(loop);
   }
 
   /**
@@ -167,6 +169,10 @@ public final class Listener implements AutoCloseable {
 
   Standings standings() {
     return standings;
+  }
+
+  Handshakes handshakes() {
+    return handshakes;
   }
 
   Headcount headcount() {

@@ -159,12 +159,12 @@ public final class NettyNetwork implements Network {
   }
 
   /** One for each link that is in use. */
-  long[] roundTripsNanos() {
+  long[] queueingNanos() {
     return LongStream.concat(
             dialled.stream()
                 .filter(link -> !link.isTrunk())
-                .mapToLong(DialledLink::recentRoundTripNanos),
-            soundings.roundTripsNanos())
+                .mapToLong(DialledLink::recentQueueingNanos),
+            soundings.queueingNanos())
         .filter(nanos -> nanos > 0)
         .toArray();
   }
@@ -288,7 +288,7 @@ public final class NettyNetwork implements Network {
     if (gathering != null) {
       soundings.tick(trunks.values());
       if (++ticks % TICKS_PER_SAMPLE == 0) {
-        gathering.onRoundTrips(roundTripsNanos());
+        gathering.onQueueing(queueingNanos());
       }
     }
     loop.schedule(DialledLink.TICK_NANOS, this::tick);

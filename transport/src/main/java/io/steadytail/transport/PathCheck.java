@@ -3,7 +3,8 @@ package io.steadytail.transport;
 /**
  * Judges whether datagrams get through to one node and back, by probes that it answers.
  *
- * <p>Losses and silence only prompt a probe, since a stalled or overloaded node causes them too.
+ * <p>Losses and silence only prompt a probe, since a stalled or overloaded node causes them too. A
+ * path that is not in use is not probed.
  */
 final class PathCheck {
   private static final int TICKS_BETWEEN_PROBES = 30;
@@ -13,7 +14,11 @@ final class PathCheck {
   /** After so many, a firewall is the likely cause, and only one tick in so many has a probe. */
   private static final int EAGER_MISSES = 10;
 
+  /** A path that has failed is probed for so long after it was last wanted. */
+  private static final int TICKS_UNTIL_IDLE = 100;
+
   private boolean works;
+  private int idleTicks;
   private boolean awaited;
   private int misses;
   private int ticksSinceProof;
@@ -30,6 +35,12 @@ final class PathCheck {
 
   void onSent() {
     unheard++;
+    idleTicks = 0;
+  }
+
+  /** A message took the trunk. */
+  void onBypassed() {
+    idleTicks = 0;
   }
 
   void onHeard() {
@@ -52,8 +63,10 @@ final class PathCheck {
   boolean tick() {
     misses += awaited ? 1 : 0;
     works &= misses < MISSES_BEFORE_GIVING_UP;
-    awaited |=
-        !works || ++ticksSinceProof >= TICKS_BETWEEN_PROBES || unheard >= UNHEARD_BEFORE_PROBE;
+    ticksSinceProof += idleTicks == 0 ? 1 : 0;
+    idleTicks = Math.min(idleTicks + 1, TICKS_UNTIL_IDLE);
+    awaited |= !works || ticksSinceProof >= TICKS_BETWEEN_PROBES || unheard >= UNHEARD_BEFORE_PROBE;
+    awaited &= idleTicks < TICKS_UNTIL_IDLE;
     return awaited && (misses < EAGER_MISSES || misses % EAGER_MISSES == 0);
   }
 }

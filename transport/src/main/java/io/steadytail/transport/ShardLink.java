@@ -61,6 +61,17 @@ final class ShardLink implements Link {
   }
 
   @Override
+  public void hurry() {
+    if (streaming && stream != null) {
+      stream.hurry();
+    } else if (flow == null || !trunk.path().works()) {
+      trunk.hurry();
+    } else if (network.longGapNanos() > 0) {
+      network.loop().datagrams().hurry(flow);
+    }
+  }
+
+  @Override
   public boolean isUp() {
     return up;
   }

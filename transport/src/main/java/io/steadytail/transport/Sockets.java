@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -28,6 +29,12 @@ import org.slf4j.LoggerFactory;
 public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final AtomicBoolean WARNED = new AtomicBoolean();
+
+  // Offsets in Linux's struct tcp_info. Netty's own copy of it ends before the second.
+  private static final int TCPI_RTT = 68;
+  private static final int TCPI_MIN_RTT = 148;
+  private static final RawUnixChannelOption TCP_INFO =
+      new RawUnixChannelOption("TCP_INFO", 6, 11, TCPI_MIN_RTT + Integer.BYTES);
 
   private Sockets() {}
 
@@ -62,11 +69,17 @@ public final class Sockets {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
-  /** Zero where the system doesn't say. */
-  public static long roundTripNanos(Channel channel) {
-    return channel instanceof EpollSocketChannel socket && socket.isActive()
-        ? socket.tcpInfo().rtt() * 1000
-        : 0;
+  /**
+   * By how much round trips now exceed the quickest of the last few minutes, so that distance does
+   * not count. It is zero only where the system doesn't say.
+   */
+  public static long queueingNanos(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
+      return 0;
+    }
+    ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+    long leastMicros = Integer.toUnsignedLong(info.getInt(TCPI_MIN_RTT));
+    return Math.max(1, 1000 * (info.getInt(TCPI_RTT) - leastMicros));
   }
 
   /** What a packet on this connection's path can carry, as its two ends have agreed. */

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * Finds the round trip of a client loop's datagrams, for {@link FlushSpacing}.
+ * Finds how long a client loop's datagrams queue, for {@link FlushSpacing}.
  *
  * <p>The kernel measures it only on connections that carry something, so a busy loop pings a few of
  * its trunks in every tick. It is the whole loop that must be busy: among sixty nodes no one trunk
@@ -31,7 +31,7 @@ final class Soundings {
     void ping();
 
     /** Zero if it has been too quiet to tell. */
-    long recentRoundTripNanos();
+    long recentQueueingNanos();
   }
 
   private List<? extends Path> sounded = List.of();
@@ -55,11 +55,11 @@ final class Soundings {
     sounded.forEach(Path::ping);
   }
 
-  /** The round trip, once for each link that is in use. Empty while it is unknown. */
-  LongStream roundTripsNanos() {
+  /** The wait, once for each link that is in use. Empty while it is unknown. */
+  LongStream queueingNanos() {
     long[] heard =
         sounded.stream()
-            .mapToLong(Path::recentRoundTripNanos)
+            .mapToLong(Path::recentQueueingNanos)
             .filter(nanos -> nanos > 0)
             .sorted()
             .toArray();

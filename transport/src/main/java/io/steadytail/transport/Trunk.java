@@ -96,8 +96,8 @@ final class Trunk implements Receiver, Soundings.Path {
   }
 
   @Override
-  public long recentRoundTripNanos() {
-    return link.recentRoundTripNanos();
+  public long recentQueueingNanos() {
+    return link.recentQueueingNanos();
   }
 
   void open(int lane) {
@@ -105,7 +105,12 @@ final class Trunk implements Receiver, Soundings.Path {
   }
 
   boolean send(int lane, Message message) {
+    path.onBypassed();
     return link.send(new Routed(lane, message));
+  }
+
+  void hurry() {
+    link.hurry();
   }
 
   void tick() {

@@ -12,14 +12,14 @@ class FlushSpacingTest {
 
   @Test
   void oneSlowPeerOnAFastNetworkDelaysNothing() {
-    spacing.onRoundTrips(new long[] {40 * MILLI, MILLI / 10, MILLI / 5}, 1);
+    spacing.onQueueing(new long[] {40 * MILLI, MILLI / 10, MILLI / 5}, 1);
 
     assertThat(spacing.isOn()).isFalse();
   }
 
   @Test
   void onASlowNetworkOnlyAFlushRightAfterAnotherWaits() {
-    spacing.onRoundTrips(new long[] {4 * MILLI}, 1);
+    spacing.onQueueing(new long[] {4 * MILLI}, 1);
 
     assertThat(spacing.waitNanos(1, 10 * MILLI)).isZero();
     assertThat(spacing.waitNanos(1, 10 * MILLI + 100_000)).isEqualTo(400_000);
@@ -84,11 +84,11 @@ class FlushSpacingTest {
     assertThat(spacing.longGapNanos()).isZero();
   }
 
-  private void settleOn(long roundTripNanos, int links, int loops) {
+  private void settleOn(long queueingNanos, int links, int loops) {
     long[] nanos = new long[links];
-    Arrays.fill(nanos, roundTripNanos);
+    Arrays.fill(nanos, queueingNanos);
     for (int i = 0; i < 50; i++) {
-      spacing.onRoundTrips(nanos, loops);
+      spacing.onQueueing(nanos, loops);
     }
   }
 

@@ -28,11 +28,11 @@ class PacedFlushTest {
     assertThat(byDatagram(20_000_000)).isEqualTo(REQUESTS);
   }
 
-  private long byDatagram(long roundTripNanos) throws Exception {
+  private long byDatagram(long queueingNanos) throws Exception {
     return Rig.on(
         loop,
         () -> {
-          gathering.onRoundTrips(LongStream.generate(() -> roundTripNanos).limit(LINKS).toArray());
+          gathering.onQueueing(LongStream.generate(() -> queueingNanos).limit(LINKS).toArray());
           gathering.opens(LINKS);
           return IntStream.range(0, REQUESTS).filter(_ -> network.mayAskByDatagram()).count();
         });

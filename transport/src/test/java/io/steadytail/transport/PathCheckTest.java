@@ -24,6 +24,21 @@ class PathCheckTest {
   }
 
   @Test
+  void anIdlePathIsNotProbed() {
+    path.onProof();
+    assertThat(IntStream.range(0, 1000).filter(_ -> path.tick())).isEmpty();
+  }
+
+  @Test
+  void norIsABlockedOneUntilItIsWantedAgain() {
+    IntStream.range(0, 100).forEach(_ -> path.tick());
+    assertThat(IntStream.range(0, 1000).filter(_ -> path.tick())).isEmpty();
+
+    path.onBypassed();
+    assertThat(IntStream.range(0, 20).filter(_ -> path.tick())).isNotEmpty();
+  }
+
+  @Test
   void aLossIsLookedIntoThoughOtherDatagramsArrive() {
     path.onProof();
     path.onLoss();

@@ -3,6 +3,7 @@ package io.steadytail.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.Limits;
+import io.steadytail.core.VersionRange;
 import io.steadytail.linux.PacketVector;
 import io.steadytail.transport.ShardedNode.Caller;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +25,10 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ShardLinkTest {
   private static final byte[] SMALL = new byte[1000];
+
+  /** Where a datagram has its first note's number. */
+  private static final int NUMBER_AT =
+      Flow.HEADER_BYTES + Short.BYTES + VersionRange.OF_THIS_RELEASE.newest();
 
   @AutoClose
   private final ShardedNode node = new ShardedNode(4, null, Authenticator.OPEN, Access.PLAIN);
@@ -128,13 +134,37 @@ class ShardLinkTest {
         () -> loop.gateFlushes(packets -> mostPackets.accumulateAndGet(packets, Math::max) > 0));
     Thread.sleep(400); // The trunk falls silent.
     var note = new Note(0, new byte[1]);
-    while (Rig.on(loop, node.client::roundTripsNanos).length < callers.size()) {
+    while (Rig.on(loop, node.client::queueingNanos).length < callers.size()) {
       Rig.on(loop, () -> callers.stream().allMatch(caller -> caller.link.send(note)));
       Thread.sleep(1);
     }
     Rig.on(loop, () -> callers.stream().allMatch(caller -> caller.link.send(note)));
     callers.getFirst().echo(SMALL);
     assertThat(mostPackets.get()).isGreaterThanOrEqualTo(callers.size());
+  }
+
+  @Test
+  void aHurriedMessageLeavesWhileAPacedLoopHoldsTheOthers() throws Exception {
+    List<Caller> callers = List.of(node.call(0), node.call(1), node.call(2));
+    for (Caller caller : callers) {
+      caller.await("up").echoByDatagram(SMALL);
+    }
+    NettyLoop loop = node.client.loop();
+    Gathering gathering = Gathering.on(loop, 1);
+    var note = new Note(777, new byte[1]);
+    loop.execute(
+        () -> {
+          node.client.gatheredBy(gathering);
+          gathering.onQueueing(LongStream.generate(() -> 20_000_000).limit(60).toArray());
+          gathering.opens(60);
+          loop.gateFlushes(_ -> false);
+          callers.forEach(caller -> caller.link.send(note));
+          callers.get(1).link.hurry();
+        });
+    assertThat(shardsReached(note, 1)).containsExactly(1);
+
+    loop.execute(() -> loop.gateFlushes(_ -> true));
+    assertThat(shardsReached(note, 3)).containsExactlyInAnyOrder(0, 1, 2);
   }
 
   @Test
@@ -148,7 +178,7 @@ class ShardLinkTest {
       Thread.sleep(5);
     }
 
-    node.box.sendToNode(ByteBuffer.wrap(old).putLong(10, 1000).putInt(21, 777).array());
+    node.box.sendToNode(ByteBuffer.wrap(old).putLong(10, 1000).putInt(NUMBER_AT, 777).array());
     caller.echoByDatagram(SMALL);
     assertThat(node.arrivals).noneMatch(arrival -> arrival.note().number() == 777);
   }
@@ -160,11 +190,11 @@ class ShardLinkTest {
     ByteBuffer copy = ByteBuffer.wrap(lastRequest());
     copy.putLong(10, copy.getLong(10) + 20);
     try (var elsewhere = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.2"))) {
-      byte[] bytes = copy.putInt(21, 777).array();
+      byte[] bytes = copy.putInt(NUMBER_AT, 777).array();
       var to = InetAddress.getLoopbackAddress();
       elsewhere.send(new DatagramPacket(bytes, bytes.length, to, node.listener.port()));
     }
-    node.box.sendToNode(copy.putInt(21, 778).array());
+    node.box.sendToNode(copy.putInt(NUMBER_AT, 778).array());
     caller.echoByDatagram(SMALL);
 
     assertThat(node.arrivals)
@@ -185,6 +215,20 @@ class ShardLinkTest {
       node.box.sendToNode(Arrays.copyOf(bytes, random.nextInt(bytes.length + 8)));
     }
     assertThat(node.call(2).await("up").echo(SMALL).note()).isNotNull();
+  }
+
+  private List<Integer> shardsReached(Note note, int atLeast) throws InterruptedException {
+    while (true) {
+      List<Integer> shards =
+          node.arrivals.stream()
+              .filter(arrival -> arrival.note().number() == note.number())
+              .map(ShardedNode.Arrival::shard)
+              .toList();
+      if (shards.size() >= atLeast) {
+        return shards;
+      }
+      Thread.sleep(5);
+    }
   }
 
   private byte[] lastRequest() {

@@ -15,7 +15,7 @@ class SoundingsTest {
   void aLoopThatSendsEachOfSixtyNodesLittleKnowsItsRoundTripFromThree() {
     soundings.tick(paths(60, 20));
     assertThat(pinged).containsExactly(0L, 1L, 2L);
-    assertThat(soundings.roundTripsNanos().toArray()).hasSize(60).containsOnly(2_000_000);
+    assertThat(soundings.queueingNanos().toArray()).hasSize(60).containsOnly(2_000_000);
   }
 
   @Test
@@ -24,7 +24,7 @@ class SoundingsTest {
     pinged.clear();
     soundings.tick(paths(60, 2));
     assertThat(pinged).isEmpty();
-    assertThat(soundings.roundTripsNanos()).isEmpty();
+    assertThat(soundings.queueingNanos()).isEmpty();
   }
 
   private List<Node> paths(int nodes, int datagrams) {
@@ -42,7 +42,7 @@ class SoundingsTest {
     }
 
     @Override
-    public long recentRoundTripNanos() {
+    public long recentQueueingNanos() {
       return pinged.contains(rank) ? (rank + 1) * 1_000_000 : 0;
     }
   }

@@ -39,8 +39,8 @@ public final class EchoTarget implements Target {
           loop.eventLoop()
               .scheduleAtFixedRate(
                   () ->
-                      gathering.onRoundTrips(
-                          ofLoop.stream().mapToLong(Caller::roundTripNanos).toArray()),
+                      gathering.onQueueing(
+                          ofLoop.stream().mapToLong(Caller::queueingNanos).toArray()),
                   200,
                   200,
                   TimeUnit.MILLISECONDS);

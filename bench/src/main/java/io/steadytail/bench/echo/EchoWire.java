@@ -28,8 +28,8 @@ abstract class EchoWire extends ByteToMessageDecoder {
 
   abstract void onFrame(int replyBytes);
 
-  final long roundTripNanos() {
-    return Sockets.roundTripNanos(channel);
+  final long queueingNanos() {
+    return Sockets.queueingNanos(channel);
   }
 
   final void send(int bytes, int replyBytes) {

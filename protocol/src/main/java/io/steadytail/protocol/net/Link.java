@@ -24,6 +24,9 @@ public interface Link {
     return true;
   }
 
+  /** Has what was just sent leave in this turn, even if the loop is pacing its packets. */
+  default void hurry() {}
+
   /** Whether it is connected now. An outgoing link reconnects by itself until it is closed. */
   boolean isUp();
 
