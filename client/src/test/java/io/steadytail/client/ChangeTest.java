@@ -67,6 +67,19 @@ class ChangeTest {
   }
 
   @Test
+  void anIncrementIsReadOnlyIfItIsSentBack() {
+    assertThat(sum(run(INCREMENT))).isEqualTo(1);
+    assertThat(rig.heard(Request.Read.class)).isEmpty();
+
+    rig.node(FIRST).declines =
+        each -> each instanceof Request.Change sent && sent.isUnread() ? Reason.ABSTAINS : null;
+    assertThat(sum(run(INCREMENT))).isEqualTo(2);
+    assertThat(rig.node(FIRST).heard(Request.Change.class))
+        .extracting(Request.Change::isUnread)
+        .containsExactly(true, true, false);
+  }
+
+  @Test
   void callersOfAHotKeyShareOneRequestInOrder() {
     var callers = Stream.generate(() -> begin(INCREMENT, 1000)).limit(200).toList();
     rig.world.await(() -> callers.getLast().ended);
@@ -78,14 +91,17 @@ class ChangeTest {
   }
 
   @Test
-  void afterSilenceTheNextReplicaGetsTheSameRequest() {
+  void afterSilenceTheNextReplicaGetsTheSameRequestWithTheMarkThatWasConfirmed() {
+    Version mark = new Version(4, 0, 0);
+    rig.voters().forEach(voter -> voter.store(new Item(KEY, mark, 0, bytes("0"))));
+    rig.node(FIRST).stamp = new Stamp(1, 1, 7);
     rig.node(FIRST).losesAnswers = true;
     assertThat(sum(run(INCREMENT))).isEqualTo(1);
     assertThat(rig.node(SECOND).heard(Request.Change.class))
         .singleElement()
         .usingRecursiveComparison()
         .ignoringFields("id", "budgetMicros")
-        .isEqualTo(rig.node(FIRST).heard(Request.Change.class).getFirst());
+        .isEqualTo(rig.node(FIRST).heard(Request.Change.class).getFirst().withMark(mark, 7));
     assertThat(rig.get()).isEqualTo("1");
   }
 
@@ -110,8 +126,12 @@ class ChangeTest {
   @Test
   void aFailureIsARefusalOnlyBeforeTheRequestIsConfirmed() {
     declineAll(Reason.DISK_FULL, Request.Read.class);
-    assertThat(run(INCREMENT).failure).isEqualTo(Failure.REFUSED);
+    Command claim = new Command.Put(KEY, Life.ENDLESS, When.ABSENT, null, false);
+    assertThat(run(claim).failure).isEqualTo(Failure.REFUSED);
     assertThat(rig.heard(Request.Change.class)).isEmpty();
+
+    declineAll(Reason.DISK_FULL, Request.class);
+    assertThat(run(INCREMENT).failure).isEqualTo(Failure.REFUSED);
 
     declineAll(Reason.OLD_ERA, Request.Change.class);
     assertThat(run(INCREMENT).failure).isEqualTo(Failure.REFUSED);

@@ -6,6 +6,7 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.ReadTally;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
@@ -20,11 +21,13 @@ import io.steadytail.protocol.quorum.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One conditional request (C3). It reads the key, which answers commands that would change nothing.
- * Others are {@link HandOver handed over} to a replica, which proposes them.
+ * Others are {@link HandOver handed over} to a replica, which proposes them. Those that nearly
+ * always change the key are handed over unread, and read only if they are sent back (C12).
  */
 public final class Change {
   /** The callers of one request. Its outcome holds an answer for each of {@link #commands}. */
@@ -54,6 +57,7 @@ public final class Change {
   private final long deadlineNanos;
   private final Batch batch;
 
+  private @Nullable HandOver handOver;
   private @Nullable Held read;
   private Time time = Time.UNKNOWN;
   private int era;
@@ -82,6 +86,27 @@ public final class Change {
 
   public void start() {
     beganNanos = context.loop.nowNanos();
+    List<Command> commands = batch.commands();
+    if (background || isWorthReadingFor(commands)) {
+      readFirst();
+    } else {
+      handOver(commands, Version.ABSENT, Request.Change.UNREAD);
+    }
+  }
+
+  /** Only a read says whether a fixed time has passed. */
+  private static boolean isWorthReadingFor(List<Command> commands) {
+    boolean changes = false;
+    for (Command command : commands) {
+      if (command instanceof Command.IfUnchanged || command.life().kind() == Life.Kind.AT) {
+        return true;
+      }
+      changes |= command.usuallyChanges();
+    }
+    return !changes;
+  }
+
+  private void readFirst() {
     List<Command> commands = batch.commands();
     Read.startToChange(
         context,
@@ -113,11 +138,17 @@ public final class Change {
       batch.succeeded(applied.answers());
       return;
     }
+    handOver(commands, mark.version(), era);
+  }
+
+  private void handOver(List<Command> commands, Version mark, int itsEra) {
     context.counters.add(Count.PROPOSALS);
-    var request = new Request.Change(0, key, coordinator, number, mark.version(), era, commands, 0);
+    var request = new Request.Change(0, key, coordinator, number, mark, itsEra, commands, 0);
     var proposal = new Proposal();
-    new HandOver(context, request, background, beganNanos, deadlineNanos, proposal)
-        .start(context.loop.nowNanos());
+    handOver =
+        new HandOver(context, request, background, beganNanos, deadlineNanos, proposal)
+            .following(handOver);
+    handOver.start(context.loop.nowNanos());
   }
 
   /** The request lasts until its last caller's deadline. In a queue, others would end uncertain. */
@@ -125,8 +156,7 @@ public final class Change {
     long now = context.loop.nowNanos();
     Route route = context.routes.ofSlot(Slots.of(key), now);
     if (route != null && route.requests.areLimited(now)) {
-      batch.refuseThoseDueBy(
-          now + HandOver.STEPS * route.requests.dueNanos(now), Entrance.OVERLOADED);
+      batch.refuseThoseDueBy(now + route.nanosFor(HandOver.STEPS, now), Entrance.OVERLOADED);
     }
   }
 
@@ -226,8 +256,12 @@ public final class Change {
     }
 
     @Override
-    public void succeeded(KeptAnswers kept) {
-      List<Answer> answers = kept.recall(shown);
+    public void succeeded(Optional<KeptAnswers> kept) {
+      if (kept.isEmpty()) {
+        readFirst();
+        return;
+      }
+      List<Answer> answers = kept.get().recall(shown);
       if (answers == null) {
         context.counters.add(Count.UNCERTAIN);
         batch.failed(Failure.UNCERTAIN, "the answer was lost, and was too large for its receipt");

@@ -7,7 +7,6 @@ import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Condition;
 import io.steadytail.client.tail.ReplicaChoice;
-import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.Votes;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.KeptAnswers;
@@ -16,6 +15,7 @@ import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Request;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,28 +26,32 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no round proposes the request unless this confirmed it, for that round, while all
  * its callers waited. So a failure before the first confirmation is a refusal.
  */
-final class HandOver extends Operation<KeptAnswers> {
+final class HandOver extends Operation<Optional<KeptAnswers>> {
   /** The read, the request, a prepare and its promise, the confirmation, and two synced steps. */
   static final int STEPS = 9;
+
+  /** The confirmation itself, and up to three steps and their votes. */
+  private static final int STEPS_ONCE_CONFIRMED = 7;
 
   private static final int BULKY_BYTES = 64 << 10;
   private static final String CROWDED =
       "the replicas are overloaded: too many conditional writes wait for their rounds";
 
-  /** Hears the outcome, and before that of each confirmation. */
-  interface Listener extends Outcome<KeptAnswers> {
+  /** Hears of each confirmation, and then the outcome: empty if the key must be read first. */
+  interface Listener extends Outcome<Optional<KeptAnswers>> {
     /** The request may now be applied. {@code answers} are this round's, if they are long. */
     void onConfirming(byte @Nullable [] answers);
   }
 
-  private final Request.Change request;
   private final Listener listener;
   private final long halfwayNanos;
   private final int bytes;
   private final Votes<Reply.Stored> none = new Votes<>();
 
+  private Request.Change request;
   private @Nullable Seat proposer;
   private int sends;
+  private int sentBackBy = -1;
   private long probedNanos;
 
   /** The proposer's last word, if it has said any. */
@@ -76,7 +80,7 @@ final class HandOver extends Operation<KeptAnswers> {
   void record(Seats seats, Seat seat, Reply reply, long now) {
     if (reply instanceof Reply.Changed changed) {
       note = seat == proposer ? null : note;
-      succeed(changed.answers());
+      succeed(Optional.of(changed.answers()));
     }
   }
 
@@ -84,6 +88,12 @@ final class HandOver extends Operation<KeptAnswers> {
   void plan(Seats seats, long now) {
     if (isTooLateToBegin(now)) {
       fail(Failure.REFUSED, CROWDED);
+      return;
+    }
+    if (request.isUnread() && proposer != null && proposer.declined != null) {
+      note = null;
+      sentBackBy = proposer.index;
+      succeed(Optional.empty());
       return;
     }
     if (proposer != null && isAtWork(proposer, now)) {
@@ -103,6 +113,10 @@ final class HandOver extends Operation<KeptAnswers> {
   /** Returns whether that replica should keep the request. */
   boolean onPending(Seat seat, Call call, Reply.Pending heard, long now) {
     boolean asks = heard.stage() == Stage.ASKING;
+    if (asks && !request.isUnread() && !hasOwnMark(heard)) {
+      // That copy was sent unread. Its mark may be from after the request was applied (C12).
+      return false;
+    }
     if (seat != proposer) {
       // One that was left has spoken after all. It is ahead if it has promises, or the other is
       // mute.
@@ -121,6 +135,10 @@ final class HandOver extends Operation<KeptAnswers> {
     return true;
   }
 
+  private boolean hasOwnMark(Reply.Pending asked) {
+    return asked.mark().equals(request.mark()) && asked.era() == request.era();
+  }
+
   private void answer(Seat seat, Reply.Pending asked, long now) {
     boolean repeated =
         confirmed != null
@@ -134,21 +152,15 @@ final class HandOver extends Operation<KeptAnswers> {
       }
     } else if (leftNanos(now) <= 0 || isTooLateToBegin(now)) {
       fail(Failure.REFUSED, hasQueued ? CROWDED : "the deadline passed before its round began");
-    } else if (confirmed == null && !hasTimeInQueue(nanosToApply(seat.route(), now), now)) {
-      fail(Failure.REFUSED, Entrance.OVERLOADED);
     } else if (!isAwaited()) {
       fail(Failure.REFUSED, Outcome.GONE);
-    } else {
+    } else if (confirmed != null || hasTimeFor(STEPS_ONCE_CONFIRMED, now)) {
+      request = request.withMark(asked.mark(), asked.era());
       confirmed = asked;
       confirmedNanos = now;
       listener.onConfirming(asked.value());
       seat.peer.confirm(asked.ticket(), asked.question());
     }
-  }
-
-  /** Three waits are behind it and five to come, in a queue that may have grown meanwhile. */
-  private long nanosToApply(Route route, long now) {
-    return Math.max(2 * atWorkNanos(now), 3 * route.requests.dueNanos(now));
   }
 
   /** Rounds are slow where they queue, and one that ends after the deadline answers nobody. */
@@ -186,7 +198,7 @@ final class HandOver extends Operation<KeptAnswers> {
     int size = seats.all.length;
     Seat fallback = null;
     for (int step = 0; step < size; step++) {
-      int first = proposer == null ? Placement.firstToRead(slot, size) : proposer.index + 1;
+      int first = proposer == null ? firstSeat(size) : proposer.index + 1;
       Seat seat = seats.all[(first + step) % size];
       if (seat.isFree(now) && isFit(seats, seat, now)) {
         return seat;
@@ -194,6 +206,16 @@ final class HandOver extends Operation<KeptAnswers> {
       fallback = fallback == null && seat.isFree(now) ? seat : fallback;
     }
     return fallback;
+  }
+
+  /** For a request that was sent back: the replicas before that one have been tried. */
+  HandOver following(@Nullable HandOver unread) {
+    sentBackBy = unread == null ? -1 : unread.sentBackBy;
+    return this;
+  }
+
+  private int firstSeat(int size) {
+    return sentBackBy < 0 ? Placement.firstToRead(slot, size) : sentBackBy;
   }
 
   /** A read would pass over a replica that is a millisecond late. */
@@ -262,6 +284,6 @@ final class HandOver extends Operation<KeptAnswers> {
 
   @Override
   boolean hasBegun() {
-    return true;
+    return !request.isUnread();
   }
 }

@@ -18,6 +18,8 @@ import io.steadytail.replica.peer.Ballot.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.KeyCopy;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,6 +31,9 @@ final class Acceptor {
 
   final Partition partition;
   final Promises promises = new Promises();
+
+  /** The keys of the pins and traces that are acknowledged, but not yet durable. */
+  final Deque<byte[]> unsynced = new ArrayDeque<>();
 
   private final Store store;
   private final HeldRecords records;
@@ -45,11 +50,28 @@ final class Acceptor {
     return new Ballot(partition.state.fence().rank(), partition.state.placement().epoch(), 0);
   }
 
+  /**
+   * @param leansOnOwnCopy whether the peers may leave out what this replica has
+   */
+  Body.Prepare prepare(byte[] key, Ballot ballot, boolean leansOnOwnCopy, boolean forUnread) {
+    return leansOnOwnCopy && isRecordDurable(key)
+        ? new Body.Prepare(key, ballot, heldVersion(key), records.newestRank(key), forUnread)
+        : new Body.Prepare(key, ballot, Version.ABSENT, Version.ABSENT, forUnread);
+  }
+
+  /** A proposer's own promise is never bare. */
+  void serveOwn(Body.Step step, Consumer<Body.Answer> answer) {
+    serve(
+        step instanceof Body.Prepare sent
+            ? prepare(sent.key(), sent.ballot(), false, sent.forUnread())
+            : step,
+        answer);
+  }
+
   /** The answer may come within this call. */
   void serve(Body.Step step, Consumer<Body.Answer> answer) {
     switch (step) {
-      case Body.Prepare prepare ->
-          partition.whenSaved(() -> promise(prepare.key(), prepare.ballot(), answer));
+      case Body.Prepare prepare -> partition.whenSaved(() -> promise(prepare, answer));
       case Body.Accept accept -> {
         Item record = marked(accept.record());
         writeAhead(record, () -> accept(record, accept.era(), accept.settled(), answer), answer);
@@ -76,7 +98,9 @@ final class Acceptor {
     return new Item(record.key(), record.version(), mark, record.value());
   }
 
-  private void promise(byte[] key, Ballot ballot, Consumer<Body.Answer> answer) {
+  private void promise(Body.Prepare prepare, Consumer<Body.Answer> answer) {
+    byte[] key = prepare.key();
+    Ballot ballot = prepare.ballot();
     if (!serves(key, ballot)) {
       answer.accept(ABSTAINS);
       return;
@@ -90,18 +114,21 @@ final class Acceptor {
     promises.add(key, promise);
     Entry held = store.get(partition.id, key);
     boolean steady = heldVersion(key).equals(store.newestAccepted(partition.id, key));
-    if (steady || held == null || !held.hasExpiry()) {
+    if (isRecordDurable(key) && (steady || held == null || !held.hasExpiry())) {
       promise.shown = steady ? heldVersion(key) : null;
-      show(key, answer);
+      show(prepare, answer);
     } else {
-      // What is on its way may be an expiry tombstone. Unless that is known, no pin could follow.
+      // A record on its way may be a pin that has been acknowledged. An item may be an expiry
+      // tombstone, and unless that is known, no pin could follow.
       store.commitSoon();
-      store.whenDurable(() -> partition.whenSaved(() -> showLater(key, ballot, promise, answer)));
+      store.whenDurable(() -> partition.whenSaved(() -> showLater(prepare, promise, answer)));
     }
   }
 
   private void showLater(
-      byte[] key, Ballot ballot, Promises.Promise promise, Consumer<Body.Answer> answer) {
+      Body.Prepare prepare, Promises.Promise promise, Consumer<Body.Answer> answer) {
+    byte[] key = prepare.key();
+    Ballot ballot = prepare.ballot();
     if (!serves(key, ballot)) {
       answer.accept(ABSTAINS);
     } else if (!promise.equals(promises.of(key))
@@ -109,21 +136,50 @@ final class Acceptor {
       answer.accept(new Body.Outbid(bar(key).number()));
     } else {
       promise.shown = heldVersion(key);
-      show(key, answer);
+      show(prepare, answer);
     }
   }
 
-  private void show(byte[] key, Consumer<Body.Answer> answer) {
+  private void show(Body.Prepare prepare, Consumer<Body.Answer> answer) {
     // The vote is cast now. The disk only delays it, as the network might.
+    byte[] key = prepare.key();
     Stamp stamp = partition.stamp();
     Eras eras = partition.state.eras();
     Time time = partition.time.shown();
+    Entry held = store.get(partition.id, key);
+    Entry record = records.get(key);
+    boolean clear = prepare.forUnread() && isClear(key, held, record);
+    var versions = new KeyCopy(withoutValue(held), withoutValue(record));
+    if ((held != null || record != null)
+        && prepare.version().isAtLeast(versions.version())
+        && prepare.rank().isAtLeast(versions.rank())) {
+      answer.accept(new Body.Promise(stamp, eras, versions, time, true, clear));
+      return;
+    }
     records.read(
         key,
         Work.FOREGROUND,
         copy ->
             answer.accept(
-                copy == null ? ABSTAINS : new Body.Promise(stamp, eras, checked(copy), time)));
+                copy == null
+                    ? ABSTAINS
+                    : new Body.Promise(stamp, eras, checked(copy), time, false, clear)));
+  }
+
+  /** Whether a request's own read would have been admitted here, and not held up (C12). */
+  private boolean isClear(byte[] key, @Nullable Entry held, @Nullable Entry record) {
+    return partition.reservations.above(key, held).equals(Version.ABSENT)
+        && partition.shard.pacer().admitWrite()
+        && store.room(held == null || record == null, false) == Store.Put.ACCEPTED;
+  }
+
+  private static @Nullable Item withoutValue(@Nullable Entry entry) {
+    return entry == null ? null : Item.tombstone(entry.key(), entry.version());
+  }
+
+  private boolean isRecordDurable(byte[] key) {
+    Entry record = records.get(key);
+    return records.newestRank(key).equals(record == null ? Version.ABSENT : record.version());
   }
 
   private void accept(Item record, int era, long settled, Consumer<Body.Answer> answer) {
@@ -133,11 +189,25 @@ final class Acceptor {
       answer.accept(refusal);
       return;
     }
-    // A higher ballot may be promised during the sync, on the strength of the older record.
     Ingest.Result result =
         partition.ingest.take(
             new KeyCopy(null, record), new ItemSource.Proposal(era), Work.FOREGROUND);
-    acknowledge(result, () -> refusal(record, era), answer);
+    if (result == Ingest.Result.STORED && Stage.of(record.version()) == Stage.PIN) {
+      acknowledgeUnsynced(record.key(), answer);
+    } else {
+      // A higher ballot may be promised during the sync, on the strength of the older record.
+      acknowledge(result, () -> refusal(record, era), answer);
+    }
+  }
+
+  /**
+   * The log keeps its order, so a pin or a trace is durable before any later tombstone, fence or
+   * seal. If a crash loses it, catch-up finds it or the round's proposal on a peer (C8).
+   */
+  private void acknowledgeUnsynced(byte[] key, Consumer<Body.Answer> answer) {
+    unsynced.addLast(key);
+    store.whenDurable(unsynced::removeFirst);
+    answer.accept(new Body.Voted(partition.stamp()));
   }
 
   private void commit(Body.Commit commit, Consumer<Body.Answer> answer) {
@@ -172,6 +242,9 @@ final class Acceptor {
     Ballot bar = bar(record.key());
     Bounds bounds = Bounds.of(record);
     boolean pinsItsItem = bounds.pin().equals(bounds.proposed());
+    if (pinsItsItem && !bounds.hasValue() && !heldVersion(record.key()).isAtLeast(bounds.pin())) {
+      return ABSTAINS;
+    }
     boolean allowed =
         ballot.isAtLeast(bar) && (!pinsItsItem || mayPin(record.key(), ballot, bounds.pin()));
     return allowed ? null : new Body.Outbid(bar.number());
@@ -180,7 +253,7 @@ final class Acceptor {
   /** Whether no reader can have had the base's expiry tombstone from this replica (C8). */
   private boolean mayPin(byte[] key, Ballot ballot, Version base) {
     Promises.Promise promise = promises.of(key);
-    return base.isAtLeast(heldVersion(key))
+    return base.isAtLeast(store.newestAccepted(partition.id, key))
         || (promise != null
             && promise.number == ballot.number()
             && promise.shown != null

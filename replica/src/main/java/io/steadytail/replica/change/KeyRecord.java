@@ -17,14 +17,15 @@ import java.util.Objects;
  * What a key's replicas run Paxos on (C1). It is stored and sent as an item, whose version is its
  * {@link Ballot#rank}. See {@code docs/internals/formats.md}.
  *
- * @param item what is proposed. It has no value once the record is spent
+ * @param item what is proposed. It has no value once the record is spent, or in a pin of the held
+ *     item
  * @param pin the highest version whose expiry a round has ruled out, or {@link Version#ABSENT}
  */
 record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts receipts) {
   private static final int FORMAT = 2;
 
-  /** The two versions of a record, which can be read without the rest. */
-  record Bounds(Version proposed, Version pin) {
+  /** The start of a record, which can be read without the rest. */
+  record Bounds(Version proposed, Version pin, boolean hasValue) {
     static Bounds of(Item stored) {
       return read(bytesOf(stored));
     }
@@ -34,7 +35,10 @@ record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts re
       if (format > FORMAT) {
         throw new IllegalStateException("record format " + format + " is from a newer release");
       }
-      return new Bounds(Wire.readVersion(in), Wire.readVersion(in));
+      return new Bounds(
+          Wire.readVersion(in),
+          Wire.readVersion(in),
+          in.getInt(in.readerIndex() + Long.BYTES) != -1);
     }
 
     /** Whether an item of this version has yet to pass the pinned version's expiry tombstone. */
@@ -52,7 +56,7 @@ record KeyRecord(Ballot ballot, Stage stage, Item item, Version pin, Receipts re
   }
 
   Bounds bounds() {
-    return new Bounds(item.version(), pin);
+    return new Bounds(item.version(), pin, item.value() != null);
   }
 
   /** For a replica that holds an item which closes it. */

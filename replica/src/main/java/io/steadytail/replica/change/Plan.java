@@ -2,12 +2,14 @@ package io.steadytail.replica.change;
 
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.KeptAnswers;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a round does once it has two promises. */
@@ -25,9 +27,14 @@ sealed interface Plan {
    * Some requests would be applied, which their coordinators must confirm first (C3).
    *
    * @param trace is carried before they are asked, if the key is absent (C11)
+   * @param marking gives an unread request the mark that its coordinator is to confirm (C12)
    * @param then takes the places of those that were confirmed
    */
-  record Ask(Body.@Nullable Step trace, List<Question> questions, Function<BitSet, Steps> then)
+  record Ask(
+      Body.@Nullable Step trace,
+      UnaryOperator<Request.Change> marking,
+      List<Question> questions,
+      Function<BitSet, Steps> then)
       implements Plan {}
 
   /**
@@ -42,6 +49,9 @@ sealed interface Plan {
 
   /** The base's time may have come, which a later round will know (C8). */
   record AwaitExpiry() implements Plan {}
+
+  /** Every request is unread, and needs its read after all (C12). */
+  record SendBack() implements Plan {}
 
   /** Nothing can be proposed on this base. */
   record Refuse() implements Plan {}

@@ -40,6 +40,8 @@ final class Planner {
   private final Time time;
   private final @Nullable KeyRecord record;
   private final Item item;
+  private final Version heldByBoth;
+  private final boolean clear;
 
   /**
    * What a round knew before its prepare. Only that may make a base expired (C8).
@@ -57,8 +59,11 @@ final class Planner {
     this.era = Math.min(one.stamp().era(), other.stamp().era());
     this.fence = one.stamp().fence();
     this.time = time;
-    KeyCopy a = one.copy();
-    KeyCopy b = other.copy();
+    // Of two that are equal, the first is used.
+    KeyCopy a = (one.bare() ? other : one).copy();
+    KeyCopy b = (one.bare() ? one : other).copy();
+    this.heldByBoth = a.version().isAtLeast(b.version()) ? b.version() : a.version();
+    this.clear = one.clear() && other.clear();
     Item higher = (a.rank().isAtLeast(b.rank()) ? a : b).record();
     Item newer = (a.version().isAtLeast(b.version()) ? a : b).item();
     this.record = higher == null ? null : KeyRecord.decode(higher);
@@ -70,8 +75,7 @@ final class Planner {
 
   /** Whether a request may be refused or put off, unless the time is settled. */
   boolean needsTime(List<Request.Change> requests) {
-    long expiresAtMillis = base().expiresAtMillis();
-    boolean mayHaveExpired = expiresAtMillis != Item.NEVER && expiresAtMillis <= time.millis();
+    boolean mayHaveExpired = mayHaveExpired(base());
     return requests.stream()
         .anyMatch(request -> mayHaveExpired || Commands.countFromNow(request.commands()));
   }
@@ -103,10 +107,13 @@ final class Planner {
       return new Plan.AwaitExpiry();
     }
     if (draft.questions.isEmpty()) {
-      return propose(base, found, draft);
+      return draft.sentBack == requests.size() && !requests.isEmpty()
+          ? new Plan.SendBack()
+          : propose(base, found, draft);
     }
     return new Plan.Ask(
         found.exists() ? null : trace(draft.result),
+        request -> request.isUnread() ? request.withMark(heldByBoth, era) : request,
         List.copyOf(draft.questions.values()),
         confirmed -> {
           if (confirmed.cardinality() == draft.questions.size()) {
@@ -125,7 +132,31 @@ final class Planner {
       return item;
     }
     Invariant.check(!record.stage().isSpent(), "a spent record's item has been reached");
+    Invariant.check(
+        record.item().value() != null || !record.item().version().equals(record.pin()),
+        "so has the item of a pin without a value");
     return record.item();
+  }
+
+  /**
+   * Whether the promises show what a read would have made sure of (C12): that two replicas admit
+   * the write, that both hold the last plain write that may exist, and that nothing is expiring.
+   */
+  private boolean standsInForARead() {
+    return clear
+        && isOfOneWrite(heldByBoth, item.version())
+        && time.settled()
+        && (item.version().equals(heldByBoth) || !item.version().isExpiry())
+        && !mayHaveExpired(item)
+        && !mayHaveExpired(base());
+  }
+
+  private static boolean isOfOneWrite(Version one, Version other) {
+    return one.counter() == other.counter() && one.writer() == other.writer();
+  }
+
+  private boolean mayHaveExpired(Item base) {
+    return base.expiresAtMillis() != Item.NEVER && base.expiresAtMillis() <= time.millis();
   }
 
   /**
@@ -142,7 +173,8 @@ final class Planner {
     Version pin = earlierPin();
     if (found.expires()) {
       pin = base.version();
-      steps.add(accept(new KeyRecord(opening.ballot(), Stage.PIN, base, pin, earlier())));
+      Item pinned = pin.equals(heldByBoth) ? Item.tombstone(opening.key(), pin) : base;
+      steps.add(accept(new KeyRecord(opening.ballot(), Stage.PIN, pinned, pin, earlier())));
     }
     batch.receipts.trim(mostReceipts, batch.result);
     Item result = batch.content.toItem(opening.key(), batch.result);
@@ -199,6 +231,7 @@ final class Planner {
 
     private Content content;
     private boolean changed;
+    private int sentBack;
 
     Batch(Version base, Content found) {
       this.base = base;
@@ -213,6 +246,8 @@ final class Planner {
         if (last != null && last.number() >= request.number()) {
           answers.put(
               place, Optional.of(last.answers()).filter(_ -> last.number() == request.number()));
+        } else if (request.isUnread()) {
+          applyUnread(place, request, permit);
         } else if (receipts.mayHaveForgotten(request.mark())
             || !eras.admits(request.era())
             || (!time.settled() && Commands.countFromNow(request.commands()))) {
@@ -228,6 +263,20 @@ final class Planner {
       return needed == null || (asked != null && Arrays.equals(asked.answers(), needed));
     }
 
+    /** Its coordinator confirms the new mark only if it has confirmed no other. */
+    private void applyUnread(int place, Request.Change request, Permit permit) {
+      if (standsInForARead() && !receipts.mayHaveForgotten(heldByBoth)) {
+        applyNew(place, request, permit);
+      } else {
+        sendBack(place);
+      }
+    }
+
+    private void sendBack(int place) {
+      answers.put(place, Optional.empty());
+      sentBack++;
+    }
+
     private void applyNew(int place, Request.Change request, Permit permit) {
       boolean isMark = !changed && content.exists() && base.equals(request.mark());
       if (!isMark && content.expires() && content.expiresAtMillis() <= time.millis()) {
@@ -238,6 +287,11 @@ final class Planner {
       Applied applied =
           Answers.fitting(
               commands, Commands.apply(commands, content, time.knownMillis(), this::isUnchanged));
+      if (request.isUnread() && !applied.changes()) {
+        // A read answers it without giving the key a new version, which would abort its watchers.
+        sendBack(place);
+        return;
+      }
       byte[] whole = Answers.encode(commands, applied.answers());
       KeptAnswers kept = KeptAnswers.of(whole);
       byte[] needed = kept.isDigest() ? whole : null;

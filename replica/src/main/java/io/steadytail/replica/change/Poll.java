@@ -3,6 +3,7 @@ package io.steadytail.replica.change;
 import io.steadytail.core.Loop;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Ballot;
+import io.steadytail.replica.peer.Ballot.Stage;
 import io.steadytail.replica.peer.Body;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class Poll {
     for (int node : partition.sources()) {
       partition.call(node, step, got -> hear(node, mine, got == null ? null : got.body()));
     }
-    own.serve(step, answer -> loop.execute(() -> hear(self, mine, answer)));
+    own.serveOwn(step, answer -> loop.execute(() -> hear(self, mine, answer)));
   }
 
   /**
@@ -101,8 +102,8 @@ final class Poll {
   }
 
   private void hear(int node, int send, @Nullable Body answer) {
-    if (send == 1 && answer instanceof Body.Vote vote && ++firstVotes == 2) {
-      time(vote, loop.nowNanos() - startNanos);
+    if (send == 1 && answer instanceof Body.Vote && ++firstVotes == 2) {
+      time(loop.nowNanos() - startNanos);
     }
     if (over) {
       return;
@@ -111,6 +112,9 @@ final class Poll {
       votes.remove(node);
       for (Body.Vote earlier : votes.values()) {
         if (earlier.stamp().combinesWith(vote.stamp())) {
+          if (vote instanceof Body.Promise promise && !promise.completes((Body.Promise) earlier)) {
+            continue;
+          }
           var quorum = new Quorum(earlier, vote, loop.nowNanos() - startNanos);
           if (!wantsThird.test(quorum)) {
             end();
@@ -140,9 +144,15 @@ final class Poll {
     }
   }
 
-  /** A promise needs no sync, but where queues make it slow, no round may get to a synced step. */
-  private void time(Body.Vote second, long tookNanos) {
-    if (!isPromise(second) || tookNanos > waits.patienceNanos() / 3) {
+  private boolean isSynced() {
+    return step instanceof Body.Accept accept
+        ? Stage.of(accept.record().version()) != Stage.PIN
+        : step instanceof Body.Commit;
+  }
+
+  /** Where queues make the other steps slow, no round may get to a synced one. */
+  private void time(long tookNanos) {
+    if (isSynced() || tookNanos > waits.patienceNanos() / 3) {
       waits.timing().accept(tookNanos);
     }
   }

@@ -18,6 +18,7 @@ import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Ballot;
 import io.steadytail.replica.peer.Body;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -163,9 +164,10 @@ final class Proposer {
     Ballot ballot = own.reign().withNumber(own.promises.nextNumber(partition.place()));
     List<Waiting> batch = batch(held);
     var opening = new Planner.Opening(key, ballot, partition.time.agreedMillis(), knownExpiry);
+    boolean forUnread = batch.stream().anyMatch(waiting -> waiting.request.isUnread());
     poll(
         ballot,
-        new Body.Prepare(key, ballot),
+        own.prepare(key, ballot, !retries.hasFailed(), forUnread),
         promises -> lacksTime(opening, batch, promises),
         promises -> follow(opening, batch, promises));
   }
@@ -219,6 +221,10 @@ final class Proposer {
         partition.time.askPeers();
         backOff(false, 0);
       }
+      case Plan.SendBack _ -> {
+        sendBack(batch);
+        next();
+      }
       case Plan.Refuse _ -> {
         batch.forEach(waiting -> answer(waiting, Optional.empty()));
         backOff(false, 0);
@@ -251,6 +257,10 @@ final class Proposer {
                 take(ballot, batch, plan, 0);
               }
             });
+    for (Plan.Question question : ask.questions()) {
+      Waiting asked = batch.get(question.place());
+      asked.request = ask.marking().apply(asked.request);
+    }
     rollCall.start(ask.questions());
     if (readWaits || queue.size() > batch.size()) {
       hurry();
@@ -269,8 +279,20 @@ final class Proposer {
     next();
   }
 
+  /** Their coordinators then read the key, which waits for what is amiss or says what it is. */
+  private void sendBack(Collection<Waiting> some) {
+    some.stream()
+        .filter(waiting -> waiting.request.isUnread())
+        .toList()
+        .forEach(waiting -> answer(waiting, Optional.empty()));
+  }
+
   private void answer(Waiting waiting, Optional<KeptAnswers> kept) {
     queue.remove(waiting);
+    if (kept.isEmpty() && waiting.request.isUnread()) {
+      waiting.decline(Reason.ABSTAINS);
+      return;
+    }
     shard.counters().add(kept.isPresent() ? Event.CHANGES : Event.CHANGES_REFUSED, 1);
     if (kept.isPresent()) {
       waiting.end(new Reply.Changed(waiting.request.id(), kept.get()));
@@ -301,6 +323,9 @@ final class Proposer {
 
   private void backOff(boolean outbid, long rivalStepNanos) {
     endTurn();
+    if (!outbid) {
+      sendBack(queue);
+    }
     shard.counters().add(Event.ROUNDS_FAILED, 1);
     shard.loop().schedule(retries.onFailure(outbid, rivalStepNanos), this::next);
   }

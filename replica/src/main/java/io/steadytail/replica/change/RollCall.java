@@ -45,7 +45,7 @@ final class RollCall {
       if (waiting.isAwaited(loop.nowNanos())) {
         silent.set(question.place());
         shownBytes += question.answers() == null ? 0 : question.answers().length;
-        waiting.ask(question.answers(), yes -> hear(question.place(), yes));
+        waiting.ask(question, yes -> hear(question.place(), yes));
       }
     }
     if (silent.isEmpty()) {

@@ -110,7 +110,9 @@ public final class Rounds {
 
   /** With those of any other voter, they include each absent key that a round may create (C11). */
   public Stream<byte[]> unfinishedKeys(Partition partition) {
-    return partition.records.open(Integer.MAX_VALUE).stream().map(Entry::key);
+    return Stream.concat(
+        chamberOf(partition).acceptor.unsynced.stream(),
+        partition.records.open(Integer.MAX_VALUE).stream().map(Entry::key));
   }
 
   /** Once in a retry interval, it evicts old promises and closes the records that stay open. */

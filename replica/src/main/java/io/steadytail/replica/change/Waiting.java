@@ -19,7 +19,8 @@ final class Waiting {
   /** A larger question travels on a stream, which doesn't lose it. */
   private static final int REPEATED_BYTES = 32 << 10;
 
-  final Request.Change request;
+  /** If it came unread, it keeps the mark of the first round that asks about it (C12). */
+  Request.Change request;
 
   /** How many rounds have gone on without its confirmation. */
   int misses;
@@ -57,13 +58,9 @@ final class Waiting {
     return !withdrawn && now - deadlineNanos < 0 && link.isUp();
   }
 
-  /**
-   * Asks whether it may be proposed in this round (C3).
-   *
-   * @param answers those that a receipt has no room for
-   */
-  void ask(byte @Nullable [] answers, Consumer<Boolean> answer) {
-    var message = note(Stage.ASKING, ++questions, answers);
+  /** Asks whether it may be proposed in this round (C3). */
+  void ask(Plan.Question asked, Consumer<Boolean> answer) {
+    Reply.Pending message = note(Stage.ASKING, ++questions, asked.answers());
     question = new Question(message, answer);
     link.send(message);
     reportLater();

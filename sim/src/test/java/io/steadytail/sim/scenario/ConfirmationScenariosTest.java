@@ -123,7 +123,8 @@ class ConfirmationScenariosTest extends RoundScene {
     putBytes();
     stopRepair();
     Gate late = stop(Request.Change.class);
-    Operation append = append(client, Duration.ofSeconds(30));
+    List<Command> commands = afterARead(new Command.Append(client.newValue(KEY, 20)));
+    Operation append = client.change(KEY, commands, Duration.ofSeconds(30), NOTHING);
     late.awaitCatch();
     saved(client.put(KEY, Limits.MAX_CHANGED_VALUE_BYTES + 1, Expiry.NEVER, PATIENT, NOTHING));
     late.deliver();

@@ -141,6 +141,19 @@ class FlushScenariosTest extends RoundScene {
     assertEveryPairReads(-1);
   }
 
+  @Scenario
+  void aTraceIsListedBeforeItsSync() {
+    Write append = holdAppend(a);
+    Gate proposals = stop(PROPOSAL);
+    cluster.members().forEach(node -> dataOf(node).hang(true));
+    append.release();
+    proposals.awaitCatch();
+    stop(Request.Scan.class).to(a);
+
+    assertThat(listToDelete(client)).containsExactly(KEY);
+    cluster.members().forEach(node -> dataOf(node).hang(false));
+  }
+
   /** Returns what then keeps A from its peers. */
   private Gate failAnAppendOnA() {
     SimClient writer = newClient();

@@ -268,6 +268,45 @@ class PinScenariosTest extends RoundScene {
     assertRefused(tryRead(a, c, KEY));
   }
 
+  @Scenario
+  void aPromiseWaitsForAPinThatWasAcknowledgedBeforeItsSync() {
+    putShortLived();
+    stopRepair();
+    Write rival = holdAppend(b);
+    Write persist = hold(a, _ -> PERSIST);
+    stop(PIN).to(b);
+    Gate slow = stop(PROPOSAL).from(a);
+    dataOf(c).hang(true);
+    persist.release();
+    slow.awaitCatch();
+    AtomicInteger promises = count(PROMISE, c, b);
+    rival.release();
+    pass(10);
+
+    assertThat(promises).hasValue(0);
+    dataOf(c).hang(false);
+  }
+
+  @Scenario
+  void aPinThatACrashLostIsFoundOnAPeer() {
+    putShortLived();
+    Write persist = hold(a, _ -> PERSIST);
+    stop(PIN).to(c);
+    Gate slow = stop(PROPOSAL).from(a);
+    pass(20);
+    dataOf(b).hang(true);
+    persist.release();
+    slow.awaitCatch();
+    stop(PREPARE);
+    b.crash();
+    dataOf(b).hang(false);
+    b.start();
+    awaitWhole(b);
+    passDeadline();
+
+    assertRefused(tryRead(b, c, KEY));
+  }
+
   @Scenario("model: ttl,late_clock")
   void aBaseIsJudgedByTheTimeBeforeThePrepare() {
     putShortLived();

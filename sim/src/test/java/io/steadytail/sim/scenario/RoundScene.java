@@ -3,9 +3,11 @@ package io.steadytail.sim.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Records;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Message;
@@ -61,13 +63,33 @@ abstract class RoundScene extends Scene {
     c = cluster.withId(members.get((first + 2) % 3));
   }
 
-  /** Returns once the request is about to reach the proposer, to which the gate then lets it. */
+  /**
+   * Returns once the request has had its read, and is about to reach the proposer, to which the
+   * gate then lets it.
+   */
   Write hold(SimNode proposer, Function<SimClient, Command> command) {
+    return hold(proposer, command, RoundScene::afterARead);
+  }
+
+  Write holdUnreadAppend(SimNode proposer) {
+    return hold(proposer, writer -> new Command.Append(writer.newValue(KEY, 20)), List::of);
+  }
+
+  /** A watch makes its request read first (C12). This one guards nothing. */
+  static List<Command> afterARead(Command command) {
+    Command idle = new Command.IfUnchanged(new Watch(Version.ABSENT, true, 0), 0);
+    return command.usuallyChanges() ? List.of(command, idle) : List.of(command);
+  }
+
+  private Write hold(
+      SimNode proposer,
+      Function<SimClient, Command> command,
+      Function<Command, List<Command>> request) {
     SimClient writer = newClient();
     stop(Request.Change.class).from(writer).to(allBut(proposer));
     Gate gate = stop(Request.Change.class).from(writer).to(proposer);
     Command made = command.apply(writer);
-    Operation operation = writer.change(KEY, List.of(made), PATIENT, NOTHING);
+    Operation operation = writer.change(KEY, request.apply(made), PATIENT, NOTHING);
     return new Write(writer, operation, made.bytes(), gate.awaitCatch());
   }
 
