@@ -80,6 +80,20 @@ class ClusterModeTest {
     }
   }
 
+  /** The others never saw it down, so they advertise it. */
+  @Test
+  void aColdNodeThatJoinsDoesNotLeaveItselfOut() throws Exception {
+    try (var joining = new TestServer(Authenticator.OPEN)) {
+      joining.store.coldNodes.add(1);
+      TestServer.Client asker = joining.withNodes(4, 2).connect();
+      assertThat(asker.call("CLUSTER", "SLOTS")).doesNotContain("host1");
+      joining.withNodes(5);
+
+      eventually(() -> assertThat(asker.call("CLUSTER", "SLOTS")).contains("host5"));
+      assertThat(asker.call("CLUSTER", "SLOTS")).contains("host1");
+    }
+  }
+
   @Test
   void aNodeThatIsCutOffSendsClientsToTheMajority() throws Exception {
     server.store.silentNodes.addAll(List.of(2, 3));

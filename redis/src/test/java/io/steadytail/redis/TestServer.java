@@ -84,13 +84,19 @@ final class TestServer implements AutoCloseable {
 
   /** Node {@code n} is at {@code host<n>}. A later map must have more nodes. */
   TestServer withNodes(int nodes) {
+    return withNodes(nodes, 1);
+  }
+
+  /** The nodes before {@code firstHolder} hold nothing. */
+  TestServer withNodes(int nodes, int firstHolder) {
+    int holders = Math.max(3, nodes + 1 - firstHolder);
     var members = new TreeMap<Integer, Member>();
     for (int id = 1; id <= nodes; id++) {
       members.put(id, new Member(id, "n", "z", "host" + id, 7000, 1, Member.Status.ACTIVE));
     }
     var placements =
         IntStream.range(0, MemoryOperations.PARTITIONS)
-            .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> 1 + i % Math.max(3, nodes)))
+            .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> firstHolder + i % holders))
             .map(ids -> Placement.stable(1, ids.toList()))
             .toList();
     var map = new ClusterMap(new UUID(1, 1), 1 + nodes, members, placements);

@@ -72,7 +72,9 @@ public final class Absences {
 
   private void look(ClusterMap map) {
     long now = loop.nowNanos();
-    if (now - lookedNanos >= OUTAGE_NANOS) { // This node has just started, or stood still.
+    // This node has just started, or stood still. Unless it is new, the others have missed it.
+    if (now - lookedNanos >= OUTAGE_NANOS
+        && map.placements().stream().anyMatch(p -> p.members().contains(selfId.getAsInt()))) {
       returns.put(selfId.getAsInt(), new Return(now, false));
     }
     lookedNanos = now;
