@@ -82,7 +82,7 @@ Now no byte leaves before the reply is known.
 | The early byte (last in 1539cc7f) | The wrong answer above |
 | Refuse a slow walk once its input has ended | Dropped on paper. `echo DBSIZE \| nc -N` would fail on any large store |
 | Send TCP urgent data to draw the reset | Dropped on paper. A proxy may pass it on as an ordinary byte |
-| Let it run until a keepalive draws the reset, behind other walks (chosen) | `WalkPace` bounds all walks together, so the replicas see no more than from one. `KeyspaceTest` checks that 20 walks left behind don't hold up a new one |
+| Let it run until a keepalive draws the reset, behind other walks (chosen) | `WalkPace` bounds all walks together, so the replicas see no more than from one. `KeyspaceTest` checks that 20 walks left behind don't hold up a new one. Between two bare Linux sockets, the reset came 62 s after the close |
 
 ## Connections that are made during a standstill
 

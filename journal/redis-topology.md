@@ -1,5 +1,7 @@
 # What cluster-aware Redis clients are told
 
+[A later page](slots-on-holders.md) supersedes the choice of node.
+
 **Problem.** Any node coordinates any key, so nothing forces a `MOVED`. Reading the stock clients'
 sources showed that most reload the topology only on a redirect or a broken connection. Without
 redirects they would never use a new node. A plain client, on the same port, fails on a redirect.
