@@ -161,8 +161,9 @@ final class Replica {
     }
     if (!isOut && state.fence().yieldsTo(theirs)) {
       Escrow escrow = peer.escrow();
-      partition.follow(theirs, escrow == null ? null : escrow.forPartner());
+      partition.adopt(theirs, escrow == null ? null : escrow.forPartner());
     }
+    partition.notePeersFence(theirs);
     cleanAlongWith(peer);
     partition.barrier.noteShown(from, peer);
     rest.endIfUnsettled();

@@ -262,10 +262,11 @@ public final class Partition {
     spreadNews();
   }
 
-  /** Moves to a fence that a peer has shown, and so has saved. */
-  public void follow(Fence fence, @Nullable Escrow held) {
-    adopt(fence, held);
-    readStamp.onPeersFence();
+  /** A peer shows only a fence that it has saved. */
+  public void notePeersFence(Fence shown) {
+    if (isSaving() && shown.equals(state.fence())) {
+      readStamp.onPeersFence();
+    }
   }
 
   /** Raises its own watermarks to these, where they are higher. */

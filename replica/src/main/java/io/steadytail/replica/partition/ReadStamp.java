@@ -41,7 +41,9 @@ final class ReadStamp {
   }
 
   void onPeersFence() {
-    if (stamp != null && partition.state.placement().equals(placement)) {
+    if (stamp != null
+        && stamp.fence() != partition.stamp().fence()
+        && partition.state.placement().equals(placement)) {
       stamp = new Stamp(stamp.epoch(), partition.stamp().fence(), stamp.era());
       sealed = false;
     }

@@ -50,12 +50,10 @@ class StalledSaveScenariosTest extends Scene {
   void norWhileOneOfTheLastTwoCannotSaveTheOthersFence() {
     put(KEY);
     Gate news = stop(Gate.exchange(call -> call.standing().fence().excludesSomeone())).from(a);
-    // B goes on hearing C for longer, so A is the first to leave it out.
-    separate(a, c);
-    pass(300);
+    pass(100);
+    stall(b);
     c.crash();
     news.awaitCatch();
-    stall(b);
     news.deliver();
     pass(5);
 
