@@ -1,5 +1,6 @@
 package io.steadytail.cli;
 
+import io.steadytail.core.Preload;
 import io.steadytail.server.config.ConfigWriter;
 import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.process.FolderMove;
@@ -38,6 +39,7 @@ public final class ServerCommand implements Subcommand {
     Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
+    Preload.forNode();
     var process = start(config);
     Daemon.onExit(() -> stop(process));
     NodeProcess.Failure failure = process.awaitFailure();

@@ -6,6 +6,7 @@ import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.latency.Latencies;
+import io.steadytail.core.Preload;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
@@ -47,6 +48,7 @@ public final class SteadytailClient implements AutoCloseable {
    * @throws RefusedException if no seed answers, or they turn the client down
    */
   public static SteadytailClient connect(ClientSettings settings) {
+    Preload.forClient();
     try {
       long deadlineNanos = System.nanoTime() + settings.connectTimeout().toNanos();
       Lanes lanes = Lanes.connect(settings);

@@ -3,6 +3,7 @@ package io.steadytail.bench.driver;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.Coordinator;
 import io.steadytail.client.CoordinatorStats;
+import io.steadytail.core.Preload;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.quorum.QuorumCodec;
@@ -31,6 +32,7 @@ final class LodgedClient extends QuorumTarget {
 
   /** Returns once the map has arrived. */
   static LodgedClient connect(NettyLoop loop, ClientSettings settings, boolean hashes) {
+    Preload.forClient();
     var network =
         new NettyNetwork(
             loop,

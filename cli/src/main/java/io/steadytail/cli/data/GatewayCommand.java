@@ -6,6 +6,7 @@ import io.steadytail.cli.ListenOptions;
 import io.steadytail.cli.Steadytail;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.client.Lane;
+import io.steadytail.core.Preload;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.command.Instance;
@@ -49,6 +50,7 @@ public final class GatewayCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
+    Preload.forGateway();
     var access = cluster.access();
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
