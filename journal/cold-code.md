@@ -7,7 +7,7 @@ This follows [the JVM](jvm.md) and [the tail while a replica is away](replica-aw
 Traces of `lost` and `rolling` in 0.3.0 showed three ways in which the JVM set the tail:
 
 - A loop spun for 20 to 350 ms in `handle_wrong_method`, nearly always just after C2, at nice 19, had been on its core.
-- A restarted node's cores were full for 30 s, but it was called healthy after about 15, and the next node stopped.
+- A restarted node's cores were full for 30 s, but it was called healthy after about 20, and the next node stopped.
 - Under a pipelined load, young collections ran for 50 to 170 ms in every 600. A heap of 3 GiB took p99 from 23 ms to 3.7.
 
 All runs here were on a VM whose other cores were building, once each. So variants ran side by side, one on each of five one-core nodes under one load.
@@ -63,15 +63,51 @@ CPU seconds of each compiler in a node's first 100 s or so, and its loop's CPU o
 | C1 alone | | 3.6 | 60.8 |
 | An ahead-of-time cache with profiles, trained on a loaded node (one client) | 13.7 | 4.0 | 51.5 |
 
+Less inlining saves 38% of C2's work for 2 to 3% of a loop's time, for ever. In one run of `rolling` the restarts of nodes with and without it had the same tails, so the flags stay as they were.
+
 Java 25's cache holds no compiled code, so it saved an eighth of C2's work. That does not pay for 53 MB that are tied to one JDK, and a training cluster at each build.
 
 ## Failure paths
 
 A kill loaded 160 classes a second for 3 s on the node that became the map's leader, but by their names nearly all on the control thread. The shards linked a few dozen lambdas, in bursts of under 10 ms, and some 15 compiled methods were discarded.
-A removal discarded 45. C2 then took a tenth of a core throughout the rebuild. We did not build a rehearsal of failures: [the last rehearsal](jvm.md#no-rehearsal) only kept a node away for longer.
+A removal discarded 45. C2 then took a tenth of a core throughout the rebuild.
+
+From those counts we judged classes not worth loading early, which was wrong: what matters is *which* methods go. At a peer's first stop they were `Votes.lookUp`, `Desk.partitionOf` and both halves of `QuorumCodec`,
+mostly because a branch named a class that was not yet initialised. No flag keeps such a branch. So nodes, gateways and clients now initialise their own classes at the start (`Preload`), which takes about a second on a busy machine.
+In one run of `storm` and `lost` after that, none of those four was discarded on the node that we looked at. What remains is catch-up's code, and the method handles of switches on types. The gain in p99 was not measured by itself.
+
+We did not build a rehearsal of failures: [the last rehearsal](jvm.md#no-rehearsal) only kept a node away for longer.
 Nor did we try a core for the JVM's threads. On the Slice that is half a node, whose one loop could not carry the load.
 
 ## Readiness
 
 A busy node is now *cold* until C2 has had work in fewer than half of the last two seconds' samples, for 30 s at most. Meanwhile it is not ready, and asks for a quarter of its reads.
 An idle node is warm at once, since waiting would warm nothing.
+
+Under load a restart now takes about 40 s a node, and mostly runs to that limit.
+
+## What remains
+
+The objective is still missed. These are single runs on four nodes, where losing one adds a third to the others' load.
+
+| Scenario | Read p99, ms | What the nodes' counters show |
+|---|---|---|
+| `rolling`, while the node is away | 3 to 23 by the second | Survivors' loops are over 2 ms late on up to 8% of ticks, with nobody to hedge to. This was before `Preload` |
+| `rolling`, for 8 s after its fence | 5 to 20 | The seal has ended, but the cold node hardly votes. Write-backs rise from about 20 a second to 600 to 2,500 at the busiest survivor, and each waits for a sync |
+| `storm`, worst window | 12.6 | Write-backs until the seal. The host also withheld 0.4 cores |
+| `lost`, the rebuild's windows | 7 to 12 | The cores are nearly full |
+| `gray`, 5% loss | 5.8 | Not traced. We infer that clients go on asking the lossy node, and wait for a hedge |
+
+A one-core survivor that led the map, profiled for 10 s of a rebuild at 9,300 ops/s a core. The core was 95% full, profiler included:
+
+| Part | Share |
+|---|---|
+| The loop: sending datagrams, of which the receiver's side is 7 points | 19% |
+| The loop: background slices; submitting disk reads | 3%; 3% |
+| The loop: the rest | 38% |
+| Compilers | 13% |
+| The log's writer | 8% |
+| The control thread (3% on a node that did not lead) | 8% |
+| Collector; metronome | 3%; 2% |
+
+So compiling the rebuild's code costs more than its paced slices do. The next things to try are a rehearsal of a move while the node is calm, and letting a sealed pair's replies stand until the third votes.
