@@ -273,6 +273,8 @@ class FailedWriteScenariosTest extends Scene {
   @Scenario
   void norDoMoreMissedWritesThanAListingCanName() {
     String prefix = "k".repeat(1000);
+    // So every write asks C to reserve.
+    stop(Request.Read.class).to(b);
     Gate stores = stop(Request.Write.class).to(c);
     Gate values = stop(Gate.body(Body.Items.class)).to(c);
     putMany(prefix, 1030, 20);
@@ -282,7 +284,9 @@ class FailedWriteScenariosTest extends Scene {
     List.of(stores, values).forEach(Gate::lift);
     awaitSeal(a, c);
 
-    saved(client.change(prefix + 1020, TAKE, SECOND, NOTHING));
+    for (int key = 0; key < 1030; key += 5) {
+      saved(client.change(prefix + key, TAKE, SECOND, NOTHING));
+    }
   }
 
   @Scenario

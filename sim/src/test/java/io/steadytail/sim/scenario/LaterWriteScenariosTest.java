@@ -112,6 +112,24 @@ class LaterWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void aWipedReplicaResumesAboveAllThatItHadReserved() {
+    long highest = entryOn(a, KEY).version().counter() + FAILED_WRITES;
+    SimClient unlucky = blindTo(c, Duration.ZERO);
+    Gate stores = stop(Request.Write.class).from(unlucky);
+    for (int i = 0; i < FAILED_WRITES; i++) {
+      startPut(unlucky);
+      pass(30);
+    }
+    stores.awaitCatch();
+    unlucky.crash();
+    wipe(b);
+    awaitWhole(b);
+
+    saved(startPut(blindTo(a, Duration.ZERO), "other"));
+    assertThat(entryOn(b, "other").version().counter()).isGreaterThan(highest);
+  }
+
+  @Scenario
   void writesThatOverlapNeedNoThirdStepThoughTheyAskDifferentReplicas() {
     stop(Request.Reserve.class);
     List<SimClient> writers = List.of(newClient(), newClient(), newClient());
