@@ -1,5 +1,7 @@
 # Fewer messages and wake-ups for a crowd
 
+A write is ten messages again: see [A write in two round trips](two-round-write.md).
+
 ## The problem
 
 With 256 clients nothing shares a packet. A read is four messages and a write ten, so the standard mix makes five an operation, and each costs more than the work in it.
