@@ -126,6 +126,13 @@ public final class Replication {
     return new BulkRead(parts.device, parts.segments, parts.settings.sliceBytes());
   }
 
+  /** Adds the value of a key that is held. */
+  public void addValue(int partition, byte[] key, BulkRead values) {
+    int ref = index.find(partition, key);
+    Invariant.check(ref != Index.NONE, "only held keys are read");
+    values.add(StoredValue.of(partition, entries, ref));
+  }
+
   /**
    * Like {@link #changesAfter}, but it adds each entry to a bulk read. It also ends at a sequence
    * number, and after about {@link #MAX_PAGE_BYTES} of values.

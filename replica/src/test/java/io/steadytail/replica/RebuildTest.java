@@ -7,17 +7,16 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Store;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty disk is filled with many small values. */
 class RebuildTest {
   private static final int KEYS = 20_000;
 
-  private final Rig rig = new Rig(64, 256);
+  private Rig rig;
 
-  @BeforeEach
-  void fillTwoAndWipeTheThird() {
+  private void fillTwoAndWipeTheThird() {
     rig.c.crash();
     for (int key = 0; key < KEYS; key++) {
       Item item = item("key" + key, 1, "v" + key);
@@ -34,11 +33,15 @@ class RebuildTest {
     rig.c.disk.wipe();
   }
 
-  @Test
-  void sourcesReadManyValuesAtOnce() {
+  /** Many partitions go in a convoy. One alone is fetched. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void sourcesReadManyValuesAtOnce(int partitions) {
+    rig = new Rig(partitions, 256);
+    fillTwoAndWipeTheThird();
     rebuild();
     assertThat(rig.a.store.stats().valueDiskReads() + rig.b.store.stats().valueDiskReads())
-        .isLessThan(KEYS / 3);
+        .isLessThan(KEYS / 10);
   }
 
   private void rebuild() {

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +153,12 @@ public final class BulkRead {
 
     public int values() {
       return to - from;
+    }
+
+    public void forEachNumber(IntConsumer each) {
+      for (int i = from; i < to; i++) {
+        each.accept(stretch.note(i, NUMBER));
+      }
     }
 
     /** With the sending of its values. */

@@ -1,7 +1,6 @@
 package io.steadytail.replica.catchup;
 
 import io.steadytail.core.Item;
-import io.steadytail.core.Limits;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
@@ -270,72 +269,22 @@ public final class Source {
     return present;
   }
 
-  private List<byte[]> wanted(Copy copy, Body.Fetch fetch) {
-    return fetch.cachedOnly()
-        ? fetch.keys().stream().filter(key -> store.replication().isCached(copy.id(), key)).toList()
-        : fetch.keys();
-  }
-
   private Cost costOf(Copy copy, Body.Fetch fetch) {
-    int reads = 0;
-    long readBytes = 0;
-    long bytes = 0;
-    for (byte[] key : wanted(copy, fetch)) {
-      Entry entry = store.get(copy.id(), key);
-      int valueBytes = entry == null || entry.isTombstone() ? 0 : entry.valueBytes();
-      bytes += valueBytes;
-      if (!store.replication().isCached(copy.id(), key)) {
-        reads++;
-        readBytes += valueBytes;
-      }
-    }
-    return new Cost(reads, readBytes, 0, bytes);
+    return new ValueFetch(store, copy.id(), fetch).cost();
   }
 
   private void fetch(Link link, Copy copy, Exchange call, Body.Fetch fetch) {
     Standing standing = copy.standing();
-    List<Entry> present = held(copy, wanted(copy, fetch));
-    List<Item> items = new ArrayList<>();
-    Countdown all =
-        new Countdown(
-            present.size(),
-            () -> {
-              shard
-                  .counters()
-                  .add(Event.REPAIR_BYTES_SERVED, items.stream().mapToLong(Source::bytesOf).sum());
-              link.send(
-                  new Exchange(
-                      shard.self(),
-                      copy.id(),
-                      call.call(),
-                      standing,
-                      new Body.Items(items, copy.mayBeListed() && items.size() == present.size())));
-            });
     long deadline = shard.now() + 10 * shard.settings().retryInterval().toNanos();
-    long bytes = 0;
-    for (Entry entry : present) {
-      if (entry.isTombstone()) {
-        items.add(Item.tombstone(entry.key(), entry.version()));
-        all.tick();
-      } else if (bytes >= Limits.MAX_VALUE_BYTES) {
-        // The values have grown since they were listed, and would not fit in one frame.
-        all.tick();
-      } else {
-        bytes += entry.valueBytes();
-        store.readValue(
-            copy.id(),
-            entry.key(),
-            fetch.work(),
+    new ValueFetch(store, copy.id(), fetch)
+        .start(
             deadline,
-            value -> {
-              if (value != null) {
-                items.add(entry.with(value));
-              }
-              all.tick();
+            read -> {
+              long bytes = read.items().stream().mapToLong(Source::bytesOf).sum();
+              shard.counters().add(Event.REPAIR_BYTES_SERVED, bytes);
+              var items = new Body.Items(read.items(), copy.mayBeListed() && read.complete());
+              link.send(new Exchange(shard.self(), copy.id(), call.call(), standing, items));
             });
-      }
-    }
-    all.tick();
   }
 
   private void paced(Copy copy, Exchange call, Work work, Cost cost, Runnable task) {
