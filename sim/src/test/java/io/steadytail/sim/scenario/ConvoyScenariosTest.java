@@ -58,20 +58,18 @@ class ConvoyScenariosTest extends Scene {
   void noPageIsPassedAfterOneThatFailed() {
     fill();
     Gate shipments = stopShipments();
-    Gate fetches = stop(Gate.body(Body.Fetch.class)).from(c);
+    Gate fetches =
+        stop(Gate.exchange(each -> each.body() instanceof Body.Fetch fetch && !fetch.cachedOnly()))
+            .from(c);
     wipe(c);
     shipments.awaitCatch().lift();
     fetches.awaitCatch();
     pass(5);
     fetches.lift();
 
-    // The other source would make up for what the convoy left out.
-    stop(Gate.exchange(
-            each ->
-                each.body() instanceof Body.ListChanges list
-                    && list.after().sequence() == 0
-                    && !each.standing().whole()))
-        .from(c);
+    // Even partitions come from A. The other source would make up for what a convoy left out.
+    stopListings(1).to(a);
+    stopListings(0).to(b);
     await(() -> values.keySet().stream().allMatch(key -> entry(c, key) != null));
   }
 
@@ -106,6 +104,12 @@ class ConvoyScenariosTest extends Scene {
 
   private Gate stopShipments() {
     return stop(Gate.exchange(each -> each.body() instanceof Body.Shipment sent && !sent.isEnd()));
+  }
+
+  private Gate stopListings(int parity) {
+    return stop(Gate.exchange(
+            each -> each.body() instanceof Body.ListChanges && each.partition() % 2 == parity))
+        .from(c);
   }
 
   private Entry entry(SimNode node, String key) {
