@@ -1,5 +1,7 @@
 # The scheduler: feedback, a learned device model, or a fixed throttle
 
+Copying has since got [a ceiling of its own](copy-pace.md).
+
 ## The problem
 
 Background work must meet deadlines (a returning node whole in 3 minutes, disk use under twice the live data) without

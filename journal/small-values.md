@@ -1,5 +1,7 @@
 # Rebuilding a disk of small values
 
+The forecast and the reading ahead were replaced by [convoys](convoy.md).
+
 ## The problem
 
 An emptied node with 20 million values of 32 bytes took 437 s to be whole, at some 46,000 keys a second, though that is only 1 GB.

@@ -1,6 +1,6 @@
 # With CPU short, growing the cluster fails conditional writes
 
-**Open.** Pacing the inquiries has narrowed it.
+**Cured for the moves,** by [their pace](#the-cure). **Open** for nodes that start on the cores of busy ones.
 
 **Found by** the [fault tests](../independent-check.md) on a crowded machine, and again by an independent tester (a model) of the core.
 
@@ -22,7 +22,7 @@ On real processes, on a busy machine, one run each: 6,203 requests succeeded bef
 
 **Left to try.** Start fewer moves while the nodes shed work: each node may receive 64 at once. Put all of a peer's partitions in one message.
 
-**Test,** expected to fail: `StarvationTest.growingFailsNoRequest`.
+**Test:** `StarvationTest.growingFailsNoRequest`.
 
 **Not shown.** Large puts that timed out in growth, and a node that did not serve a minute after a restart, were not tried. Nor were the six sets of fault tests run again with few cores.
 Starting JVMs may well fail requests by themselves, as [any overload](crowd-swamps-replicas.md) does.
@@ -34,3 +34,25 @@ In the simulator the join now fails no read or put, but refuses 11 increments an
 **Against 0.2.0,** over 30 s on a busy machine: that release left 110 of 8,190 requests uncertain and refused one. This one leaves 9 to 43 of about 5,400 uncertain, and refuses 600 to 1,600.
 Most are `SET`s. Stores wait 100 to 300 ms for the core, which the increments keep busy, so the window for stores shrinks to 8 writes and their line overruns.
 Judging stores by what they wait beyond reads left under 200 `SET`s refused, but several times as many writes uncertain in a flood, and was undone again.
+
+## The cure
+
+There were two causes, and the figures above mix them.
+
+**The moves.** Each costs its holders over a hundred messages, and up to 192 began on a node in one change of the map. `MovePace` now limits how many start and swap in a second.
+
+| In `StarvationTest` | Failed requests |
+|---|---|
+| No limit | 94 |
+| At most 4, 2 or 1 steps on a node in each change of the map | 4, 0, 1 |
+| One move a second while the node is strained | 0, in each of six seeds |
+
+The first version never went below 1% of the partitions a second. That is one move in the test, but twenty with the default 2,048. So an overloaded node now goes down to one whatever their number.
+The price: a cluster that stays overloaded takes about half an hour to move 2,000 partitions, however small they are. The test now also waits until the cluster is even, or slow moves would pass it by not happening.
+
+**Cold processes.** The script with seven JVMs on one core still fails a quarter of its requests: 1,851 of 8,580 before, and 2,081 of 8,244 with the pace. The threads' run times show why.
+Failures begin some 25 s before any new shard runs. The four starting JVMs take about 60% of the core, the three old loops are left a quarter, and 144 open requests at 150 a second need a second each.
+Starting the new nodes on other cores, and only then confining them, did not help (2,221 and 3,007 failed). Requests then run cold code on seven JVMs, whose compilers and control loops take half of the core.
+In one such run only eight of a node's 64 partitions had left it after 45 s, so no pace of moves can cure this. It needs a cheaper start, or a client that refuses less.
+
+`lifecycle` on twelve shared cores failed one conditional write before the pace, 7 s after nine nodes were started.
