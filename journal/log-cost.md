@@ -1,5 +1,7 @@
 # The cost of the log
 
+The 4 ms interval is now [only for a busy loop](commits.md).
+
 ## The problem
 
 Writes were 63% of a node's CPU, and the plan was to encode straight into the disk's buffers. A profile said otherwise. Under the dense client, encoding and

@@ -1,6 +1,6 @@
 # Routine repair without listing
 
-This was taken out again, since [crafted keys could fool it](bugs/crafted-keys-fool-repair.md).
+This was taken out again, since [crafted keys could fool it](bugs/crafted-keys-fool-repair.md). [Digests](repair-digests.md) replace it.
 
 ## The problem
 

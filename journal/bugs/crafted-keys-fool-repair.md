@@ -1,5 +1,7 @@
 # Crafted keys hid a missed write from routine repair
 
+The fix below has been replaced by [a salt for each comparison](../repair-digests.md).
+
 **Found by** a developer (a model), by reading.
 
 **How it showed.** Two copies had each missed one of two keys, written in the same version. They stayed different for good, so each write stayed on fewer disks than `status` claimed, and cursors, on which purging rests, had passed it.
