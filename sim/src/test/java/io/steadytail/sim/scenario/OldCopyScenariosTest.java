@@ -142,6 +142,23 @@ class OldCopyScenariosTest extends Scene {
   /** C's cursor moves only with B's log, so only B's pulse shows the time since the last write. */
   @Scenario
   void aSnapshotFromLongBeforeTheThirdLeftOnAnIdleShard() {
+    loseAWriteToAnIdleSnapshot();
+    List.of(a, b, c).forEach(SimNode::start);
+    assertNoneServesUntilTheLossIsAccepted();
+  }
+
+  @Scenario
+  void aSnapshotsNewPulsesDoNotReplaceThoseThatShowItsAge() {
+    loseAWriteToAnIdleSnapshot();
+    Gate standings = stop(Gate.exchange(_ -> true));
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> b.hasStarted() && c.hasStarted());
+    pass(1000);
+    standings.lift();
+    assertNoneServesUntilTheLossIsAccepted();
+  }
+
+  private void loseAWriteToAnIdleSnapshot() {
     put(KEY);
     pass(1000);
     Snapshot old = dataOf(b).snapshot();
@@ -153,7 +170,9 @@ class OldCopyScenariosTest extends Scene {
     dataOf(a).wipe();
     dataOf(b).rollBack(old);
     cluster.history().excuseLoss(KEY);
-    List.of(a, b, c).forEach(SimNode::start);
+  }
+
+  private void assertNoneServesUntilTheLossIsAccepted() {
     pass(5000);
 
     assertThat(List.of(a, b, c)).as("replicas that serve").noneMatch(SimNode::isWhole);
