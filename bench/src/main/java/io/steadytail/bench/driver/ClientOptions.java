@@ -9,6 +9,8 @@ import io.steadytail.transport.Access;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -71,6 +73,11 @@ public final class ClientOptions {
 
   @Option(names = "--affinity", arity = "1", description = "Java: key affinity, true or false.")
   @Nullable Boolean affinity;
+
+  @Option(
+      names = "--client-zones",
+      description = "Java: deals the clients to so many of a rig's zones (default: none).")
+  int zones;
 
   @Option(names = "--hedging", description = "Java: budgeted, off or unbudgeted.")
   @Nullable Hedging hedging;
@@ -224,12 +231,15 @@ public final class ClientOptions {
 
   private Target openJava(
       List<InetSocketAddress> seeds, Access access, CoordinatorSettings coordinator) {
-    ClientSettings settings = settings(seeds, access, coordinator);
+    ClientSettings common = settings(seeds, access, coordinator);
+    var opened = new AtomicInteger();
+    Supplier<ClientSettings> settings =
+        () -> zones <= 0 ? common : common.withZone("zone-" + opened.getAndIncrement() % zones);
     if (!isCrowd()) {
-      return new JavaTarget(settings.withLoops(threads()), hashes);
+      return new JavaTarget(settings.get().withLoops(threads()), hashes);
     }
     return ownThreads
-        ? Crowd.onOwnThreads(clients, () -> new JavaTarget(settings, hashes))
+        ? Crowd.onOwnThreads(clients, () -> new JavaTarget(settings.get(), hashes))
         : Crowd.onSharedThreads(clients, threads(), settings, hashes);
   }
 

@@ -30,7 +30,7 @@ final class Crowd implements Target {
     this.loops = loops;
   }
 
-  static Crowd onSharedThreads(int clients, int threads, ClientSettings settings, boolean hashes) {
+  static Crowd onSharedThreads(int clients, int threads, Supplier<ClientSettings> settings, boolean hashes) {
     Crowd crowd =
         new Crowd(
             IntStream.range(0, threads)
@@ -40,7 +40,7 @@ final class Crowd implements Target {
     for (int i = 0; i < clients; i++) {
       NettyLoop loop = crowd.loops.get(i % threads);
       crowd.members.add(
-          new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings, hashes)));
+          new Member(ticks.get(i % threads), LodgedClient.connect(loop, settings.get(), hashes)));
     }
     return crowd;
   }
