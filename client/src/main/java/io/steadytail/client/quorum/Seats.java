@@ -41,6 +41,9 @@ final class Seats {
       return false;
     }
     seat.asked(call, kind);
+    if (why != Count.FIRST_REQUESTS && operation instanceof Read && !operation.background) {
+      seat.peer.hurry(); // The read has waited for one flush already.
+    }
     context.counters.add(why);
     return true;
   }

@@ -129,6 +129,11 @@ public final class Peer {
     }
   }
 
+  /** See {@link Link#hurry}. */
+  public void hurry() {
+    link.hurry();
+  }
+
   /** See {@link Request.Confirm}. */
   public void confirm(long ticket, int question) {
     link.send(new Request.Confirm(ticket, question));
