@@ -18,6 +18,7 @@ class HeapLimitIT {
     String flags = Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded();
     long growth = mebibytes(flags, "MaxHeapSize") - mebibytes(flags, "SoftMaxHeapSize");
 
+    assertThat(mebibytes(flags, "MaxHeapSize")).isLessThanOrEqualTo(4096);
     KnownBug.expectFailure(
         "MiB that the heap may grow",
         () ->

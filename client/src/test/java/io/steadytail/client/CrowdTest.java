@@ -101,6 +101,7 @@ class CrowdTest {
     crowd.offer(5 * READS_A_SECOND, 1, crowd::read);
     assertThat(crowd.timedOut).isZero();
 
+    assertThat(atFirst).isLessThan(1_000);
     KnownBug.expectFailure(
         "reads that timed out", () -> assertThat(atFirst).as("reads that timed out").isZero());
   }
@@ -225,6 +226,7 @@ class CrowdTest {
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
     crowd.offer(200, 5, () -> crowd.put(_ -> {}));
 
+    assertThat(crowd.refused).isLessThan(750);
     KnownBug.expectFailure(
         "refused by idle nodes",
         () -> assertThat(crowd.refused).as("refused by idle nodes").isZero());
@@ -349,6 +351,7 @@ class CrowdTest {
     var puts = pipelined(1_000);
     assertThat(puts).allMatch(put -> put.failure == null || put.failure == Failure.REFUSED);
     long refused = puts.stream().filter(put -> put.failure != null).count();
+    assertThat(refused).isLessThan(puts.size() / 4);
     KnownBug.expectFailure(
         "refused writes", () -> assertThat(refused).as("refused writes").isZero());
   }
@@ -363,6 +366,7 @@ class CrowdTest {
     crowd.stall(400);
     crowd.offer(WRITES_A_SECOND / 2, 2, () -> crowd.put(_ -> {}));
     assertThat(crowd.uncertain).isZero();
+    assertThat(crowd.refused).isLessThan(WRITES_A_SECOND / 2);
     KnownBug.expectFailure(
         "refused writes", () -> assertThat(crowd.refused).as("refused writes").isZero());
   }

@@ -42,6 +42,7 @@ class PiledAnswersTest {
     eventually(
         () -> assertThat(open() < CLIENTS || server.store.values.size() == CLIENTS).isTrue());
     int open = open();
+    assertThat(open).isGreaterThan(CLIENTS / 2);
     KnownBug.expectFailure("are open", () -> assertThat(open).as("are open").isEqualTo(CLIENTS));
   }
 

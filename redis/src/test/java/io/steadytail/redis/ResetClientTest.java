@@ -185,6 +185,7 @@ class ResetClientTest {
       }
 
       int parsed = inOneTurn.get();
+      assertThat(parsed).isLessThan(1_000_000);
       KnownBug.expectFailure(
           "in one turn", () -> assertThat(parsed).as("parsed in one turn").isLessThan(100_000));
     }

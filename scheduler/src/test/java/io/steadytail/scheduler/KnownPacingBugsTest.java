@@ -18,6 +18,7 @@ class KnownPacingBugsTest {
     assertThat(readsRefusedWhileServing(0)).isZero();
 
     long refused = readsRefusedWhileServing(1e9);
+    assertThat(refused).isLessThan(1_000);
     KnownBug.expectFailure("refused reads", () -> assertThat(refused).as("refused reads").isZero());
   }
 

@@ -142,11 +142,6 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return false;
   }
 
-  /** False if a queue stands, and less than this is left. After a mere pause, it is worth a try. */
-  final boolean hasTimeInQueue(long nanos, long now) {
-    return leftNanos(now) > nanos || current == null || !current.route.requests.areLimited(now);
-  }
-
   /**
    * The one rule for "too late". Ask it before the point of no return, after which a failure would
    * be uncertain: the time left must cover the steps that remain, at what a step may now take.
