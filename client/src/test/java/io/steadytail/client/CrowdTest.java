@@ -366,7 +366,7 @@ class CrowdTest {
     crowd.stall(400);
     crowd.offer(WRITES_A_SECOND / 2, 2, () -> crowd.put(_ -> {}));
     assertThat(crowd.uncertain).isZero();
-    assertThat(crowd.refused).isLessThan(WRITES_A_SECOND / 2);
+    assertThat(crowd.refused).isLessThan(WRITES_A_SECOND * 2 / 5);
     KnownBug.expectFailure(
         "refused writes", () -> assertThat(crowd.refused).as("refused writes").isZero());
   }

@@ -148,6 +148,9 @@ final class Window {
    * unless a queue stands.
    */
   long nanosFor(int steps, long now) {
+    if (open == 0) {
+      return 0; // Only a request can tell whether the queue is still there.
+    }
     long likelyNanos = step.likelyNanos(now);
     long worstNanos = step.worstNanos(transit.isInNetwork() ? 1 : tuning.swing(), now);
     if (steps > 1 && !isLimited(now)) {
