@@ -1,5 +1,7 @@
 # A crowd on sixty machines
 
+Pacing by the round trip is superseded by [idle-clients.md](idle-clients.md).
+
 [The earlier fleets](fleet.md) had 20 dense clients on TCP. This page is about the first ones with a crowd and datagrams. The figures that stand are in [docs/fleet.md](../docs/fleet.md).
 All machines have 4 cores. Each figure is from one run, and times are in ms.
 

@@ -1,5 +1,7 @@
 # Overload ends in timeouts and uncertain writes, and retries keep it going
 
+The rule for "too late" and the growth of the stores' window are superseded by [too-late.md](../too-late.md).
+
 **Fixed,** but for the first seconds of a sudden spike, and for nodes that stall.
 
 **Found by** the benchmarks ([the fleet's filling](../fleet-crowd.md), [a crowd](../crowd-slice.md), [the Redis port](../redis-capacity.md)), and on real processes by an independent tester (a model) of the core.

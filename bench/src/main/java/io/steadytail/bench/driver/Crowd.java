@@ -30,7 +30,8 @@ final class Crowd implements Target {
     this.loops = loops;
   }
 
-  static Crowd onSharedThreads(int clients, int threads, Supplier<ClientSettings> settings, boolean hashes) {
+  static Crowd onSharedThreads(
+      int clients, int threads, Supplier<ClientSettings> settings, boolean hashes) {
     Crowd crowd =
         new Crowd(
             IntStream.range(0, threads)
