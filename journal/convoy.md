@@ -51,6 +51,7 @@ Tickets start at a random number of the source's. The receiver can't choose them
 | 1.5 million of 1 KB, 50,000 ops/s | Before | Not whole after 145 s, so under 11 MB/s |
 | The same | The first convoy, unthrottled | 38 MB/s. Read p99 was 6 to 9 ms, against 2 to 5 |
 | The same data, 2,000 ops/s | With the first pacing | 33 MB/s, of which 20 s at a false limit. 120 MB/s at best |
+| 2 million of 1 KB, 10,000 ops/s | With all of the above | 47 MB/s, 90 at best. It wrote 1.57 times its data. Read p99 was 3.9 to 9.6 ms, against 5 before |
 | 5 million of 32 bytes, 4,000 ops/s | e859eb02 | 114,000 keys/s. 190,000 at best |
 
 ## What failed, and what is left

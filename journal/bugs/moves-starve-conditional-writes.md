@@ -47,12 +47,13 @@ There were two causes, and the figures above mix them.
 | At most 4, 2 or 1 steps on a node in each change of the map | 4, 0, 1 |
 | One move a second while the node is strained | 0, in each of six seeds |
 
-The first version never went below 1% of the partitions a second. That is one move in the test, but twenty with the default 2,048. So an overloaded node now goes down to one whatever their number.
-The price: a cluster that stays overloaded takes about half an hour to move 2,000 partitions, however small they are. The test now also waits until the cluster is even, or slow moves would pass it by not happening.
+The least pace is 1% of the partitions a second, which in the test is one move. We tried one move a second whatever their number, with 1% for nodes that were only slow.
+It saved no request on real processes, and `lifecycle` had not grown to twelve nodes after two minutes, so it was undone.
+The test now also waits until the cluster is even, or slow moves would pass it by not happening.
 
 **Cold processes.** The script with seven JVMs on one core still fails a quarter of its requests: 1,851 of 8,580 before, and 2,081 of 8,244 with the pace. The threads' run times show why.
 Failures begin some 25 s before any new shard runs. The four starting JVMs take about 60% of the core, the three old loops are left a quarter, and 144 open requests at 150 a second need a second each.
 Starting the new nodes on other cores, and only then confining them, did not help (2,221 and 3,007 failed). Requests then run cold code on seven JVMs, whose compilers and control loops take half of the core.
 In one such run only eight of a node's 64 partitions had left it after 45 s, so no pace of moves can cure this. It needs a cheaper start, or a client that refuses less.
 
-`lifecycle` on twelve shared cores failed one conditional write before the pace, 7 s after nine nodes were started.
+`lifecycle` on twelve shared cores failed one conditional write before the pace, 7 s after nine nodes were started. With the slower pace, on eight cores, it failed 336 requests. Over two thirds of them came before any of the nine served.

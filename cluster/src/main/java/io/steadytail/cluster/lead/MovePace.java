@@ -17,10 +17,12 @@ final class MovePace {
   /** However the node fares, it would take part in restoring every partition within this. */
   private static final double RESTORING_SECONDS = 50;
 
-  /** The same for other moves, unless it is overloaded. */
+  /** The same for other moves, since an overloaded cluster must still grow. */
   private static final double BALANCING_SECONDS = 100;
 
-  /** An overloaded cluster must still grow. */
+  /** The pace while requests are merely slow. */
+  private static final double USUAL_SECONDS = 33;
+
   private static final double LEAST_PER_SECOND = 1;
 
   private static final double GROWTH_PER_SECOND = 3;
@@ -54,9 +56,11 @@ final class MovePace {
                   ? 0
                   : strain == Strain.NONE && allowance.heldBack
                       ? partitions
-                      : partitions / BALANCING_SECONDS;
+                      : partitions / USUAL_SECONDS;
           double least =
-              Math.max(LEAST_PER_SECOND, key.restoresCopy ? partitions / RESTORING_SECONDS : 0);
+              Math.max(
+                  LEAST_PER_SECOND,
+                  partitions / (key.restoresCopy ? RESTORING_SECONDS : BALANCING_SECONDS));
           double last = allowance.perSecond;
           double rate = Math.max(least, Math.clamp(aim, last * fall, last * growth));
           allowance.perSecond = rate;
