@@ -56,4 +56,4 @@ Failures begin some 25 s before any new shard runs. The four starting JVMs take 
 Starting the new nodes on other cores, and only then confining them, did not help (2,221 and 3,007 failed). Requests then run cold code on seven JVMs, whose compilers and control loops take half of the core.
 In one such run only eight of a node's 64 partitions had left it after 45 s, so no pace of moves can cure this. It needs a cheaper start, or a client that refuses less.
 
-`lifecycle` on twelve shared cores failed one conditional write before the pace, 7 s after nine nodes were started. With the slower pace, on eight cores, it failed 336 requests. Over two thirds of them came before any of the nine served.
+`lifecycle` on twelve shared cores failed one conditional write before the pace, 7 s after nine nodes were started. With the slower pace, on eight cores, it failed 336 requests. About two thirds of them came before any of the nine served.
