@@ -33,7 +33,10 @@ The four changes were not measured apart.
 
 **The nodes are saturated in both runs, so the target is missed.** It was half the capacity of `GET` and `SET`, which took 92 µs an operation at 24,000 a second on the same rig. Hashes took 197 at 15,000.
 
-The profile is flat. Decoding peers' messages and learning their standings take 9% of a node, the log's commits 16%, and planning a round under 3%.
+`bench conditional --form short`, cut down to two-core nodes and 16 clients on a noisy machine, failed no request, and missed its 20 ms: p99 was 28 ms when calm, 38 as a node died, and 258 as it returned.
+A cell of 1,000 drivers took 1,000 `GEOADD`s a second with a p99 of 43 ms, and its `GEOSEARCH` had 4.5 ms.
+
+The profile of the hashes is flat. Decoding peers' messages and learning their standings take 9% of a node, the log's commits 16%, and planning a round under 3%.
 
 ## Not built
 

@@ -276,8 +276,14 @@ class PinScenariosTest extends RoundScene {
     Write persist = hold(a, _ -> PERSIST);
     stop(PIN).to(b);
     Gate slow = stop(PROPOSAL).from(a);
-    dataOf(c).hang(true);
+    Gate pin = stop(PIN).to(c);
+    AtomicInteger promised = count(PROMISE, c, a);
     persist.release();
+    pin.awaitCatch();
+    // C may have to save what the prepare has told it, and says nothing until it has.
+    await(() -> promised.get() > 0);
+    dataOf(c).hang(true);
+    pin.deliver();
     slow.awaitCatch();
     AtomicInteger promises = count(PROMISE, c, b);
     rival.release();
