@@ -37,6 +37,12 @@ Those tests offer multiples of the replicas' capacity, which had risen from 1,50
 My reading is that one slow reply can't tell a pause from a queue. Wider margins left one or two. Taking the third step after *every* slow first step cured that test, and left 177 in another.
 So a write takes it only if its first step used a third of its time and no queue is known yet.
 
+A seal at first marked every reservation as merged. So a late proposal that was stranded before its value came outlasted that value, and an acknowledged `SET` held up its key's conditional writes until the absent node was back.
+Now a stranded reservation keeps a *sole writer* bit, in saved states and listings. It is set only while the replica knows of no other writer of the key, and merging two writers clears it.
+Ending such a reservation is safe: a write stores one version, no writer is used twice, and the replica now holds that version. A state with no bit reads as merged.
+
+Two cases still wait, as [known outages](../docs/known-issues.md#outages): a lost release, and a late proposal whose key was written again before the replica got the value. Neither survivor can tell these from a write that only the absent node has stored.
+
 ## Tests
 
 A throwaway that ignored the key's reservations had passed every scenario and 600 seeds. `LaterWriteScenariosTest` was written first: its failed writes have the faster clock, are known to only one of the later write's replicas, and have not lapsed.

@@ -115,7 +115,7 @@ class PeerCodecFuzzTest {
                 new Body.Listing(
                     List.of(new Entry(key, version, 9, 2)),
                     List.of(new Entry(key, version, 1, 7)),
-                    new Stranded(List.of(new Stranded.Write(key, version)), version),
+                    new Stranded(List.of(new Stranded.Write(key, version, true)), version),
                     Position.START,
                     true),
                 new Body.FetchRecords(List.of(key), Work.REPAIR),

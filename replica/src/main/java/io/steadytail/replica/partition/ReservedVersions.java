@@ -101,7 +101,7 @@ final class ReservedVersions {
     List<byte[]> unnamed = new ArrayList<>();
     Version others = Version.ABSENT;
     for (Stranded.Write write : stranded.writes()) {
-      if (!tryAdd(write.key(), write.version(), dueNanos, true)) {
+      if (!tryAddListed(write, dueNanos)) {
         unnamed.add(write.key());
         others = others.orNewer(write.version());
       }
@@ -188,13 +188,26 @@ final class ReservedVersions {
     for (Reserved each : highestOfEachKey().toList()) {
       bytes += ENCODED_BYTES_EACH + each.key.length;
       if (bytes <= listBytes) {
-        writes.add(new Stranded.Write(each.key, each.version));
+        writes.add(
+            new Stranded.Write(each.key, each.version, hasNoOtherWriter(each.key, each.version)));
       } else {
         others = others.orNewer(each.version);
         unnamed.add(each.key);
       }
     }
     return new Stranded(writes, others, withRestKeys(KeyFilter.of(unnamed)));
+  }
+
+  /** A list may be stale, so it never lowers a version. A key's several writers are merged. */
+  private boolean tryAddListed(Stranded.Write write, long dueNanos) {
+    Reserved known = highestNamed(write.key(), _ -> true);
+    Version version = known == null ? write.version() : write.version().orNewer(known.version);
+    boolean sole = write.soleWriter() && hasNoOtherWriter(write.key(), write.version());
+    return tryAdd(write.key(), version, dueNanos, !sole);
+  }
+
+  private boolean hasNoOtherWriter(byte[] key, Version version) {
+    return highestNamed(key, each -> !each.isOnlyOf(version.writer())) == null;
   }
 
   private boolean tryAdd(byte[] key, Version version, long dueNanos, boolean merged) {

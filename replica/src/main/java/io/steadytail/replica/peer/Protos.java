@@ -158,7 +158,8 @@ public final class Protos {
       out.addWrites(
           FieldsProto.Stranded.Write.newBuilder()
               .setKey(ByteString.copyFrom(each.key()))
-              .setVersion(write(each.version())));
+              .setVersion(write(each.version()))
+              .setSoleWriter(each.soleWriter()));
     }
     byte[] restKeys = stranded.restKeys().encode();
     if (restKeys != null) {
@@ -170,7 +171,10 @@ public final class Protos {
   public static Stranded read(FieldsProto.Stranded stranded) {
     return new Stranded(
         stranded.getWritesList().stream()
-            .map(each -> new Stranded.Write(each.getKey().toByteArray(), read(each.getVersion())))
+            .map(
+                each ->
+                    new Stranded.Write(
+                        each.getKey().toByteArray(), read(each.getVersion()), each.getSoleWriter()))
             .toList(),
         read(stranded.getRest()),
         KeyFilter.decode(stranded.hasRestKeys() ? stranded.getRestKeys().toByteArray() : null));

@@ -22,6 +22,10 @@ public record Stranded(List<Write> writes, Version rest, KeyFilter restKeys) {
     return new Stranded(List.of(), new Version(counter, Long.MAX_VALUE, 0));
   }
 
-  /** The highest such version of one key. */
-  public record Write(byte[] key, Version version) {}
+  /**
+   * The highest such version of one key.
+   *
+   * @param soleWriter it stands for no other write, so any stored version of its writer ends it
+   */
+  public record Write(byte[] key, Version version, boolean soleWriter) {}
 }

@@ -10,6 +10,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ class LaterWriteScenariosTest extends Scene {
   private static final int FAILED_WRITES = 3;
   private static final Duration A_LITTLE = Duration.ofMillis(200);
   private static final Duration A_DAY = Duration.ofDays(1);
+  private static final String TAKE = "a conditional write of a key with no write in doubt";
 
   private Gate repair;
 
@@ -179,6 +181,85 @@ class LaterWriteScenariosTest extends Scene {
   void norDoesAHigherProposalThatCameTooLateToCount() {
     reserveOnlyOn(c, FAILED_WRITES, "other");
     pass(200);
+    putBelowTheProposalOfC();
+
+    saved(take(blindTo(a, Duration.ZERO)));
+  }
+
+  @Scenario
+  void norDoesOneThatIsStrandedBeforeItsValueComes() {
+    Gate stores = raiseCAndKeepValuesFromIt();
+    putBelowTheProposalOfC();
+    sealOutA();
+    stores.lift();
+
+    assertTakeIsSaved();
+  }
+
+  @Scenario
+  void norDoesOneWhoseValueIsOverwrittenBeforeItComes() throws Exception {
+    Gate stores = raiseCAndKeepValuesFromIt();
+    putBelowTheProposalOfC();
+    saved(startPut(blindTo(c, Duration.ZERO)));
+    sealOutA();
+    stores.lift();
+
+    KnownBug.expectFailure(TAKE, this::assertTakeIsSaved);
+  }
+
+  @Scenario
+  void norDoesARefusedPutWhoseReleaseIsLostBeforeASeal() throws Exception {
+    SimClient refused = blindTo(a, Duration.ZERO);
+    stop(Request.class).from(refused).to(c);
+    Gate releases = stop(Request.Release.class).to(b);
+    assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING)));
+    releases.awaitCatch();
+    sealOutA();
+
+    KnownBug.expectFailure(TAKE, this::assertTakeIsSaved);
+  }
+
+  @Scenario
+  void aStrandedProposalThatEndsLeavesAFailedPutThatWasReservedBesideIt() {
+    strandAProposalOfCAboveAFailedPut(b);
+    assertRefused(finish(take(blindTo(a, Duration.ZERO))));
+  }
+
+  @Scenario
+  void andOneThatOnlyThePartnerHadReserved() {
+    strandAProposalOfCAboveAFailedPut(c);
+    wipeShards(b);
+    awaitWhole(b);
+    assertRefused(finish(take(blindTo(a, Duration.ZERO))));
+  }
+
+  /** The proposal is for a put that was acknowledged. Only A has the later put, which failed. */
+  private void strandAProposalOfCAboveAFailedPut(SimNode unaware) {
+    raiseCAndKeepValuesFromIt();
+    SimClient writer = newClient();
+    Gate late = stop(Gate.RESERVATIONS).from(writer).to(c);
+    Gate first = stop(Gate.RESERVATIONS).from(writer).to(a);
+    Operation put = startPut(writer);
+    late.awaitCatch();
+    first.deliver();
+    saved(put);
+    SimClient unlucky = blindTo(unaware, Duration.ZERO);
+    stop(Request.Write.class).from(unlucky).to(b);
+    String failed = startPut(unlucky).value();
+    await(() -> failed.equals(valueOn(a, KEY)));
+    unlucky.crash();
+    late.deliver();
+    pass(20);
+    sealOutA();
+  }
+
+  private Gate raiseCAndKeepValuesFromIt() {
+    reserveOnlyOn(c, FAILED_WRITES, "other");
+    pass(200);
+    return stop(Request.Write.class).to(c);
+  }
+
+  private void putBelowTheProposalOfC() {
     SimClient writer = newClient();
     Gate first = stop(Gate.RESERVATIONS).from(writer).to(a);
     stop(Reply.Held.class).from(c).to(writer);
@@ -187,8 +268,19 @@ class LaterWriteScenariosTest extends Scene {
     first.deliver();
     saved(put);
     pass(20);
+  }
 
-    saved(take(blindTo(a, Duration.ZERO)));
+  /** C strands its reservations before it can pull the values that it missed. */
+  private void sealOutA() {
+    a.crash();
+    pass(10_000);
+    repair.lift();
+    awaitSeal(b, c);
+    pass(10_000);
+  }
+
+  private void assertTakeIsSaved() {
+    assertThat(finish(take(blindTo(a, Duration.ZERO))).result()).as(TAKE).isEqualTo(Result.OK);
   }
 
   private void reserveOnlyOn(SimNode node, int puts, String key) {
