@@ -61,7 +61,8 @@ final class HeldMap {
     this.onChange = onChange;
     feed = new MapFeed(loop);
     feed.publish(identity.map());
-    spare.keep(identity.map());
+    spare.keep(identity.map(), this::noteSpare);
+    noteSpare();
   }
 
   ClusterMap current() {
@@ -97,10 +98,16 @@ final class HeldMap {
     }
     if (urgent) {
       save();
-      spare.keep(map);
+      spare.keep(map, this::noteSpare);
     }
     feed.publish(map);
     onChange.accept(map);
+  }
+
+  private void noteSpare() {
+    if (!identity.hasSpare() && spare.hasMembersOf(current())) {
+      amend(Identity::withSpare);
+    }
   }
 
   /** Changes what the folder says of its disk, and starts to save that. */

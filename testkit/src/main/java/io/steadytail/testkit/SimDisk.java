@@ -94,6 +94,22 @@ public final class SimDisk {
     unsyncedNames.clear();
   }
 
+  /** The same, but for one file. */
+  public void wipeAllBut(String name) {
+    Snapshot kept = snapshot();
+    kept.files().keySet().retainAll(List.of(name));
+    rollBack(kept);
+  }
+
+  /** Gives a file these bytes, durably. */
+  public void replace(String name, byte[] bytes) {
+    remove(name);
+    SimFile file = SimFile.holding(bytes);
+    files.put(name, file);
+    syncedFiles.put(name, file);
+    unsyncedNames.add(names -> names.put(name, file));
+  }
+
   /** Flips a bit in a random file, removes one, or cuts one short. Says what it did. */
   public String damageSomething() {
     return switch (random.nextInt(5)) {

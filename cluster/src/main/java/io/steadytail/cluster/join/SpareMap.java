@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A second copy of the map, kept with a shard's data and saved whenever the members change (R13).
  *
  * <p>A node with a disk number is trusted to remember who was given up. With this copy it still
- * does after its control folder was put back. If the shard's folder is itself known to be a copy,
- * both may be old, and the node needs a new number.
+ * does after its control folder was put back. If this copy is lost, or its folder is known to be a
+ * copy, nothing vouches for the control folder, and the node needs a new number.
  */
 public final class SpareMap {
   public static final String FILE = "members";
@@ -35,19 +35,21 @@ public final class SpareMap {
 
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
   void correct(Identity saved, Consumer<Identity> done) {
-    Identity own = mayBeOld ? saved.withoutNumber() : saved;
+
     Consumer<byte @Nullable []> merge =
         json -> {
           ClusterMap kept = json == null ? null : Json.read(json, ClusterMap.class);
           newest = kept;
           durable = kept;
+          boolean lost = kept == null && saved.hasSpare();
+          Identity own = mayBeOld || lost ? saved.withoutNumber() : saved;
           done.accept(kept != null && own.mayAdopt(kept) ? own.withMap(kept) : own);
         };
     shard.execute(() -> file.load(json -> control.execute(() -> merge.accept(json))));
   }
 
   /** Starts to save the map, unless its members are those of the last. */
-  public void keep(ClusterMap map) {
+  public void keep(ClusterMap map, Runnable saved) {
     if (newest == null || !newest.members().equals(map.members())) {
       newest = map;
       // Encoded here, since reads wait for the shard's loop.
@@ -55,7 +57,13 @@ public final class SpareMap {
       shard.execute(
           () -> {
             file.save(json);
-            file.whenSaved(() -> control.execute(() -> durable = map));
+            file.whenSaved(
+                () ->
+                    control.execute(
+                        () -> {
+                          durable = map;
+                          saved.run();
+                        }));
           });
     }
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.Doorman;
-import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.lease.LeaseTerms;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Invariant;
@@ -87,10 +86,10 @@ public final class SimNode {
     files = Provenance.COPIED;
   }
 
-  /** Puts the control folder back, and loses the spare map that would correct it. */
+  /** Puts the control folder back, and with it the spare map that would correct it. */
   public void forgetMapsSince(SimDisk.Snapshot controlFolder) {
     disks.getFirst().rollBack(controlFolder);
-    disks.get(1).remove(SpareMap.FILE);
+    OldSpareMap.put(controlFolder, disks.get(1));
   }
 
   /** An operator says, before the next start, that copied files lack nothing. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cluster.admin.LossCost;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
@@ -119,7 +120,7 @@ class AcceptLossTest {
   private void empty(int... nodes) {
     for (int node : nodes) {
       centre.node(node).kill();
-      centre.node(node).shardDisk.wipe();
+      centre.node(node).shardDisk.wipeAllBut(SpareMap.FILE);
     }
     for (int node : nodes) {
       centre.node(node).start();

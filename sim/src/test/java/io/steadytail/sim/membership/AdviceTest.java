@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.testkit.SimDisk;
@@ -103,7 +104,7 @@ class AdviceTest {
     centre.machines.forEach(Machine::kill);
     for (int i = 0; i < 3; i++) {
       founders.get(i).controlDisk.rollBack(old.get(i));
-      founders.get(i).shardDisk.wipe();
+      founders.get(i).shardDisk.wipeAllBut(SpareMap.FILE);
       founders.get(i).start();
     }
     centre.runFor(30);

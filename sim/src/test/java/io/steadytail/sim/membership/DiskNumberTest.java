@@ -2,6 +2,7 @@ package io.steadytail.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.DiskNumber;
 import io.steadytail.protocol.map.Generation;
@@ -85,7 +86,7 @@ class DiskNumberTest {
     assertThat(number).isGreaterThan(DiskNumber.FIRST);
 
     node.kill();
-    node.shardDisk.wipe();
+    node.shardDisk.wipeAllBut(SpareMap.FILE);
     node.start();
     centre.awaitHealthy();
     assertThat(listed().disk()).isEqualTo(number);

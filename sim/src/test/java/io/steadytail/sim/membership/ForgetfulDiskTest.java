@@ -37,6 +37,19 @@ class ForgetfulDiskTest {
   }
 
   @Test
+  void norOneBesideAnEmptyShard() {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
+
+    assertPairStaysOut(
+        centre,
+        node -> {
+          node.controlDisk.rollBack(control);
+          node.shardDisk.wipe();
+        });
+  }
+
+  @Test
   void norAnOldCopyOfAWholeFolder() {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
     SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();

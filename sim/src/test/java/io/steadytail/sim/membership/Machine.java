@@ -2,7 +2,6 @@ package io.steadytail.sim.membership;
 
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.cluster.join.ClusterName;
-import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.Provenance;
@@ -12,6 +11,7 @@ import io.steadytail.server.node.Lane;
 import io.steadytail.server.node.Node;
 import io.steadytail.server.node.NodeListener;
 import io.steadytail.server.node.NodeSettings;
+import io.steadytail.sim.cluster.OldSpareMap;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
@@ -112,10 +112,10 @@ final class Machine implements NodeListener {
     shardDisk = new SimDisk(centre.world.random().nextLong());
   }
 
-  /** Puts the control folder back, and loses the spare map that would correct it. */
+  /** Puts the control folder back, and with it the spare map that would correct it. */
   void forgetMapsSince(SimDisk.Snapshot controlFolder) {
     controlDisk.rollBack(controlFolder);
-    shardDisk.remove(SpareMap.FILE);
+    OldSpareMap.put(controlFolder, shardDisk);
   }
 
   void freeze() {

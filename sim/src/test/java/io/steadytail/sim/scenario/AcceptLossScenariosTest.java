@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.LossCost;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.ClusterMap;
@@ -338,7 +339,7 @@ class AcceptLossScenariosTest extends Scene {
       SimNode node = List.of(a, b, c).get(i);
       node.crash();
       node.disks().getFirst().rollBack(old.get(i));
-      dataOf(node).wipe();
+      dataOf(node).wipeAllBut(SpareMap.FILE);
     }
     List.of(a, b, c).forEach(SimNode::start);
     awaitOperator(a, b, c);
@@ -497,7 +498,7 @@ class AcceptLossScenariosTest extends Scene {
 
   private void emptyData(SimNode node) {
     node.crash();
-    dataOf(node).wipe();
+    dataOf(node).wipeAllBut(SpareMap.FILE);
     node.start();
   }
 

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
@@ -119,7 +120,7 @@ class AcceptedSnapshotScenariosTest extends Scene {
     n.crash();
     awaitSeal(a, b);
     List.of(a, b).forEach(SimNode::cutPower);
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     List.of(a, b, n).forEach(SimNode::start);
     await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
     c.resume();
@@ -137,7 +138,7 @@ class AcceptedSnapshotScenariosTest extends Scene {
     putOnlyOn(a, ADDED);
     Snapshot old = dataOf(a).snapshot();
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     repair.lift();
     awaitWhole(a, b, c);
@@ -166,7 +167,7 @@ class AcceptedSnapshotScenariosTest extends Scene {
     awaitSeal(a, b);
     List.of(a, b).forEach(SimNode::cutPower);
     dataOf(a).rollBack(old);
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     List.of(b, c).forEach(SimNode::start);
     removeA();
     a.start();
@@ -218,7 +219,7 @@ class AcceptedSnapshotScenariosTest extends Scene {
     loseWritesOnB();
     List.of(KEY, ADDED, "deleted").forEach(cluster.history()::excuseLoss);
     diskOfA = dataOf(a).snapshot();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     List.of(nodes).forEach(SimNode::start);
     await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR) && isAt(b, Stage.WAITING_FOR_OPERATOR));
     pass(1000);

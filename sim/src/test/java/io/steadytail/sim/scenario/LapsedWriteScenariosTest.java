@@ -3,6 +3,7 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
@@ -208,7 +209,7 @@ class LapsedWriteScenariosTest extends Scene {
     question.awaitCatch();
     stop(Gate.body(Body.ListChanges.class)).from(c);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     await(a::isSealed);
     awaitWhole(a);
@@ -320,7 +321,7 @@ class LapsedWriteScenariosTest extends Scene {
     cluster.operator().remove(c);
     await(() -> valueOn(n, KEY) != null);
     b.crash();
-    dataOf(b).wipe();
+    dataOf(b).wipeAllBut(SpareMap.FILE);
     b.start();
     repair.lift();
     String later = appendToNothing();
@@ -345,7 +346,7 @@ class LapsedWriteScenariosTest extends Scene {
     value.deliver();
     pass(5);
     b.crash();
-    dataOf(b).wipe();
+    dataOf(b).wipeAllBut(SpareMap.FILE);
     b.start();
     awaitWhole(b);
     dataOf(n).heal();
@@ -455,7 +456,7 @@ class LapsedWriteScenariosTest extends Scene {
     Snapshot real = dataOf(b).snapshot();
     stop(Gate.exchange(call -> call.body() instanceof Body.Hello && call.standing().bad())).from(b);
     b.crash();
-    dataOf(b).wipe();
+    dataOf(b).wipeAllBut(SpareMap.FILE);
     b.start();
     return real;
   }
@@ -477,7 +478,7 @@ class LapsedWriteScenariosTest extends Scene {
   /** B loses the value, and the others their reservations. */
   private void makeTheMembersForget() {
     b.crash();
-    dataOf(b).wipe();
+    dataOf(b).wipeAllBut(SpareMap.FILE);
     b.start();
     pass(500);
     for (SimNode other : List.of(a, c)) {

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 
@@ -18,8 +19,8 @@ class LossAccountScenariosTest extends Scene {
 
     cluster.allowForks();
     cluster.members().forEach(SimNode::crash);
-    dataOf(n).wipe();
-    n.disks().getFirst().rollBack(beforeTheMove);
+    dataOf(n).wipeAllBut(SpareMap.FILE);
+    n.forgetMapsSince(beforeTheMove);
     n.start();
     awaitWhole(n);
 

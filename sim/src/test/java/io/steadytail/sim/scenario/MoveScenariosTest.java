@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.MapDelta;
 import io.steadytail.protocol.map.Placement.Phase;
@@ -93,7 +94,7 @@ class MoveScenariosTest extends Scene {
     String value = putMissing(a, KEY);
     Gate fromB = stop(PeerMessage.class).from(b).to(c, n);
     c.crash();
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     c.start();
     lastPage.deliver();
     pass(5000);
@@ -119,7 +120,7 @@ class MoveScenariosTest extends Scene {
     stop(Control.Envelope.class);
     Gate apart = separate(a, c);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     pass(3000);
 
@@ -196,7 +197,7 @@ class MoveScenariosTest extends Scene {
     stop(Control.Present.class);
     pass(1500);
     List.of(a, c).forEach(SimNode::crash);
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     List.of(a, c).forEach(SimNode::start);
     pledges.lift();
 

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -69,7 +70,7 @@ class OldCopyScenariosTest extends Scene {
     put(KEY);
     pass(3000);
     List.of(a, b, c).forEach(SimNode::crash);
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     dataOf(b).rollBack(old);
     List.of(a, b).forEach(SimNode::noteCopiedFiles);
     restartAll();
@@ -167,7 +168,7 @@ class OldCopyScenariosTest extends Scene {
     awaitSeal(a, b);
     put(KEY);
     List.of(a, b).forEach(SimNode::crash);
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     dataOf(b).rollBack(old);
     cluster.history().excuseLoss(KEY);
   }
@@ -225,7 +226,7 @@ class OldCopyScenariosTest extends Scene {
     await(() -> b.hasStarted() && !a.isSealed());
     pass(300);
     List.of(a, b, c).forEach(SimNode::crash);
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     cluster.history().excuseLoss(KEY);
     apart.forEach(Gate::lift);
     pulls.lift();
@@ -241,7 +242,7 @@ class OldCopyScenariosTest extends Scene {
     snapshotOfSealedB();
     String value = put(KEY);
     List.of(a, b).forEach(SimNode::cutPower);
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     List.of(a, b, c).forEach(SimNode::start);
     pass(5000);
     assertThat(awaitRemedyForLoss()).contains("loses nothing");
@@ -256,7 +257,7 @@ class OldCopyScenariosTest extends Scene {
     snapshotOfSealedB();
     String value = put(KEY);
     List.of(a, b).forEach(SimNode::cutPower);
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     List.of(a, b, c).forEach(SimNode::start);
 
     awaitWhole(a, b, c);
@@ -270,7 +271,7 @@ class OldCopyScenariosTest extends Scene {
     restart(b);
     awaitWhole(b);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
 
     awaitWhole(a, b);
@@ -294,7 +295,7 @@ class OldCopyScenariosTest extends Scene {
     Snapshot old = snapshotOfSealedB();
     put(KEY);
     List.of(a, b).forEach(SimNode::crash);
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     dataOf(b).rollBack(old);
     cluster.history().excuseLoss(KEY);
   }

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -251,7 +252,7 @@ class RivalMembersScenariosTest extends Scene {
 
   private void wipeData(SimNode... nodes) {
     Stream.of(nodes).forEach(SimNode::crash);
-    Stream.of(nodes).forEach(node -> dataOf(node).wipe());
+    Stream.of(nodes).forEach(node -> dataOf(node).wipeAllBut(SpareMap.FILE));
     Stream.of(nodes).forEach(SimNode::start);
     await(() -> Stream.of(nodes).allMatch(SimNode::hasStarted));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.net.Message;
@@ -314,10 +315,12 @@ abstract class Scene {
     node.start();
   }
 
-  /** It keeps its disk number, so it starts even while another of three nodes is down. */
+  /**
+   * It keeps its spare map and its number, so it starts even while another of three nodes is down.
+   */
   void wipeShards(SimNode node) {
     node.crash();
-    node.disks().stream().skip(1).forEach(SimDisk::wipe);
+    node.disks().stream().skip(1).forEach(disk -> disk.wipeAllBut(SpareMap.FILE));
     node.start();
   }
 

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ShardStatus.Stage;
@@ -46,7 +47,7 @@ class SealScenariosTest extends Scene {
     awaitSeal(a, b);
     String value = put(KEY);
     b.crash();
-    dataOf(b).wipe();
+    dataOf(b).wipeAllBut(SpareMap.FILE);
     b.start();
 
     assertThat(read(a, b, KEY)).isEqualTo(value);
@@ -164,7 +165,7 @@ class SealScenariosTest extends Scene {
     copies.to(a, b);
     pass(5);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     awaitWhole(a);
     copies.to(a);
@@ -245,7 +246,7 @@ class SealScenariosTest extends Scene {
     stopRepair();
     putMissing(c, KEY);
     List.of(a, b).forEach(SimNode::crash);
-    List.of(a, b).forEach(node -> dataOf(node).wipe());
+    List.of(a, b).forEach(node -> dataOf(node).wipeAllBut(SpareMap.FILE));
     List.of(a, b).forEach(SimNode::start);
 
     assertUnavailableUntilAccepted(a, b);
@@ -261,7 +262,7 @@ class SealScenariosTest extends Scene {
     stopRepair();
     putMissing(c, KEY);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     rollBack(b, old);
     a.start();
 
@@ -275,12 +276,12 @@ class SealScenariosTest extends Scene {
     putMissing(c, KEY);
     Gate listings = stop(Gate.body(Body.Listing.class)).to(a);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     listings.awaitCatch();
     a.cutPower();
     b.crash();
-    dataOf(b).wipe();
+    dataOf(b).wipeAllBut(SpareMap.FILE);
     listings.lift();
     List.of(a, b).forEach(SimNode::start);
 

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.replica.ReplicaCounters.Event;
 import java.time.Duration;
 
@@ -23,7 +24,7 @@ class SlowLinkScenariosTest extends Scene {
     putMany("large", VALUES, 2048);
     cluster.network().slowDownLargeMessages(c.name(), perKibibyte.toNanos());
     c.crash();
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     c.start();
     awaitWhole(c);
 

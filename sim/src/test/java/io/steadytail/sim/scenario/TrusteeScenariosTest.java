@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -40,7 +41,7 @@ class TrusteeScenariosTest extends Scene {
   void soDoesOneWithAnEmptyDisk() {
     String value = putMissing(a, KEY);
     c.crash();
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     awaitSeal(a, b);
 
     Gate listings = startCUpToItsListing();
@@ -120,7 +121,7 @@ class TrusteeScenariosTest extends Scene {
     Gate listings = startCUpToItsListing();
     b.crash();
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     listings.lift();
 
@@ -133,7 +134,7 @@ class TrusteeScenariosTest extends Scene {
   void aPauseOfTheOnePeerCostsOnlyItsOwnTime() {
     String value = put(KEY);
     c.crash();
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     pauseAAsCReturnsWithoutB();
     a.resume();
     pass(3000);
@@ -155,7 +156,7 @@ class TrusteeScenariosTest extends Scene {
   void theDeadOneMayBeRemovedDuringTheCut() {
     String value = put(KEY);
     c.crash();
-    dataOf(c).wipe();
+    dataOf(c).wipeAllBut(SpareMap.FILE);
     awaitSeal(a, b);
     Gate listings = startCUpToItsListing();
     b.crash();

@@ -2,6 +2,7 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Placement;
@@ -132,7 +133,7 @@ class WrongMapScenariosTest extends Scene {
     show(swap.promoted(), n);
     show(swap.aborted(), n);
     a.crash();
-    dataOf(a).wipe();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
     a.start();
     news.lift();
 
