@@ -26,6 +26,9 @@ public final class Pipeline {
 
   private static final int MOST_WORK_BYTES = 32 << 10;
 
+  /** A turn works out no more replies once they and their values have passed this. */
+  private static final int WORKED_BYTES_A_TURN = 256 << 10;
+
   /**
    * With a wait in line it is below two seconds, the shortest default timeout among stock clients,
    * so they hear why.
@@ -55,6 +58,7 @@ public final class Pipeline {
   private final Window window;
   private final ArrayDeque<Call> ready = new ArrayDeque<>();
   private final ArrayDeque<Call> heldWrites = new ArrayDeque<>(0);
+  private final ArrayDeque<ReadCall> unworked = new ArrayDeque<>(0);
   private final Consumer<Call> makeReady = this::makeReady;
   private final SlotOrder order = new SlotOrder();
   private final WriteWindow writes = new WriteWindow(MAX_KEYS);
@@ -69,6 +73,9 @@ public final class Pipeline {
   private long inputNanos;
 
   private long mixedUntilNanos;
+
+  /** An unfinished read whose reply was worked out and found no room. */
+  private @Nullable Call crowdedOut;
 
   /** {@code onProgress} hears when {@link #run} or {@link #takeReplies} has something to do. */
   public Pipeline(
@@ -222,13 +229,38 @@ public final class Pipeline {
         : null;
   }
 
-  /** Starts every command that waits for nothing. */
+  /** Starts every command that waits for nothing, and works out a turn's share of replies. */
   public void run() {
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
       if (holdsWrites && call.changesKeys() && call.foregone == null) {
         heldWrites.add(call);
       } else {
         giveTurn(call);
+      }
+    }
+    workOutReplies();
+  }
+
+  /** The read has its collection. Hundreds can come at once, and each can take milliseconds. */
+  void workOutLater(ReadCall read) {
+    unworked.add(read);
+    onProgress.run();
+  }
+
+  /** Only the work tells a reply's size, so once one finds no room the rest wait to be first. */
+  private void workOutReplies() {
+    long bytes = 0;
+    while (bytes < WORKED_BYTES_A_TURN && !unworked.isEmpty()) {
+      ReadCall read = unworked.remove();
+      if (unheard) {
+        finish(read, Resp.OK);
+      } else if (crowdedOut != null && read != window.first()) {
+        read.drop(this);
+      } else {
+        bytes += read.workOut(this);
+        if (read.waitsForHead) {
+          crowdedOut = read;
+        }
       }
     }
   }
@@ -299,7 +331,7 @@ public final class Pipeline {
 
   /** Whether {@link #run} has something to do. */
   public boolean canStart() {
-    return !ready.isEmpty();
+    return !ready.isEmpty() || !unworked.isEmpty();
   }
 
   /** No more operations start, so every command has its reply within one timeout. */
@@ -341,6 +373,8 @@ public final class Pipeline {
     releaseWrites();
     ready.forEach(this::endWork);
     ready.clear();
+    unworked.forEach(this::endWork);
+    unworked.clear();
   }
 
   /** Whether a walk that is under way has lost its purpose. */
@@ -404,6 +438,9 @@ public final class Pipeline {
   void finish(Call call, Resp reply) {
     if (call.needsReplicas()) {
       onStep();
+    }
+    if (call == crowdedOut) {
+      crowdedOut = null;
     }
     call.reply = call.worded(reply);
     call.failed = Failures.isRefusedOrUncertain(reply);

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCall extends KeyByKey {
   private static final int MAX_REPLY_BYTES = 32 << 20;
 
-  /** Stands for a value whose reply has been worked out, so that its memory is free. */
-  private static final Found SPENT = new Found(null, 0, 0, -1);
-
   final boolean withValues;
   private final Function<@Nullable Found[], Resp> format;
   private final @Nullable Found[] found;
@@ -33,7 +30,6 @@ public final class ReadCall extends KeyByKey {
   /** Whether the reply is worked out from the only key's value, and so may have any size. */
   boolean works;
 
-  private @Nullable Resp worked;
   private int valueBytes;
   private long crowdedOutBytes;
   private @Nullable Resp error;
@@ -115,8 +111,7 @@ public final class ReadCall extends KeyByKey {
   }
 
   private boolean keep(Pipeline pipeline, int index, Found result) {
-    Resp early = works ? replyTo(result) : null;
-    int bytes = early != null ? early.maxBytes() : withValues ? result.valueBytes() : 0;
+    int bytes = withValues ? result.valueBytes() : 0;
     if (valueBytes + bytes > MAX_REPLY_BYTES) {
       error = Resp.error("ERR reply is over the limit of 32 MiB; ask for fewer keys at once");
       return false;
@@ -125,28 +120,63 @@ public final class ReadCall extends KeyByKey {
       return false;
     }
     valueBytes += bytes;
-    worked = early;
-    found[index] = early == null ? result : SPENT;
+    found[index] = result;
     return true;
   }
 
   @Override
   void conclude(Pipeline pipeline) {
     if (error == null && crowdedOutBytes == 0) {
-      for (Found each : found) {
-        pipeline.traffic().count(each == null ? Traffic.Event.MISSES : Traffic.Event.HITS);
+      if (works && found[0] != null) {
+        pipeline.workOutLater(this);
+      } else {
+        succeed(pipeline, format.apply(found));
       }
-      pipeline.finish(this, worked == null ? format.apply(found) : worked);
-      return;
+    } else {
+      drop(pipeline);
     }
+  }
+
+  /**
+   * Trades the value for its reply, or is postponed if that finds no room. Returns the bytes of
+   * both, as a measure of the work.
+   */
+  long workOut(Pipeline pipeline) {
+    Resp worked = format.apply(found);
+    int replyBytes = worked.maxBytes();
+    long cost = (long) valueBytes + replyBytes;
+    int neededBytes = Math.max(valueBytes, replyBytes);
+    reservedBytes += valueBytes;
+    valueBytes = 0;
+    if (pipeline.hold(this, replyBytes)) {
+      pipeline.settle(this, 0);
+      succeed(pipeline, worked);
+      found[0] = null;
+    } else {
+      crowdedOutBytes = neededBytes;
+      drop(pipeline);
+    }
+    return cost;
+  }
+
+  private void succeed(Pipeline pipeline, Resp answer) {
+    for (Found each : found) {
+      pipeline.traffic().count(each == null ? Traffic.Event.MISSES : Traffic.Event.HITS);
+    }
+    pipeline.finish(this, answer);
+  }
+
+  /** Gives up its values, and runs again later unless it has failed. */
+  void drop(Pipeline pipeline) {
     // Keys that it did not get to need room too. Doubling keeps the attempts few.
-    long wanted = (valueBytes + crowdedOutBytes) * (keys.length == 1 ? 1 : 2);
+    long seen = valueBytes + crowdedOutBytes;
+    long wanted = keys.length == 1 ? seen : Math.min(2 * seen, MAX_REPLY_BYTES);
     pipeline.settle(this, -valueBytes);
     Arrays.fill(found, null);
     valueBytes = 0;
     crowdedOutBytes = 0;
     if (error == null) {
-      pipeline.postpone(this, (int) Math.min(wanted, MAX_REPLY_BYTES));
+      pipeline.postpone(this, Math.toIntExact(wanted));
     } else {
       pipeline.finish(this, error);
     }

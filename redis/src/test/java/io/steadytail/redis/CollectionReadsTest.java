@@ -1,0 +1,137 @@
+package io.steadytail.redis;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.redis.pipeline.Atom;
+import io.steadytail.redis.pipeline.Pipeline;
+import io.steadytail.redis.pipeline.Pulse;
+import io.steadytail.redis.pipeline.ReadCall;
+import io.steadytail.redis.pipeline.Room;
+import io.steadytail.redis.pipeline.Traffic;
+import io.steadytail.redis.pipeline.WriteGuard;
+import io.steadytail.redis.resp.Resp;
+import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimWorld;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How often, and how many at a stretch, a pipeline works out replies from collections. */
+class CollectionReadsTest implements Room {
+  private static final int READS = 100;
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimLoop loop = world.newLoop();
+  private final MemoryOperations store = new MemoryOperations(loop);
+  private final WriteGuard guard = new WriteGuard(new Pulse(() -> 0), () -> false);
+  private final Pipeline pipeline =
+      new Pipeline(loop, store, this, () -> false, guard, () -> {}, new Traffic(), _ -> {});
+  private boolean memoryIsFree = true;
+  private int worked;
+
+  @ParameterizedTest
+  @CsvSource({"10, 3000000", "650000, 1800000", "650000, 10"})
+  void largeRepliesAreWorkedOutOnceAndOneATurn(int valueBytes, int replyBytes) {
+    send(valueBytes, replyBytes);
+
+    assertThat(mostInATurn(replyBytes)).isEqualTo(1);
+    assertThat(worked).as("one may find that the window is full").isBetween(READS, READS + 1);
+  }
+
+  @Test
+  void smallRepliesShareATurn() {
+    send(100, 100);
+
+    assertThat(mostInATurn(100)).isEqualTo(READS);
+  }
+
+  @Test
+  void aReplyThatMustQueueForMemoryIsWorkedOutAtMostTwice() {
+    memoryIsFree = false;
+    send(10, 1_000_000);
+
+    assertThat(mostInATurn(1_000_000)).isEqualTo(1);
+    assertThat(worked).isLessThanOrEqualTo(2 * READS);
+  }
+
+  @Test
+  void nothingIsWorkedOutForAClientThatHasGone() {
+    send(10, 1_000_000);
+    pipeline.run();
+    pipeline.abandon();
+    turn();
+    turn();
+
+    assertThat(worked).isZero();
+  }
+
+  private void send(int valueBytes, int replyBytes) {
+    store.values.put("k", new byte[valueBytes]);
+    var reply = new Resp.Encoded(new byte[replyBytes]);
+    for (int i = 0; i < READS; i++) {
+      pipeline.add(
+          ReadCall.working(
+              "k".getBytes(US_ASCII),
+              new Atom(new Command.Look(true), _ -> reply),
+              _ -> {
+                worked++;
+                return reply;
+              }));
+    }
+  }
+
+  /** Takes every reply, and returns the most that were worked out at a stretch. */
+  private int mostInATurn(int replyBytes) {
+    int most = 0;
+    long bytes = 0;
+    for (int turns = 0; turns < 10 * READS && !pipeline.isEmpty(); turns++) {
+      int before = worked;
+      turn();
+      most = Math.max(most, worked - before);
+      ByteBuf out = pipeline.takeReplies(UnpooledByteBufAllocator.DEFAULT, Long.MAX_VALUE);
+      if (out != null) {
+        bytes += out.readableBytes();
+        out.release();
+      }
+    }
+    assertThat(bytes).isEqualTo((long) READS * replyBytes);
+    assertThat(pipeline.window().heldBytes()).isZero();
+    return most;
+  }
+
+  private void turn() {
+    pipeline.resumeHead();
+    pipeline.run();
+    boolean[] valuesHaveCome = {false};
+    loop.schedule(100_000_000, () -> valuesHaveCome[0] = true);
+    world.await(() -> valuesHaveCome[0]);
+  }
+
+  @Override
+  public boolean take(long bytes) {
+    return memoryIsFree;
+  }
+
+  @Override
+  public boolean takeOrQueue(long bytes) {
+    return true;
+  }
+
+  @Override
+  public boolean mayWork(boolean writing, boolean alone) {
+    return true;
+  }
+
+  @Override
+  public void setAside(int bytes) {}
+
+  @Override
+  public void endAside(int bytes, boolean served) {}
+
+  @Override
+  public void work(boolean writing, int moreBytes) {}
+}
