@@ -12,6 +12,9 @@ final class GeoSearch {
   /** Each is tested against each member nearby, on a loop. */
   private static final int MAX_CORNERS = 256;
 
+  /** So many cost about as much as measuring the distance to every member of a full set. */
+  private static final int MAX_CORNER_TESTS = 1_000_000;
+
   private enum From {
     NOWHERE,
     MEMBER,
@@ -39,6 +42,7 @@ final class GeoSearch {
   private boolean withPoint;
   private boolean any;
   private long count;
+  private int cornerTests;
 
   /** 1 for the nearest first, -1 for the farthest, and 0 for any order. */
   private int order;
@@ -227,11 +231,21 @@ final class GeoSearch {
         place = candidates.nextSetBit(place + 1)) {
       Point point = Point.ofScore(rows.score(place));
       double meters = center.metersTo(point);
-      if (meters <= mostMeters && area.contains(point, meters)) {
+      if (meters <= mostMeters && contains(area, point, meters)) {
         matches.add(new Match(place, point, meters));
       }
     }
     return matches;
+  }
+
+  private boolean contains(Area area, Point point, double meters) {
+    cornerTests += area instanceof Area.Polygon(List<Point> corners) ? corners.size() : 0;
+    if (cornerTests > MAX_CORNER_TESTS) {
+      throw new Objection(
+          "ERR the polygon's vertices times the members near it are over the limit of 1,000,000;"
+              + " use fewer vertices or a smaller area");
+    }
+    return area.contains(point, meters);
   }
 
   private Result show(List<Match> matches) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.core.ValueType;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -56,6 +57,40 @@ class GeoSearchTest {
                   .limit(count)
                   .toList());
     }
+  }
+
+  @Test
+  void aPolygonsVerticesTimesTheMembersTestedAreLimited() {
+    Table table = crowd();
+
+    assertThat(((Result.Many) searchPolygon(table, 250)).items()).hasSize(4000);
+    assertThat(((Result.Many) searchPolygon(table, 251, "count", 10)).items()).hasSize(10);
+    assertThat(searchPolygon(table, 251) instanceof Result.Problem(String message) ? message : "")
+        .contains("vertices times the members near it are over the limit of 1,000,000");
+  }
+
+  private static Table crowd() {
+    var random = new Random(1);
+    var table = new Table(ValueType.SORTED_SET, null);
+    for (int i = 0; i < 4000; i++) {
+      table.put(bytes(i), Rows.payloadOf(near(new Point(0, 0), 0.5, random).score()));
+    }
+    table.commit();
+    return table;
+  }
+
+  private static Result searchPolygon(Table table, int corners, Object... options) {
+    return Verb.GEOSEARCH.run(polygon(corners, options), 0, table);
+  }
+
+  private static List<byte[]> polygon(int corners, Object... options) {
+    List<Object> words = new ArrayList<>(List.of("bypolygon", corners));
+    for (int i = 0; i < corners; i++) {
+      words.add(Math.cos(Math.TAU * i / corners));
+      words.add(Math.sin(Math.TAU * i / corners));
+    }
+    words.addAll(List.of(options));
+    return words.stream().map(GeoSearchTest::bytes).toList();
   }
 
   private static Point near(Point middle, double spread, Random random) {
