@@ -32,14 +32,18 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A peer that misbehaves costs bounded memory, and a well-behaved one carries on. */
+@Timeout(120)
 class LimitsTest {
   private static final long BUDGET_BYTES = 64 << 20;
   private static final byte[] LARGEST = new byte[4 << 20];
+  private static final Codecs CODECS =
+      new Codecs(List.of(Note.CODEC.forLinkVersion(OF_THIS_RELEASE.newest())));
 
   static {
     new Random(1).nextBytes(LARGEST);
@@ -74,7 +78,7 @@ class LimitsTest {
           new Hello(OF_THIS_RELEASE, null, 0, "", false, new Credentials("u", "p"))
               .write(Unpooled.buffer());
       Frames.writeSignal(valid, Frames.PING);
-      new Codecs(List.of(Note.CODEC)).writeFrame(new Note(1, new byte[8]), valid);
+      CODECS.writeFrame(new Note(1, new byte[8]), valid);
       byte[] bytes = ByteBufUtil.getBytes(valid);
       for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
         bytes[random.nextInt(1, bytes.length)] = (byte) random.nextInt();
@@ -124,7 +128,7 @@ class LimitsTest {
         });
     ByteBuf requests = Unpooled.buffer();
     for (int i = 0; i < 2000; i++) {
-      new Codecs(List.of(Note.CODEC)).writeFrame(new Note(i, new byte[0]), requests);
+      CODECS.writeFrame(new Note(i, new byte[0]), requests);
     }
     Socket socket = welcomed();
     send(socket, requests);
@@ -210,7 +214,7 @@ class LimitsTest {
           link.send(note);
         });
     ByteBuf request = Unpooled.buffer();
-    new Codecs(List.of(Note.CODEC)).writeFrame(new Note(7, new byte[0]), request);
+    CODECS.writeFrame(new Note(7, new byte[0]), request);
     for (int i = 0; i < 20; i++) {
       send(welcomed(), request);
     }
@@ -250,7 +254,7 @@ class LimitsTest {
     for (int from = PIECE_BYTES; from < LARGEST.length; from += PIECE_BYTES) {
       Frames.writePiece(rest, LARGEST, from, PIECE_BYTES);
     }
-    new Codecs(List.of(Note.CODEC)).writeFrame(new Note(-1, new byte[0]), rest);
+    CODECS.writeFrame(new Note(-1, new byte[0]), rest);
     byte[] bytes = ByteBufUtil.getBytes(rest);
 
     beginTheLargestValueOn(40, PIECE_BYTES);
