@@ -26,12 +26,18 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Old copies: snapshots, restores and moved folders](old-copies.md)
 - [What an accepted loss covers, and how losses are ordered](scope-of-a-loss.md)
 - [Going on with a disk that may be a snapshot](accepting-a-snapshot.md)
+- [A snapshot of an idle disk](idle-snapshots.md)
+- [A write in two round trips](two-round-write.md)
+- [Reads while a partition's state is being saved](reads-during-saves.md)
 
 ## Conditional writes
 
 - [Conditional writes on the replicas](conditional-writes.md)
 - [What a conditional request carries, and what comes back](conditional-requests.md)
 - [Where conditional writes keep their records](hidden-records.md)
+- [Answers in receipts](answers-in-receipts.md)
+- [Quicker rounds](quick-rounds.md)
+- [Hashes, sets and sorted sets as one value](collections.md)
 
 ## Checking
 
@@ -41,6 +47,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What testers and seeds found in the cures of 0.4.0](checks-of-the-cures.md)
 - [Reading the cleaner, the planner and the scheduler for faults](safety-review.md)
 - [What the code assumes of others](assumptions.md)
+- [What testers and quiet runs found in the speed work of 0.4.0](checks-of-the-speed-work.md)
 
 ## The client and the network
 
@@ -56,6 +63,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Callbacks that block](blocking-callbacks.md)
 - [The client on Java 21, and beside another Netty](java-21.md)
 - [Changing passwords and certificates](rotation.md)
+- [Routes, zones and the client's cost](zones.md)
+- [Distance, idle clients and storms of connections](idle-clients.md)
 
 ## The engine
 
@@ -68,6 +77,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Deleting files stalled the disk](discards.md)
 - [Writing a copied byte once](writing-once.md)
 - [The JVM: collector, heap and warm-up](jvm.md)
+- [Quicker and cheaper commits](commits.md)
 
 ## Background work and overload
 
@@ -81,6 +91,11 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [When the cache is no help](cold-cache.md)
 - [Rebuilding a disk of small values](small-values.md)
 - [Backup as a quorum scan](backup.md)
+- [Rebuilding in a convoy](convoy.md)
+- [Pacing copies by idle time](copy-pace.md)
+- [Repair by digests](repair-digests.md)
+- [Replicas that rest](resting-replicas.md)
+- [One rule for "too late"](too-late.md)
 
 ## Membership
 
@@ -108,6 +123,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What a closed Redis connection means](closed-connections.md)
 - [One master for ioredis](ioredis-topology.md)
 - [Limits that come with the Redis protocol](redis-limits.md)
+- [Which node a cluster client is sent to](slots-on-holders.md)
+- [A crowd of Redis cluster clients](redis-crowd.md)
 
 ## Measurements
 
@@ -124,6 +141,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Giving Cassandra its best chance](cassandra-tuning.md)
 - [Our engine against RocksDB](rocksdb.md)
 - [Valkey as a rival](valkey.md)
+- [Cold code, starved compilers and the heap](cold-code.md)
 
 ## Bugs
 
@@ -166,7 +184,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A failed write undid a later one when clocks differed](bugs/failed-write-outranks-later.md)
 - [One clock that ran fast deleted live keys on all three nodes](bugs/fast-running-clock-expires-keys.md)
 - [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
-- [`FLUSHDB` missed writes that had failed before it (partly open)](bugs/flush-misses-failed-writes.md)
+- [`FLUSHDB` missed writes that had failed before it](bugs/flush-misses-failed-writes.md)
 - [A client kept a partition's old voters after a fork of the map](bugs/forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bugs/former-member-erases-last-copy.md)
 - [A founder that died during `init` blocked its partitions](bugs/founder-dies-during-init.md)
@@ -243,6 +261,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`node remove` gave up two running, full nodes](bugs/remove-gives-up-full-nodes.md)
 - [`node remove` reported success while no key was served](bugs/remove-hides-an-outage.md)
 - [`node remove` fails late and vaguely if the node returns meanwhile (open)](bugs/remove-misses-a-return.md)
+- [A restart beside a node with a very slow disk fails reads](bugs/restart-beside-a-slow-disk.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bugs/replies-unlike-redis.md)
 - [Retiring a password failed requests](bugs/retiring-a-password-fails-requests.md)

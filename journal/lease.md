@@ -92,7 +92,7 @@ The proof needs only that no majority can be given up within the margin, and the
 
 **Why the third case went.** It left two minutes, in which the removed survivor's history could be run through: cut, removal, refill, wipe (`norWhileItStillHasItsLease`). The survivor sees the same there as when one node has died
 and the other is wiped, so it can't serve in one history and wait in the other. A removal that ends a seal could wait out the lease instead. We did not build that: it adds 135 s to an outage, and a second wipe gets round it.
-Eleven scenarios wiped a whole node beside a dead one to test a replica's rules. They now wipe its shards, which is the same to a replica.
+Eleven scenarios wiped a whole node beside a dead one to test a replica's rules. They now wipe its data, which is the same to a replica.
 
 **Old control folders** kept their number, and so their vote (`norDoesAnOldCopyOfAControlFolder`).
 
@@ -102,10 +102,14 @@ Eleven scenarios wiped a whole node beside a dead one to test a replica's rules.
 | **The first shard keeps the map itself** (`SpareMap`) | Built. At a start the node takes it as it would a peer's, so there is no new state to be in. A map is settled only once both copies are saved |
 
 If the whole folder was put back by copying, both are old. The node notices copies, so it gives up its number and asks for another (`norAnOldCopyOfAWholeFolder`).
-The tests of forked maps now delete the spare too, or they would have no fork to test.
+The tests of forked maps put the spare back too, or they would have no fork to test.
+
+The first version believed the control folder if the spare was missing. A tester lost `shard-0` beside an old control folder, and the removed pair lost 5, 5 and 3 writes. So the control folder now notes that a spare was saved,
+and a start that finds none gives up its number (`norOneBesideAnEmptyShard`). The price is that a lost first shard counts as a new disk. Scenarios that wipe a replica's data to test other rules keep the spare.
 
 **Still open.**
 
+- By reading only: a control folder from before its node first saved a spare, such as one of 0.3.0, beside a lost first shard. And the spare has no reserve, so a full disk can keep a map from settling.
 - By reading only: a split in the moment between the answers and the commit of a replaced disk's number or of a zone, and a newcomer that most nodes could not save before they restarted.
 
 ## Lineage
