@@ -145,6 +145,9 @@ public final class Window {
         unpack(call.earlier, out);
       }
       Objects.requireNonNull(call.reply).write(out, call.resp3);
+      // A call that waited is in the old generation, where even a dead one keeps its reply alive.
+      // An error stays, for the OutageWatch.
+      call.reply = call.reply instanceof Resp.Problem ? call.reply : Resp.OK;
     }
     return out;
   }
