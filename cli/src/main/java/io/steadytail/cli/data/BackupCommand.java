@@ -52,7 +52,7 @@ public final class BackupCommand implements Subcommand {
       ClusterMap map = Clients.mapOf(client);
       var progress = new Progress();
       var patience = new Patience(client);
-      try (var writer = new BackupFile.Writer(file, map.clusterId())) {
+      try (var writer = new BackupFile.Writer(file, map.clusterId(), map.clusterVersion())) {
         long cursor = 0;
         do {
           long from = cursor;

@@ -1,6 +1,7 @@
 package io.steadytail.cli.data;
 
 import io.steadytail.cli.CommandFailure;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Table;
@@ -56,8 +57,11 @@ final class BackupFile {
     private final FileChannel channel;
     private final CRC32C crc = new CRC32C();
     private final DataOutputStream out;
+    private final int format;
 
-    Writer(Path file, UUID clusterId) throws IOException {
+    /** While a cluster can still go back to a release without types, so can its backups. */
+    Writer(Path file, UUID clusterId, int clusterVersion) throws IOException {
+      format = clusterVersion < ClusterVersion.TYPES ? 1 : FORMAT;
       target = file.toAbsolutePath();
       // A temporary file is readable by its owner alone.
       partial = Files.createTempFile(target.getParent(), target.getFileName() + ".", ".partial");
@@ -66,13 +70,17 @@ final class BackupFile {
       var buffered = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
       out = new DataOutputStream(new CheckedOutputStream(buffered, crc));
       out.writeLong(MAGIC);
-      out.writeInt(FORMAT);
+      out.writeInt(format);
       out.writeLong(clusterId.getMostSignificantBits());
       out.writeLong(clusterId.getLeastSignificantBits());
       writeCheck();
     }
 
     void add(Entry entry) {
+      if (format == 1 && entry.type != ValueType.STRING) {
+        throw new CommandFailure(
+            "the upgrade was finished during the backup: start the backup again");
+      }
       try {
         out.writeShort(entry.key.length);
         out.writeInt(entry.type.pack(entry.value.length));

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.data.BackupFile.Entry;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.ValueType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,13 +39,25 @@ class BackupFileTest {
   @BeforeEach
   void write() throws IOException {
     file = folder.resolve("backup");
-    try (var writer = new BackupFile.Writer(file, new UUID(1, 2))) {
+    try (var writer = new BackupFile.Writer(file, new UUID(1, 2), ClusterVersion.NEWEST)) {
       for (Entry entry : ENTRIES) {
         writer.add(entry);
       }
       writer.finish();
     }
     whole = Files.readAllBytes(file);
+  }
+
+  @Test
+  void aClusterWithoutTypesIsBackedUpInTheFirstFormat() throws IOException {
+    Path old = folder.resolve("old");
+    try (var writer = new BackupFile.Writer(old, new UUID(1, 2), ClusterVersion.FIRST)) {
+      var hash = new BackupFile.Entry(new byte[1], new byte[1], 0, ValueType.HASH);
+      assertThatThrownBy(() -> writer.add(hash)).hasMessageContaining("start the backup again");
+      writer.finish();
+    }
+
+    assertThat(ByteBuffer.wrap(Files.readAllBytes(old)).getInt(Long.BYTES)).isEqualTo(1);
   }
 
   @Test
@@ -95,7 +109,8 @@ class BackupFileTest {
 
   @Test
   void anAbandonedBackupLeavesNothing() throws IOException {
-    try (var writer = new BackupFile.Writer(folder.resolve("other"), new UUID(1, 2))) {
+    try (var writer =
+        new BackupFile.Writer(folder.resolve("other"), new UUID(1, 2), ClusterVersion.NEWEST)) {
       writer.add(ENTRIES.getFirst());
     }
     assertThat(folder.toFile().list()).containsExactly("backup");
@@ -109,7 +124,8 @@ class BackupFileTest {
         var together = new CyclicBarrier(8);
         Callable<Boolean> backup =
             () -> {
-              try (var writer = new BackupFile.Writer(name, new UUID(1, 2))) {
+              try (var writer =
+                  new BackupFile.Writer(name, new UUID(1, 2), ClusterVersion.NEWEST)) {
                 together.await();
                 writer.finish();
                 return true;

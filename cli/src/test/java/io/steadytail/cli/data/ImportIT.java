@@ -7,6 +7,7 @@ import io.steadytail.cli.secure.Authority;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.testkit.process.Shell;
@@ -219,7 +220,7 @@ class ImportIT {
   @Test
   void aBackupIsRestoredFromAPipe() throws Exception {
     Path file = dir.resolve("backup");
-    try (var writer = new BackupFile.Writer(file, new UUID(1, 2))) {
+    try (var writer = new BackupFile.Writer(file, new UUID(1, 2), ClusterVersion.NEWEST)) {
       writer.add(new BackupFile.Entry(bytes("piped"), value(2), 0, ValueType.STRING));
       writer.finish();
     }

@@ -70,16 +70,7 @@ class ConvoyScenariosTest extends Scene {
     // Even partitions come from A. The other source would make up for what a convoy left out.
     stopListings(1).to(a);
     stopListings(0).to(b);
-
-    // A pull that picks the stopped source waits for it until its link breaks.
-    for (int tries = 0;
-        tries < 12 && values.keySet().stream().anyMatch(key -> entry(c, key) == null);
-        tries++) {
-      pass(5000);
-      cluster.network().reset(c.name(), a.name());
-      cluster.network().reset(c.name(), b.name());
-    }
-    assertThat(values.keySet()).allMatch(key -> entry(c, key) != null);
+    await(() -> values.keySet().stream().allMatch(key -> entry(c, key) != null));
   }
 
   @Scenario
