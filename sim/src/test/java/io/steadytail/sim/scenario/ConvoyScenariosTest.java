@@ -62,8 +62,10 @@ class ConvoyScenariosTest extends Scene {
         stop(Gate.exchange(each -> each.body() instanceof Body.Fetch fetch && !fetch.cachedOnly()))
             .from(c);
     wipe(c);
-    shipments.awaitCatch().lift();
+    shipments.awaitCatch();
+    // A peer's cache may have all the values of one shipment.
     fetches.awaitCatch();
+    shipments.lift();
     pass(5);
     fetches.lift();
 

@@ -141,6 +141,28 @@ class FailedWriteScenariosTest extends Scene {
   }
 
   @Scenario
+  void norWhileItIsReservedAgainBecauseTheProposalsDiffered() {
+    stopRepair();
+    Gate unaware = stop(Request.class).to(c);
+    put(KEY);
+    String value = put(KEY);
+    unaware.lift();
+    SimClient gateway = newClient();
+    stop(Request.class).from(gateway).to(a);
+    Gate slow = stop(Request.Reserve.class).from(gateway);
+    startPut(gateway, KEY);
+    slow.awaitCatch();
+
+    gateway.walkAway();
+    slow.deliver();
+    await(gateway::isIdle);
+    pass(100);
+
+    assertThat(List.of(valueOn(a, KEY), valueOn(b, KEY))).containsOnly(value);
+    assertThat(valueOn(c, KEY)).isNull();
+  }
+
+  @Scenario
   void aConditionalWriteFindsAFailedPutThatOnlyOneReplicaHolds() {
     put(KEY);
     Gate repair = stopRepair();
