@@ -20,7 +20,9 @@ class LoneSurvivorIT {
       cluster.up("--set", "partitions=16", "--set", "shards=1");
       // All at once, so that no survivor can vouch that it holds every write.
       cluster.kill(0, 1, 2);
-      Shell.run("rm", "-r", cluster.folder(2).resolve("shard-0")).succeeded();
+      // Without its spare map it would wait for a new disk number instead.
+      Path shard = cluster.folder(2).resolve("shard-0");
+      Shell.run("find", shard, "-type", "f", "!", "-name", "members", "-delete").succeeded();
       cluster.start(0);
       cluster.start(2);
       Shell.eventually(

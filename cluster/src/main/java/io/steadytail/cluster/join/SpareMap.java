@@ -3,8 +3,12 @@ package io.steadytail.cluster.join;
 import io.steadytail.cluster.wire.Json;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
+import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +24,20 @@ public final class SpareMap {
 
   private final Loop control;
   private final Loop shard;
+  private final Disk disk;
+  private final List<String> filesOfAStore;
   private final SavedFile<byte[]> file;
   private final boolean mayBeOld;
   private @Nullable ClusterMap newest;
   private @Nullable ClusterMap durable;
 
   /** Its methods are for the control loop. */
-  public SpareMap(Loop control, Loop shard, Disk shardsDisk, boolean mayBeOld) {
+  public SpareMap(
+      Loop control, Loop shard, Disk shardsDisk, List<String> filesOfAStore, boolean mayBeOld) {
     this.control = control;
     this.shard = shard;
+    disk = shardsDisk;
+    this.filesOfAStore = filesOfAStore;
     this.mayBeOld = mayBeOld;
     file = new SavedFile<>(shard, shardsDisk, FILE, byte[].class);
   }
@@ -36,16 +45,40 @@ public final class SpareMap {
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
   void correct(Identity saved, Consumer<Identity> done) {
 
-    Consumer<byte @Nullable []> merge =
-        json -> {
-          ClusterMap kept = json == null ? null : Json.read(json, ClusterMap.class);
-          newest = kept;
-          durable = kept;
-          boolean lost = kept == null && saved.hasSpare();
-          Identity own = mayBeOld || lost ? saved.withoutNumber() : saved;
-          done.accept(kept != null && own.mayAdopt(kept) ? own.withMap(kept) : own);
-        };
-    shard.execute(() -> file.load(json -> control.execute(() -> merge.accept(json))));
+    shard.execute(
+        () ->
+            file.load(
+                json ->
+                    list(
+                        names ->
+                            control.execute(() -> done.accept(corrected(saved, json, names))))));
+  }
+
+  private Identity corrected(Identity saved, byte @Nullable [] json, List<String> names) {
+    ClusterMap kept = json == null ? null : Json.read(json, ClusterMap.class);
+    newest = kept;
+    durable = kept;
+    boolean predatesSpares =
+        !saved.hasSpare() && !names.contains(FILE) && !Collections.disjoint(names, filesOfAStore);
+    boolean lost = kept == null && !predatesSpares;
+    Identity own = mayBeOld || lost ? saved.withoutNumber() : saved;
+    return kept != null && own.mayAdopt(kept) ? own.withMap(kept) : own;
+  }
+
+  /** A folder that can't be listed vouches for nothing. */
+  private void list(Consumer<List<String>> done) {
+    disk.list(
+        new Completion<>() {
+          @Override
+          public void succeeded(List<String> names) {
+            done.accept(names);
+          }
+
+          @Override
+          public void failed(IOException cause) {
+            done.accept(List.of());
+          }
+        });
   }
 
   /** Starts to save the map, unless its members are those of the last. */

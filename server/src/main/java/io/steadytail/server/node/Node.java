@@ -13,6 +13,7 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Store;
+import io.steadytail.engine.format.ManifestFiles;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapSource;
@@ -178,7 +179,8 @@ public final class Node {
             control.loop(),
             control.network(),
             control.disk(),
-            new SpareMap(control.loop(), firstShard.loop(), firstShard.disk(), copied),
+            new SpareMap(
+                control.loop(), firstShard.loop(), firstShard.disk(), ManifestFiles.NAMES, copied),
             self,
             settings.seeds(),
             settings.cluster(),

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
+import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.replica.Provenance;
 import io.steadytail.testkit.SimDisk;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,6 +48,25 @@ class ForgetfulDiskTest {
         centre,
         node -> {
           node.controlDisk.rollBack(control);
+          node.shardDisk.wipe();
+        });
+  }
+
+  @Test
+  void evenIfItIsFromAReleaseWithoutSpares() {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
+    Identity now =
+        SavedFile.decode(ByteBuffer.wrap(control.files().get("node")), "node", Identity.class);
+    var old = new Identity(now.id(), now.name(), now.map(), now.disk(), now.knownDisk(), false);
+
+    assertPairStaysOut(
+        centre,
+        node -> {
+          node.controlDisk.rollBack(control);
+          var loop = centre.world.newLoop();
+          new SavedFile<>(loop, node.controlDisk.mount(loop), "node", Identity.class).save(old);
+          centre.runFor(1);
           node.shardDisk.wipe();
         });
   }
