@@ -45,13 +45,11 @@ public final class SpareMap {
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
   void correct(Identity saved, Consumer<Identity> done) {
 
-    shard.execute(
-        () ->
-            file.load(
-                json ->
-                    list(
-                        names ->
-                            control.execute(() -> done.accept(corrected(saved, json, names))))));
+    Consumer<List<String>> load =
+        names ->
+            file.load(json -> control.execute(() -> done.accept(corrected(saved, json, names))));
+    // Listed first, since loading creates the file.
+    shard.execute(() -> list(load));
   }
 
   private Identity corrected(Identity saved, byte @Nullable [] json, List<String> names) {

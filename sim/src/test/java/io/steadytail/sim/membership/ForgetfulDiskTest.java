@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
 import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.replica.Provenance;
 import io.steadytail.testkit.SimDisk;
@@ -55,20 +56,28 @@ class ForgetfulDiskTest {
   @Test
   void evenIfItIsFromAReleaseWithoutSpares() {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
-    SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
-    Identity now =
-        SavedFile.decode(ByteBuffer.wrap(control.files().get("node")), "node", Identity.class);
-    var old = new Identity(now.id(), now.name(), now.map(), now.disk(), now.knownDisk(), false);
+    SimDisk.Snapshot control = fromBeforeSpares(centre, bystander(centre));
 
     assertPairStaysOut(
         centre,
         node -> {
           node.controlDisk.rollBack(control);
-          var loop = centre.world.newLoop();
-          new SavedFile<>(loop, node.controlDisk.mount(loop), "node", Identity.class).save(old);
-          centre.runFor(1);
           node.shardDisk.wipe();
         });
+  }
+
+  @Test
+  void aWholeFolderOfSuchAReleaseKeepsItsNumber() {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    Machine node = centre.node(0);
+    centre.machines.forEach(Machine::kill);
+    node.controlDisk.rollBack(fromBeforeSpares(centre, node));
+    node.shardDisk.remove(SpareMap.FILE);
+
+    node.start();
+    centre.runFor(20);
+
+    assertThat(node.started).isTrue();
   }
 
   @Test
@@ -200,6 +209,19 @@ class ForgetfulDiskTest {
     wiped.start();
 
     assertThat(reader.isAnsweredWithin(Duration.ofSeconds(45))).as(STALE).isFalse();
+  }
+
+  private static SimDisk.Snapshot fromBeforeSpares(Datacentre centre, Machine node) {
+    SimDisk.Snapshot control = node.controlDisk.snapshot();
+    Identity now =
+        SavedFile.decode(ByteBuffer.wrap(control.files().get("node")), "node", Identity.class);
+    SimDisk copy = new SimDisk(0);
+    copy.rollBack(control);
+    new SavedFile<>(
+            centre.world.newLoop(), copy.mount(centre.world.newLoop()), "node", Identity.class)
+        .save(new Identity(now.id(), now.name(), now.map(), now.disk(), now.knownDisk(), false));
+    centre.runFor(1);
+    return copy.snapshot();
   }
 
   private static Machine bystander(Datacentre centre) {
