@@ -109,7 +109,7 @@ and a start that finds none gives up its number (`norOneBesideAnEmptyShard`). Th
 
 **Still open.**
 
-- By reading only: a control folder from before its node first saved a spare, such as one of 0.3.0, beside a store from which only `members` was deleted. The store's format would show that. A tester showed the same with the whole shard lost, so an empty shard is never excused (`evenIfItIsFromAReleaseWithoutSpares`). And the spare has no reserve, so a full disk can keep a map from settling.
+- By reading only: a control folder from before its node first saved a spare, such as one of 0.3.0, beside a store from which only `members` was deleted. The store's format would show that. A tester showed the same with the whole shard lost, so an empty shard is never excused (`evenIfItIsFromAReleaseWithoutSpares`). That fix at first took the number from every folder of 0.3.0, since loading the spare creates its file. A break that was not caught showed it. And the spare has no reserve, so a full disk can keep a map from settling.
 - By reading only: a split in the moment between the answers and the commit of a replaced disk's number or of a zone, and a newcomer that most nodes could not save before they restarted.
 
 ## Lineage

@@ -371,3 +371,39 @@ a large value, a write or a disk read on its connection. On the 8-core VMs it mi
 
 With 20 million keys a node and 32 B values (‡, no caps, no load), the index takes 1.23 GB and the node 2.1 GiB. After `kill -9` it opens its folder in 21 s, serves after 35 s, and is whole after 71 s. From an empty disk
 it is whole in 161 s, or 266 on a noisier VM (6b7397c). [The journal](small-values.md) has the method.
+
+## Capacity of 0.2.0 and 0.3.0
+
+On the Side-by-side rig, in turn with release 0.1.0 (42765c5). To run that under this benchmark, build 0dce02a. No rate above the highest shown was tried. The first dense run **missed** 960,000, with a p99 of 5.1 in its fifth window.
+
+| Load | Build | ops/s | Held for | Tail | CPU µs/op, server + client |
+|---|---|---|---|---|---|
+| Crowd | 11936da | **280,000** in all three | only 30 s | 2.8 / 6.6, 4.4 / 10.4, 4.9 / 9.5 | 38 + 42 |
+| | 0.1.0 | 83,000, 110,000, 83,000 | 30 s | 2.5 / 4.3, 4.6 / 11.2, 3.5 / 7.3 | 91 to 109 + 100 to 116 |
+| Dense | 2fe1da8 | 883,000, **960,000, 960,000** | 250, 310, 300 s | 3.4 / 5.5, 4.8 / 9.9, 3.9 / 17.8 | 9.6 + 7.6 |
+| | 0.1.0 | 600,000, 552,000, 600,000 | 20 to 30 s | 4.0 / 6.0, 4.6 / 6.9, 4.1 / 6.1 | 18 to 20 + 10 |
+
+```sh
+rig="bin/steadytail bench capacity --form short --no-search --cores 0-30"
+$rig --rate 280000 --step 0.87 --hold 30 --within 100
+$rig --generator-cores 16 --clients 1 --threads 8 --warm-up 25 --rate 960000 --hold 300 --within 310
+```
+
+| Against | Ratio | Caveat |
+|---|---|---|
+| 0.1.0, crowd | 2.5 to 3.4 | In turn. Its generator lacks the 250 µs turns, which save the nodes [about 5%](crowd-slice.md#the-rig) |
+| 0.1.0, dense | 1.5 to 1.7 | In turn, but its holds were a tenth as long |
+| eb6d91f, an earlier baseline, dense: 260,000 at best | 3.4 to 3.7 | **Not in turn:** another VM of this kind, with 8 generator cores |
+| Cassandra 5.0.9, [tuned](cassandra-tuning.md), dense: 35,000 at best, usually 25,000 | 25 to 27 | **Not in turn,** likewise. It was judged on reads alone, with no compaction running |
+| Valkey 9.1.0 | **Not shown** | Its [runs here](capacity.md#the-last-runs-on-a-quiet-machine) were cut off, and [small VMs](valkey.md) gave no capacity. It spends about half of our CPU on a Redis command, reading one copy and syncing one disk |
+
+The figures above are of release 0.2.0. In 0.3.0 a write takes one more round trip and one more sync, and repair lists every change. In turn, three runs each, and no failed request:
+
+| Load | Build | CPU µs/op, server | Client | Read p99 | Write p99 |
+|---|---|---|---|---|---|
+| Crowd, 220,000 ops/s | 0.2.0 | 44.3, 43.9, 43.5 | 48.6, 47.9, 48.2 | 4.0, 2.6, 2.4 | 9.6, 7.6, 7.8 |
+| | d4e9afa | 48.9, 50.1, 49.9 | 53.0, 54.7, 55.3 | 4.7, **5.3, 7.8** | 14.4, 15.2, 20.0 |
+| Dense, 600,000 ops/s | 0.2.0 | 12.2, 11.8, 12.4 | 10.3, 9.7, 10.1 | 2.4, 2.0, 2.5 | 8.3, 7.6, 8.3 |
+| | d4e9afa | 15.7, 14.5, 14.4 | 12.3, 11.6, 11.8 | 4.1, 3.1, 3.0 | 14.6, 13.6, 12.4 |
+
+The commands are those above, with `--keys 300000 --rate RATE --warm-up 15 --hold 20 --trials 1 --within 45`. So with the crowd 0.3.0 **misses** the objective at 220,000 in two runs of three. Its highest rates have not been measured.
