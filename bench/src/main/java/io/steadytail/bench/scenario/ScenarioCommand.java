@@ -125,6 +125,7 @@ public final class ScenarioCommand implements Callable<Integer> {
         new Storm(),
         new Lost(),
         new Rebuild(),
+        new Dense(),
         new Grow(),
         new Pause(),
         new Brownout(),

@@ -27,6 +27,9 @@ final class Site implements AutoCloseable {
   /** Filling is not measured, so the disks' caps are this much wider meanwhile. */
   private static final double FILLING_CAP = 4;
 
+  private static final long DEFAULT_INDEX_MIB = 2048;
+  private static final long INDEX_BYTES_PER_KEY = 96;
+
   final Rig rig;
   final @Nullable SteadytailNodes nodes;
   final @Nullable CassandraNodes cassandra;
@@ -122,7 +125,9 @@ final class Site implements AutoCloseable {
         plan.cacheMib() > 0
             ? plan.cacheMib()
             : Math.max(8, (long) (nodeBytes / 4 / Conclusion.MIB));
-    return Map.of("cache", cacheMib + "MiB", "experiments", "true");
+    long indexMib =
+        Math.max(DEFAULT_INDEX_MIB, (INDEX_BYTES_PER_KEY * options.workload.keys) >> 20);
+    return Map.of("cache", cacheMib + "MiB", "index", indexMib + "MiB", "experiments", "true");
   }
 
   /**

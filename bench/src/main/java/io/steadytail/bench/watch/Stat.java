@@ -21,6 +21,7 @@ public enum Stat {
   MERGED_BYTES(true, engine("mergedBytes")),
   CLEANED_BYTES(true, engine("cleanedBytes")),
   CLEANING_COPIED_BYTES(true, engine("movedBytes")),
+  SCRUBBED_BYTES(true, engine("scrubbedBytes")),
   CACHE_HITS(true, engine("cacheHits")),
   VALUE_READS(true, engine("valueReads")),
   VALUE_DISK_READS(true, engine("valueDiskReads")),
