@@ -58,6 +58,12 @@ final class ShardPacer implements Pacer {
   }
 
   @Override
+  public void submitBrief(Work work, Runnable slice) {
+    keepTicking();
+    slices.addBrief(work, slice);
+  }
+
+  @Override
   public void reportDebt(Work work, double urgency) {
     double clamped = Math.clamp(urgency, 0, 1);
     if (clamped != demand.urgency(work)) {

@@ -21,19 +21,35 @@ final class SliceQueues {
   /** Rates change every window, so a long wait is worth working out again. */
   private static final long LONGEST_PAUSE_NANOS = Controller.WINDOW_NANOS / 4;
 
-  private record Slice(Cost cost, Runnable task) {}
+  private record Slice(Cost cost, Runnable task, long number) {}
+
+  /** The slices of one kind of work. The older of the two heads is tried first. */
+  private static final class Lines {
+    final ArrayDeque<Slice> usual = new ArrayDeque<>();
+    final ArrayDeque<Slice> brief = new ArrayDeque<>();
+
+    private final List<ArrayDeque<Slice>> usualFirst = List.of(usual, brief);
+    private final List<ArrayDeque<Slice>> briefFirst = List.of(brief, usual);
+
+    List<ArrayDeque<Slice>> oldestFirst() {
+      return !brief.isEmpty() && !usual.isEmpty() && brief.element().number < usual.element().number
+          ? briefFirst
+          : usualFirst;
+    }
+  }
 
   private final Loop loop;
   private final Controller controller;
   private final DiskMeter disk;
   private final Demand demand;
   private final Tally tally;
-  private final List<ArrayDeque<Slice>> queues = new ArrayList<>();
+  private final List<Lines> queues = new ArrayList<>();
   private final List<Work> order = new ArrayList<>(Tally.WORKS);
   private final Comparator<Work> mostUrgentFirst;
   private final CompactionPause pause = new CompactionPause();
   private final Runnable turn = this::turn;
   private int waiting;
+  private long added;
   private boolean inTurn;
   private long restUntilNanos;
   private long timerDueNanos;
@@ -45,7 +61,7 @@ final class SliceQueues {
     this.disk = disk;
     this.demand = demand;
     this.tally = tally;
-    Tally.WORKS.forEach(work -> queues.add(new ArrayDeque<>()));
+    Tally.WORKS.forEach(work -> queues.add(new Lines()));
     mostUrgentFirst =
         Comparator.<Work>comparingDouble(
                 work -> work == Work.FOREGROUND ? -1 : -demand.urgency(work))
@@ -57,7 +73,16 @@ final class SliceQueues {
   }
 
   void add(Work work, Cost cost, Runnable task) {
-    queues.get(work.ordinal()).add(new Slice(cost, task));
+    queues.get(work.ordinal()).usual.add(new Slice(cost, task, added++));
+    onAdded(work);
+  }
+
+  void addBrief(Work work, Runnable task) {
+    queues.get(work.ordinal()).brief.add(new Slice(Cost.CPU_ONLY, task, added++));
+    onAdded(work);
+  }
+
+  private void onAdded(Work work) {
     waiting++;
     if (demand.waitingSlices[work.ordinal()]++ == 0 && !inTurn) {
       long nowNanos = loop.nowNanos();
@@ -105,29 +130,33 @@ final class SliceQueues {
     long soonestNanos = LONGEST_PAUSE_NANOS;
     boolean diskIsSlow = disk.isSlow(nowNanos);
     for (Work work : order) {
-      ArrayDeque<Slice> queue = queues.get(work.ordinal());
-      Slice slice = queue.peek();
-      if (slice == null) {
-        continue;
-      }
-      long waitNanos = work == Work.COMPACTION ? pause.leftNanos(nowNanos) : 0;
-      if (waitNanos == 0) {
-        waitNanos = controller.request(work, slice.cost, diskIsSlow, nowNanos);
-      }
-      if (waitNanos == 0) {
-        queue.remove();
-        waiting--;
-        demand.waitingSlices[work.ordinal()]--;
-        slice.task.run();
-        long endNanos = loop.nowNanos();
-        tally.use(work, Resource.CPU_NANOS, endNanos - nowNanos);
-        if (work == Work.COMPACTION) {
-          pause.afterSlice(endNanos - nowNanos, demand.urgency(work), endNanos);
+      for (ArrayDeque<Slice> line : queues.get(work.ordinal()).oldestFirst()) {
+        if (!line.isEmpty()) {
+          soonestNanos = Math.min(soonestNanos, runFirst(work, line, diskIsSlow, nowNanos));
+          if (soonestNanos == 0) {
+            return 0;
+          }
         }
-        return 0;
       }
-      soonestNanos = Math.min(soonestNanos, waitNanos);
     }
     return diskIsSlow ? Math.min(soonestNanos, ShardPacer.TICK_NANOS / 4) : soonestNanos;
+  }
+
+  private long runFirst(Work work, ArrayDeque<Slice> line, boolean diskIsSlow, long nowNanos) {
+    long waitNanos = work == Work.COMPACTION ? pause.leftNanos(nowNanos) : 0;
+    if (waitNanos == 0) {
+      waitNanos = controller.request(work, line.element().cost, diskIsSlow, nowNanos);
+    }
+    if (waitNanos == 0) {
+      waiting--;
+      demand.waitingSlices[work.ordinal()]--;
+      line.remove().task.run();
+      long endNanos = loop.nowNanos();
+      tally.use(work, Resource.CPU_NANOS, endNanos - nowNanos);
+      if (work == Work.COMPACTION) {
+        pause.afterSlice(endNanos - nowNanos, demand.urgency(work), endNanos);
+      }
+    }
+    return waitNanos;
   }
 }

@@ -48,6 +48,22 @@ class SchedulerTest {
   }
 
   @Test
+  void aBriefSlicePassesThoseThatWaitForAThrottle() {
+    Pacer throttled = new Scheduler(SchedulerSettings.fixed(100_000)).pacer(loop);
+    int[] copies = {0};
+    boolean[] listed = {false};
+    for (int i = 0; i < 10; i++) {
+      throttled.submit(Work.REPAIR, new Cost(0, 0, 0, 64_000), () -> copies[0]++);
+    }
+    world.await(() -> copies[0] == 2);
+
+    throttled.submitBrief(Work.REPAIR, () -> listed[0] = true);
+    world.await(() -> listed[0]);
+
+    assertThat(copies[0]).isEqualTo(2);
+  }
+
+  @Test
   void aScrubHurriesOnlyWhileItIsAwaited() {
     int[] mebibytes = {0};
     Runnable submit =

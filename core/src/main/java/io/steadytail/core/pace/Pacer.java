@@ -8,6 +8,11 @@ public interface Pacer {
    */
   void submit(Work work, Cost cost, Runnable slice);
 
+  /** The same for a slice that only computes. It may pass those that wait for a disk or a link. */
+  default void submitBrief(Work work, Runnable slice) {
+    submit(work, Cost.CPU_ONLY, slice);
+  }
+
   /**
    * Says how pressing a kind of work is, which sets its floor.
    *

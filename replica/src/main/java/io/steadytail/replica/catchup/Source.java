@@ -312,7 +312,12 @@ public final class Source {
       // These listings read no disk, and must not wait in line behind fetches that are short of
       // one.
       boolean pressing = (forVote || forSeal) && call.body() instanceof Body.ListChanges;
-      shard.pacer().submit(pressing ? Work.FOREGROUND : work, cost, whenSaved);
+      if (!pressing && cost.equals(Cost.CPU_ONLY)) {
+        // Purges wait for routine listings, and a throttled copy would hold each up for seconds.
+        shard.pacer().submitBrief(work, whenSaved);
+      } else {
+        shard.pacer().submit(pressing ? Work.FOREGROUND : work, cost, whenSaved);
+      }
     }
   }
 
