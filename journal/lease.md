@@ -104,12 +104,16 @@ Eleven scenarios wiped a whole node beside a dead one to test a replica's rules.
 If the whole folder was put back by copying, both are old. The node notices copies, so it gives up its number and asks for another (`norAnOldCopyOfAWholeFolder`).
 The tests of forked maps put the spare back too, or they would have no fork to test.
 
-The first version believed the control folder if the spare was missing. A tester lost `shard-0` beside an old control folder, and the removed pair lost 5, 5 and 3 writes. So the control folder now notes that a spare was saved,
-and a start that finds none gives up its number (`norOneBesideAnEmptyShard`). The price is that a lost first shard counts as a new disk. Scenarios that wipe a replica's data to test other rules keep the spare.
+The first version believed the control folder if the spare was missing. A tester lost `shard-0` beside an old control folder, and the removed pair lost 5, 5 and 3 writes. So a start that finds none gives up its number (`norOneBesideAnEmptyShard`). The price is that a lost first shard counts as a new disk. Scenarios that wipe a replica's data to test other rules keep the spare.
+
+Folders of 0.3.0 have no spare, and must keep their numbers. We first had the control folder note that a spare was saved. But that is the very folder which may be old: a tester put back one of 0.3.0 beside an empty shard.
+Excusing a missing spare only beside a store still let the same copy through if `members` alone was deleted (`norOneBesideAShardThatLacksOnlyItsSpareMap`, seen to fail).
+That fix also at first took the number from every folder of 0.3.0, since loading the spare creates its file. A break that was not caught showed it.
+Now one rule replaces both: a missing spare is excused only if the store's own format is 4 or older. A crash between the store's conversion and the first save of the spare costs the number, which is safe.
 
 **Still open.**
 
-- By reading only: a control folder from before its node first saved a spare, such as one of 0.3.0, beside a store from which only `members` was deleted. The store's format would show that. A tester showed the same with the whole shard lost, so an empty shard is never excused (`evenIfItIsFromAReleaseWithoutSpares`). That fix at first took the number from every folder of 0.3.0, since loading the spare creates its file. A break that was not caught showed it. And the spare has no reserve, so a full disk can keep a map from settling.
+- The spare has no reserve, so a full disk can keep a map from settling.
 - By reading only: a split in the moment between the answers and the commit of a replaced disk's number or of a zone, and a newcomer that most nodes could not save before they restarted.
 
 ## Lineage

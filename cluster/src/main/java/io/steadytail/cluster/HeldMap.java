@@ -61,8 +61,7 @@ final class HeldMap {
     this.onChange = onChange;
     feed = new MapFeed(loop);
     feed.publish(identity.map());
-    spare.keep(identity.map(), this::noteSpare);
-    noteSpare();
+    spare.keep(identity.map());
   }
 
   ClusterMap current() {
@@ -98,16 +97,10 @@ final class HeldMap {
     }
     if (urgent) {
       save();
-      spare.keep(map, this::noteSpare);
+      spare.keep(map);
     }
     feed.publish(map);
     onChange.accept(map);
-  }
-
-  private void noteSpare() {
-    if (!identity.hasSpare() && spare.hasMembersOf(current())) {
-      amend(Identity::withSpare);
-    }
   }
 
   /** Changes what the folder says of its disk, and starts to save that. */

@@ -172,14 +172,7 @@ public final class Admission {
     clusterId = charter.map().clusterId();
     long disk = moved != null ? moved.disk() : founding ? DiskNumber.FIRST : DiskNumber.NONE;
     long knownDisk = moved != null ? moved.latestDisk() : disk;
-    Identity identity =
-        new Identity(
-            listed.id(),
-            self.name(),
-            charter.map(),
-            disk,
-            knownDisk,
-            moved != null && moved.hasSpare());
+    Identity identity = new Identity(listed.id(), self.name(), charter.map(), disk, knownDisk);
     file.save(identity);
     file.whenSaved(() -> admit(identity, charter, founding));
   }

@@ -12,21 +12,19 @@ import java.util.Objects;
  *
  * @param disk its {@link DiskNumber}. Older formats lack it, and so have the first
  * @param knownDisk the highest of the node's disk numbers that it has heard of, map or no map
- * @param hasSpare whether a {@link SpareMap} has been saved, so that a start must find one
  */
 public record Identity(
     int id,
     String name,
     ClusterMap map,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long disk,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long knownDisk,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean hasSpare) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long knownDisk) {
   public Identity withMap(ClusterMap newer) {
-    return new Identity(id, name, newer, disk, knownDisk, hasSpare);
+    return new Identity(id, name, newer, disk, knownDisk);
   }
 
   public Identity withDisk(long number) {
-    return new Identity(id, name, map, number, knownDisk, hasSpare);
+    return new Identity(id, name, map, number, knownDisk);
   }
 
   /** That of a folder which must be given a number anew. */
@@ -43,11 +41,7 @@ public record Identity(
   }
 
   public Identity knowingOf(long number) {
-    return new Identity(id, name, map, disk, Math.max(knownDisk, number), hasSpare);
-  }
-
-  public Identity withSpare() {
-    return new Identity(id, name, map, disk, knownDisk, true);
+    return new Identity(id, name, map, disk, Math.max(knownDisk, number));
   }
 
   public long latestDisk() {

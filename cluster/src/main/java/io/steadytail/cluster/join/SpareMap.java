@@ -3,13 +3,11 @@ package io.steadytail.cluster.join;
 import io.steadytail.cluster.wire.Json;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.core.Loop;
-import io.steadytail.core.disk.Completion;
 import io.steadytail.core.disk.Disk;
 import io.steadytail.protocol.map.ClusterMap;
-import java.io.IOException;
-import java.util.Collections;
-import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,22 +20,30 @@ import org.jspecify.annotations.Nullable;
 public final class SpareMap {
   public static final String FILE = "members";
 
+  private static final int FIRST_FORMAT_WITH_SPARE = 5;
+
   private final Loop control;
   private final Loop shard;
-  private final Disk disk;
-  private final List<String> filesOfAStore;
+  private final Consumer<IntConsumer> storeFormat;
   private final SavedFile<byte[]> file;
   private final boolean mayBeOld;
   private @Nullable ClusterMap newest;
   private @Nullable ClusterMap durable;
 
-  /** Its methods are for the control loop. */
+  /**
+   * Its methods are for the control loop.
+   *
+   * @param storeFormat reads the data format of the shard's store before it opens, on its loop
+   */
   public SpareMap(
-      Loop control, Loop shard, Disk shardsDisk, List<String> filesOfAStore, boolean mayBeOld) {
+      Loop control,
+      Loop shard,
+      Disk shardsDisk,
+      Consumer<IntConsumer> storeFormat,
+      boolean mayBeOld) {
     this.control = control;
     this.shard = shard;
-    disk = shardsDisk;
-    this.filesOfAStore = filesOfAStore;
+    this.storeFormat = storeFormat;
     this.mayBeOld = mayBeOld;
     file = new SavedFile<>(shard, shardsDisk, FILE, byte[].class);
   }
@@ -45,42 +51,32 @@ public final class SpareMap {
   /** Hands over what the control folder says, less whatever this copy shows to be out of date. */
   void correct(Identity saved, Consumer<Identity> done) {
 
-    Consumer<List<String>> load =
-        names ->
-            file.load(json -> control.execute(() -> done.accept(corrected(saved, json, names))));
-    // Listed first, since loading creates the file.
-    shard.execute(() -> list(load));
+    BiConsumer<byte @Nullable [], Boolean> answer =
+        (json, lost) -> control.execute(() -> done.accept(corrected(saved, json, lost)));
+    shard.execute(
+        () ->
+            file.load(
+                json -> {
+                  if (json != null) {
+                    answer.accept(json, false);
+                  } else {
+                    // Only the store can say if there was one: the control folder may be older.
+                    storeFormat.accept(
+                        format -> answer.accept(null, format >= FIRST_FORMAT_WITH_SPARE));
+                  }
+                }));
   }
 
-  private Identity corrected(Identity saved, byte @Nullable [] json, List<String> names) {
+  private Identity corrected(Identity saved, byte @Nullable [] json, boolean lost) {
     ClusterMap kept = json == null ? null : Json.read(json, ClusterMap.class);
     newest = kept;
     durable = kept;
-    boolean predatesSpares =
-        !saved.hasSpare() && !names.contains(FILE) && !Collections.disjoint(names, filesOfAStore);
-    boolean lost = kept == null && !predatesSpares;
     Identity own = mayBeOld || lost ? saved.withoutNumber() : saved;
     return kept != null && own.mayAdopt(kept) ? own.withMap(kept) : own;
   }
 
-  /** A folder that can't be listed vouches for nothing. */
-  private void list(Consumer<List<String>> done) {
-    disk.list(
-        new Completion<>() {
-          @Override
-          public void succeeded(List<String> names) {
-            done.accept(names);
-          }
-
-          @Override
-          public void failed(IOException cause) {
-            done.accept(List.of());
-          }
-        });
-  }
-
   /** Starts to save the map, unless its members are those of the last. */
-  public void keep(ClusterMap map, Runnable saved) {
+  public void keep(ClusterMap map) {
     if (newest == null || !newest.members().equals(map.members())) {
       newest = map;
       // Encoded here, since reads wait for the shard's loop.
@@ -88,13 +84,7 @@ public final class SpareMap {
       shard.execute(
           () -> {
             file.save(json);
-            file.whenSaved(
-                () ->
-                    control.execute(
-                        () -> {
-                          durable = map;
-                          saved.run();
-                        }));
+            file.whenSaved(() -> control.execute(() -> durable = map));
           });
     }
   }

@@ -13,7 +13,6 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Store;
-import io.steadytail.engine.format.ManifestFiles;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapSource;
@@ -180,7 +179,11 @@ public final class Node {
             control.network(),
             control.disk(),
             new SpareMap(
-                control.loop(), firstShard.loop(), firstShard.disk(), ManifestFiles.NAMES, copied),
+                control.loop(),
+                firstShard.loop(),
+                firstShard.disk(),
+                shards.getFirst()::readFormat,
+                copied),
             self,
             settings.seeds(),
             settings.cluster(),

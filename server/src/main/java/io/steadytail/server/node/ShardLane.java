@@ -6,6 +6,8 @@ import io.steadytail.core.disk.Completion;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
+import io.steadytail.engine.format.FolderFormat;
+import io.steadytail.engine.io.Device;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's store, replicas and coordinator. Once built, it is used on its own loop only. */
@@ -97,6 +100,12 @@ final class ShardLane {
 
   @Nullable Open open() {
     return open;
+  }
+
+  void readFormat(IntConsumer done) {
+    FolderFormat.read(
+        new Device(loop(), lane.disk(), scheduler.pacer(loop()), settings.engine().sliceBytes()),
+        done);
   }
 
   void open(

@@ -5,15 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Doorman;
-import io.steadytail.cluster.join.Identity;
 import io.steadytail.cluster.join.SpareMap;
-import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.core.pace.Work;
+import io.steadytail.engine.format.Label;
+import io.steadytail.engine.io.Device;
+import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.SectorFile;
 import io.steadytail.replica.Provenance;
 import io.steadytail.testkit.SimDisk;
+import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.UnlimitedPacer;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,25 +63,24 @@ class ForgetfulDiskTest {
   }
 
   @Test
-  void evenIfItIsFromAReleaseWithoutSpares() {
+  void norOneBesideAShardThatLacksOnlyItsSpareMap() {
     Datacentre centre = Datacentre.of(1, 5, SMALL);
-    SimDisk.Snapshot control = fromBeforeSpares(centre, bystander(centre));
-
+    SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
     assertPairStaysOut(
         centre,
         node -> {
           node.controlDisk.rollBack(control);
-          node.shardDisk.wipe();
+          node.shardDisk.remove(SpareMap.FILE);
         });
   }
 
   @Test
-  void aWholeFolderOfSuchAReleaseKeepsItsNumber() {
+  void aFolderOfAReleaseWithoutSparesKeepsItsNumber() {
     Datacentre centre = Datacentre.of(1, 3, SMALL);
     Machine node = centre.node(0);
+    UUID cluster = node.node.map().clusterId();
     centre.machines.forEach(Machine::kill);
-    node.controlDisk.rollBack(fromBeforeSpares(centre, node));
-    node.shardDisk.remove(SpareMap.FILE);
+    putStoreOfFormat4(centre, node.shardDisk, cluster);
 
     node.start();
     centre.runFor(20);
@@ -211,17 +219,28 @@ class ForgetfulDiskTest {
     assertThat(reader.isAnsweredWithin(Duration.ofSeconds(45))).as(STALE).isFalse();
   }
 
-  private static SimDisk.Snapshot fromBeforeSpares(Datacentre centre, Machine node) {
-    SimDisk.Snapshot control = node.controlDisk.snapshot();
-    Identity now =
-        SavedFile.decode(ByteBuffer.wrap(control.files().get("node")), "node", Identity.class);
-    SimDisk copy = new SimDisk(0);
-    copy.rollBack(control);
-    new SavedFile<>(
-            centre.world.newLoop(), copy.mount(centre.world.newLoop()), "node", Identity.class)
-        .save(new Identity(now.id(), now.name(), now.map(), now.disk(), now.knownDisk(), false));
+  /** Leaves only a manifest of 0.3.0, which lists no opening, run or segment. */
+  private static void putStoreOfFormat4(Datacentre centre, SimDisk disk, UUID cluster) {
+    ByteBuffer manifest = ByteBuffer.allocate(128).order(ByteOrder.LITTLE_ENDIAN);
+    new Label(4, cluster, 1, 0).encode(manifest);
+    manifest.putLong(1).putInt(1).put((byte) 0);
+    manifest.putInt(0).putInt(Label.SECTORS).putLong(1).putLong(0);
+    manifest.put(new byte[4 * Integer.BYTES]);
+    var crc = new CRC32C();
+    crc.update(manifest.array(), 0, manifest.position());
+    manifest.putInt((int) crc.getValue()).flip();
+
+    disk.wipe();
+    SimLoop loop = centre.world.newLoop();
+    var device = new Device(loop, disk.mount(loop), new UnlimitedPacer(loop), 4096);
+    device.open(
+        "manifest-a",
+        file ->
+            new SectorFile(device, file, Label.STAMP)
+                .write(
+                    0, manifest, true, Pace.atOnce(Work.FOREGROUND), file::close, Assertions::fail),
+        Assertions::fail);
     centre.runFor(1);
-    return copy.snapshot();
   }
 
   private static Machine bystander(Datacentre centre) {
