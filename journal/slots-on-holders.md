@@ -35,5 +35,15 @@ Leaving out every cold node was dropped on paper: a node that stalls turns cold 
 
 A node was killed under load at second 10, and answered again at 16. All three gave it its slots back between 54.1 and 54.2. The effect on the tail was not measured.
 
-**What is left.** From 17.8 to 19.5 that node advertised itself, since it had yet to hear from the others. A node that has no link to another never sees it down. A client that asks such a node gets two more shifts. Only a mark in the map would end that.
+## Nodes that disagreed
+
+A client asks any node, so two nodes that disagree give it two more shifts. `ClusterModeTest` showed three ways.
+
+| Disagreement | Cure |
+|---|---|
+| From 17.8 to 19.5 that node advertised itself, since it had yet to hear from the others | It holds its answer back until it has. An error would have failed clients with one seed |
+| A node that started knew of no earlier outage, so it advertised a node that the others still waited for | It asks all nodes that share a partition with it |
+| With two of three cold, the later one waited for neither, and the others still for the first | Nobody waits once fewer than two others are warm |
+
+**What is left.** A node that has no link to another, or joined after its outage, never saw it down. A client that asks such a node gets two more shifts. Only a mark in the map would end that.
 A node without slots also does not warm its Redis code.

@@ -80,6 +80,48 @@ class ClusterModeTest {
     }
   }
 
+  /** The others leave it out, so a client that asked here too early would shift its slots twice. */
+  @Test
+  void aNodeThatStartsGivesNoTopologyUntilItHasHeardTheOthers() throws Exception {
+    try (var starting = new TestServer(Authenticator.OPEN)) {
+      starting.store.coldNodes.add(1);
+      starting.store.unheardNodes.addAll(List.of(2, 3));
+      TestServer.Client asker = starting.withNodes(3).connect();
+      assertThat(asker.pipeline("PING\r\nCLUSTER SLOTS")).containsExactly("+PONG");
+      starting.store.unheardNodes.clear();
+
+      assertThat(asker.reply()).contains("host2", "host3").doesNotContain("host1");
+    }
+  }
+
+  @Test
+  void aNodeThatStartsLeavesOutOneThatReturnedBeforeIt() throws Exception {
+    try (var starting = new TestServer(Authenticator.OPEN)) {
+      starting.store.coldNodes.add(4);
+      String slots = starting.withNodes(5).connect().call("CLUSTER", "SLOTS");
+
+      assertThat(slots).contains("host1", "host2", "host3", "host5").doesNotContain("host4");
+    }
+  }
+
+  /** The second will find too few warm nodes when it starts, and so will advertise the first. */
+  @Test
+  void aSecondOutageOfThreeNodesEndsTheWaitForTheFirst() throws Exception {
+    server.store.silentNodes.add(2);
+    awaitHosts("host1", "host3");
+    Thread.sleep(1000);
+    server.store.coldNodes.add(2);
+    assertThat(ranges()).hasSize(2);
+    server.store.silentNodes.clear();
+    int asked = server.store.asksForWarmth.get();
+    eventually(() -> assertThat(server.store.asksForWarmth).hasValueGreaterThan(asked + 6));
+
+    server.store.silentNodes.add(3);
+    eventually(() -> assertThat(ranges()).noneMatch(range -> range.contains("host3")));
+    Thread.sleep(1200); // An outage, and the life of a topology.
+    assertThat(ranges()).anyMatch(range -> range.contains("host2"));
+  }
+
   /** The others never saw it down, so they advertise it. */
   @Test
   void aColdNodeThatJoinsDoesNotLeaveItselfOut() throws Exception {

@@ -43,6 +43,7 @@ final class MemoryOperations implements Operations {
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
   final Set<Integer> coldNodes = ConcurrentHashMap.newKeySet();
+  final Set<Integer> unheardNodes = ConcurrentHashMap.newKeySet();
   final AtomicInteger asksForWarmth = new AtomicInteger();
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
@@ -74,7 +75,7 @@ final class MemoryOperations implements Operations {
   @Override
   public Optional<Boolean> isWarm(int nodeId) {
     asksForWarmth.incrementAndGet();
-    return Optional.of(!coldNodes.contains(nodeId));
+    return Optional.of(!coldNodes.contains(nodeId)).filter(_ -> !unheardNodes.contains(nodeId));
   }
 
   @Override

@@ -21,6 +21,9 @@ import java.util.function.IntSupplier;
  * <p>Invariant: this only prolongs an absence, so it adds no shift of slots, at which a client's
  * commands could overtake each other. A node that turns cold while it is up keeps its slots. So do
  * nodes that start together, or the first to be warm would get them all.
+ *
+ * <p>A client asks any node, so nodes that disagree would shift its slots to and fro. One that has
+ * just started missed the outages, so it suspects every node that it shares a partition with.
  */
 public final class Absences {
   private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -31,8 +34,20 @@ public final class Absences {
   /** A node that was away for less has only been slow. */
   private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** {@code colder} is false until both it and the others have said how warm they are. */
-  private record Return(long sinceNanos, boolean colder) {}
+  /** A node that does not hear from the others soon must still give a topology. */
+  private static final long LONGEST_UNSURE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long UNSURE_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private enum Evidence {
+    /** This node was not watching. */
+    SUSPECTED,
+    WAS_DOWN,
+    /** It has said that it is cold, and the others that they are warm. */
+    COLDER
+  }
+
+  private record Return(long sinceNanos, Evidence evidence) {}
 
   private final Loop loop;
   private final Operations operations;
@@ -61,21 +76,49 @@ public final class Absences {
 
   Set<Integer> current(ClusterMap map) {
     look(map);
-    Set<Integer> nodes = new HashSet<>(returns.keySet());
-    Return own = returns.get(selfId.getAsInt());
-    if (own != null && !own.colder) {
-      nodes.remove(selfId.getAsInt()); // The whole cluster may be new.
-    }
-    nodes.addAll(downSinceNanos.keySet());
+    Set<Integer> nodes = new HashSet<>(downSinceNanos.keySet());
+    returns.forEach(
+        (id, back) -> {
+          if (back.evidence != Evidence.SUSPECTED) {
+            nodes.add(id);
+          }
+        });
     return nodes;
+  }
+
+  /** False while it has yet to learn whom the other nodes leave out. */
+  boolean isSure() {
+    ClusterMap map = maps.current();
+    if (map == null || selfId.getAsInt() == Member.NONE) {
+      return true;
+    }
+    if (loop.nowNanos() - lookedNanos >= UNSURE_LOOK_NANOS) {
+      look(map);
+    }
+    return downSinceNanos.containsKey(selfId.getAsInt())
+        || returns.entrySet().stream()
+            .filter(entry -> entry.getValue().evidence == Evidence.SUSPECTED)
+            .filter(entry -> !downSinceNanos.containsKey(entry.getKey()))
+            .allMatch(entry -> lookedNanos - entry.getValue().sinceNanos > LONGEST_UNSURE_NANOS);
+  }
+
+  void whenSure(Runnable task) {
+    if (isSure()) {
+      task.run();
+    } else {
+      loop.schedule(UNSURE_LOOK_NANOS, () -> whenSure(task));
+    }
   }
 
   private void look(ClusterMap map) {
     long now = loop.nowNanos();
     // This node has just started, or stood still. Unless it is new, the others have missed it.
-    if (now - lookedNanos >= OUTAGE_NANOS
-        && map.placements().stream().anyMatch(p -> p.members().contains(selfId.getAsInt()))) {
-      returns.put(selfId.getAsInt(), new Return(now, false));
+    if (now - lookedNanos >= OUTAGE_NANOS) {
+      var suspicion = new Return(now, Evidence.SUSPECTED);
+      map.placements().stream()
+          .filter(placement -> placement.members().contains(selfId.getAsInt()))
+          .flatMap(placement -> placement.members().stream())
+          .forEach(id -> returns.putIfAbsent(id, suspicion));
     }
     lookedNanos = now;
     List<Integer> down = down(map);
@@ -83,7 +126,7 @@ public final class Absences {
     for (int id : down) {
       downSinceNanos.putIfAbsent(id, now);
       if (isInAnOutage(id)) {
-        returns.put(id, new Return(now, false));
+        returns.put(id, new Return(now, Evidence.WAS_DOWN));
       }
     }
     for (var entry : new HashMap<>(returns).entrySet()) {
@@ -114,12 +157,12 @@ public final class Absences {
     Optional<Boolean> warm = operations.isWarm(id);
     if (warm.orElse(false) || now - back.sinceNanos > LONGEST_WARMING_NANOS) {
       returns.remove(id);
-    } else if (!back.colder) {
+    } else {
       List<Optional<Boolean>> others = warmthOfOthers(map, id);
       if (others.contains(Optional.of(false))) {
         returns.remove(id);
       } else if (warm.isPresent() && !others.contains(Optional.<Boolean>empty())) {
-        returns.put(id, new Return(back.sinceNanos, true));
+        returns.put(id, new Return(back.sinceNanos, Evidence.COLDER));
       }
     }
   }

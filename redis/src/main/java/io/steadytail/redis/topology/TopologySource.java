@@ -33,6 +33,16 @@ public final class TopologySource {
     this.absences = absences;
   }
 
+  /** Whether other nodes would tell a client the same, as far as this one can know. */
+  public boolean isSure() {
+    return absences.isSure();
+  }
+
+  /** Runs a task once it {@link #isSure}, which takes a few seconds at most. */
+  public void whenSure(Runnable task) {
+    absences.whenSure(task);
+  }
+
   /** What to tell a client that reached this process at the given address; null if no map. */
   public @Nullable Topology seenFrom(InetSocketAddress local) {
     Topology current = current();
@@ -50,7 +60,7 @@ public final class TopologySource {
     }
     long now = loop.nowNanos();
     if (topology == null || now - checkedNanos > FRESH_NANOS) {
-      checkedNanos = now;
+      checkedNanos = absences.isSure() ? now : now - FRESH_NANOS;
       refresh(map, id);
     }
     return topology;
