@@ -25,7 +25,6 @@ public final class HeapSize {
   }
 
   private static Heap ofNode(NodeConfig config, long totalBytes) throws IOException {
-    var asked = new MemoryPlan(config.cacheBytes(), config.indexBytes());
-    return Heap.ofNode(Shards.of(config), asked, totalBytes);
+    return Heap.ofNode(Shards.of(config), MemoryPlan.askedBy(config), totalBytes);
   }
 }

@@ -6,6 +6,7 @@ import io.steadytail.server.config.NodeConfig;
 import io.steadytail.server.process.FolderMove;
 import io.steadytail.server.process.MemoryPlan;
 import io.steadytail.server.process.NodeProcess;
+import io.steadytail.server.process.Shards;
 import io.steadytail.transport.Sockets;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,7 +34,9 @@ public final class ServerCommand implements Subcommand {
     NodeConfig config = NodeConfig.read(file);
     if (check) {
       System.out.print(ConfigWriter.text(config));
-      MemoryPlan.of(config).shortfall(config).ifPresent(System.err::println);
+      MemoryPlan.of(config)
+          .shortfall(MemoryPlan.askedBy(config), Shards.of(config))
+          .ifPresent(System.err::println);
       return 0;
     }
     Daemon.guardOutput();

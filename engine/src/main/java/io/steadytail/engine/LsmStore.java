@@ -36,13 +36,20 @@ public final class LsmStore implements WritableStore, AutoCloseable {
   private final Replication replication;
   private final Integrity integrity;
 
-  private LsmStore(Loop loop, Disk disk, Pacer pacer, EngineSettings settings, UUID clusterId) {
+  private LsmStore(
+      Loop loop,
+      Disk disk,
+      Pacer pacer,
+      EngineSettings settings,
+      MemoryBudget memory,
+      UUID clusterId) {
     parts =
         new Parts(
             loop,
             disk,
             pacer,
             settings,
+            memory,
             clusterId,
             this::applyDurable,
             value -> integrity().found(value));
@@ -63,7 +70,19 @@ public final class LsmStore implements WritableStore, AutoCloseable {
       EngineSettings settings,
       UUID clusterId,
       Completion<LsmStore> done) {
-    var store = new LsmStore(loop, disk, pacer, settings, clusterId);
+    open(loop, disk, pacer, settings, new MemoryBudget(settings, 1), clusterId, done);
+  }
+
+  /** The same for a store that shares its memory with others. */
+  public static void open(
+      Loop loop,
+      Disk disk,
+      Pacer pacer,
+      EngineSettings settings,
+      MemoryBudget memory,
+      UUID clusterId,
+      Completion<LsmStore> done) {
+    var store = new LsmStore(loop, disk, pacer, settings, memory, clusterId);
     new Recovery(
             store.parts,
             () -> {

@@ -53,6 +53,7 @@ final class Parts {
       Disk disk,
       Pacer pacer,
       EngineSettings settings,
+      MemoryBudget memory,
       UUID clusterId,
       ObjLongConsumer<Change> onDurable,
       Consumer<StoredValue> onDamage) {
@@ -60,7 +61,7 @@ final class Parts {
     device = new Device(loop, disk, pacer, settings.sliceBytes());
     catalog = new Catalog(device, clusterId);
     segments = new Segments(catalog);
-    index = new Index(settings, segments);
+    index = new Index(settings, memory, segments);
     memtable = new Memtable(index, catalog);
     space = new Space(device, settings, index.tally, memtable::stateBytes);
     supply = new SegmentSupply(device, catalog, segments, space);

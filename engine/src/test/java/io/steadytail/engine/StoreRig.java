@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** A store on a simulated disk, with blocking forms of its calls. */
@@ -30,6 +31,7 @@ final class StoreRig {
   final SimDisk disk;
   final TreeSet<String> reportedDamage = new TreeSet<>();
   EngineSettings settings = EngineSettings.tiny();
+  Supplier<MemoryBudget> memory = () -> new MemoryBudget(settings, 1);
   UUID clusterId = CLUSTER;
   ToLongFunction<Work> sliceDelayNanos = _ -> 0;
   LsmStore store;
@@ -80,6 +82,7 @@ final class StoreRig {
         disk.mount(loop),
         pacer,
         settings,
+        memory.get(),
         clusterId,
         new Completion<>() {
           @Override

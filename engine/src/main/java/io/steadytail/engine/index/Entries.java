@@ -7,6 +7,7 @@ import io.steadytail.core.Version;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.format.Change.Indexed;
 import io.steadytail.engine.format.Location;
@@ -69,13 +70,14 @@ public final class Entries {
   private final Slabs slabs;
   private final byte[] keyScratch = new byte[Limits.MAX_KEY_BYTES];
 
-  Entries(Pages pages, EngineSettings settings) {
+  Entries(Pages pages, EngineSettings settings, MemoryBudget budget) {
     this.pages = pages;
     slabs = pages.slabs;
     shelves = new Shelves(pages, Entries::sizeOf);
     cache =
         new ValueCache(
             settings,
+            budget,
             new ValueCache.Owners() {
               @Override
               public void moved(int owner, int cacheRef) {

@@ -6,6 +6,7 @@ import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Lookups;
+import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.format.Caching;
@@ -28,6 +29,7 @@ public final class Index {
   private static final int DROPPED_AT_ONCE = 64;
   private static final int SLABS_PER_TRIM = 2;
   private static final int LEAST_BYTES_PER_KEY = 40;
+  private static final double SHARE_FOR_COPIES = 1.25;
 
   /** Hears which stored values the index points to. */
   public interface Usage {
@@ -48,18 +50,27 @@ public final class Index {
 
   private final Prefetch prefetch;
   private final Usage usage;
-  private final long budgetBytes;
+  private final MemoryBudget budget;
+
+  /** Those that have entries. Hidden ones are left out. */
+  private int partitionCount;
+
   private int expectedKeys;
   private long mostKeysExpected;
 
   /** By {@link #slotOf}. */
   private @Nullable PartitionIndex[] partitions = new PartitionIndex[0];
 
+  /** One that shares its memory with no other. */
   public Index(EngineSettings settings, Usage usage) {
+    this(settings, new MemoryBudget(settings, 1), usage);
+  }
+
+  public Index(EngineSettings settings, MemoryBudget budget, Usage usage) {
     this.usage = usage;
-    budgetBytes = Math.min(settings.indexBytes(), Pages.MAX_BYTES / 4 * 3);
-    pages = new Pages(settings.slabBytes(), settings.offHeap());
-    entries = new Entries(pages, settings);
+    this.budget = budget;
+    pages = new Pages(settings.slabBytes(), settings.offHeap(), budget::useForIndex);
+    entries = new Entries(pages, settings, budget);
     block = new Block(pages, entries);
     cached = new CachedValues(entries);
     prefetch = new Prefetch(this::at, pages, entries);
@@ -68,7 +79,7 @@ public final class Index {
   /** Starts new tables at their likely size, since growing one copies each slot eight times. */
   public void beginLoading(int keysPerPartition) {
     expectedKeys = keysPerPartition;
-    mostKeysExpected = budgetBytes / LEAST_BYTES_PER_KEY;
+    mostKeysExpected = budget.mostIndexBytes() / LEAST_BYTES_PER_KEY;
   }
 
   /** Shrinks the tables that were started too large. */
@@ -83,11 +94,7 @@ public final class Index {
 
   /** The mean of those that have any. Records are left out. */
   public int keysPerPartition() {
-    int count = 0;
-    for (int slot = 0; slot < partitions.length; slot += 2) {
-      count += partitions[slot] == null ? 0 : 1;
-    }
-    return (int) ((tally.entries() - hidden.entries()) / Math.max(1, count));
+    return (int) ((tally.entries() - hidden.entries()) / Math.max(1, partitionCount));
   }
 
   public void prefetch(Lookups lookups) {
@@ -185,6 +192,7 @@ public final class Index {
     PartitionIndex in = at(partition);
     if (in != null) {
       partitions[slotOf(partition)] = null;
+      countPartition(-1, partition);
       tally.subtract(in.tally);
       if (Records.isRecords(partition)) {
         hidden.subtract(in.tally);
@@ -302,7 +310,7 @@ public final class Index {
    * never be whole, and then no tombstone could be purged to make room.
    */
   public boolean isFull(boolean forCopy) {
-    return pages.usedBytes() >= budgetBytes + (forCopy ? budgetBytes / 4 : 0);
+    return shareOfBudget() >= (forCopy ? SHARE_FOR_COPIES : 1);
   }
 
   /**
@@ -311,7 +319,7 @@ public final class Index {
    * refs address.
    */
   public boolean isTooFullToEnlarge(int partition, Item item, boolean forCopy) {
-    if (pages.usedBytes() < budgetBytes + budgetBytes / 4 + (forCopy ? budgetBytes / 24 : 0)) {
+    if (shareOfBudget() < SHARE_FOR_COPIES + (forCopy ? 1.0 / 24 : 0)) {
       return false;
     }
     int ref = find(partition, item.key());
@@ -331,7 +339,7 @@ public final class Index {
   }
 
   public double shareOfBudget() {
-    return (double) pages.usedBytes() / Math.max(1, budgetBytes);
+    return budget.indexShare(pages.usedBytes());
   }
 
   public long heldBytes() {
@@ -343,6 +351,7 @@ public final class Index {
     long before = heldBytes() + cached.heldBytes();
     pages.trim(SLABS_PER_TRIM);
     cached.cache.trim(SLABS_PER_TRIM);
+    cached.cache.resizeTowards(budget.cacheParts(partitionCount));
     return heldBytes() + cached.heldBytes() < before;
   }
 
@@ -357,6 +366,13 @@ public final class Index {
     }
     in.damagedValues += entries.isDamaged(ref) ? sign : 0;
     countUsage(sign, ref);
+  }
+
+  private void countPartition(int sign, int partition) {
+    if (!Records.isRecords(partition)) {
+      partitionCount += sign;
+      budget.countPartition(sign);
+    }
   }
 
   private void countUsage(int sign, int ref) {
@@ -433,6 +449,7 @@ public final class Index {
       mostKeysExpected -= expected;
       in = new PartitionIndex(partition, pages, entries, block, expected);
       partitions[slot] = in;
+      countPartition(1, partition);
     }
     return in;
   }

@@ -2,6 +2,7 @@ package io.steadytail.engine.index;
 
 import io.steadytail.core.Invariant;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 
 /**
  * The index's memory, in pages of one size. A <i>ref</i> addresses any four bytes of it.
@@ -24,9 +25,14 @@ final class Pages {
   private final BitSet fullGroups = new BitSet();
 
   private final int pagesPerSlab;
+  private final LongConsumer onUse;
   private int usedCount;
 
-  Pages(int slabBytes, boolean offHeap) {
+  /**
+   * @param onUse hears of the bytes that are taken, and negated, of those that are freed
+   */
+  Pages(int slabBytes, boolean offHeap, LongConsumer onUse) {
+    this.onUse = onUse;
     Invariant.check(Integer.bitCount(slabBytes) == 1 && slabBytes >= BYTES, "slabs hold pages");
     slabs = new Slabs(slabBytes, MAX_BYTES, offHeap);
     pagesPerSlab = slabBytes / BYTES;
@@ -46,6 +52,7 @@ final class Pages {
     Invariant.check((long) page * BYTES < MAX_BYTES, "refs can address the index");
     used.set(page);
     usedCount++;
+    onUse.accept(BYTES);
     slabs.take(page / pagesPerSlab);
     return page * REFS;
   }
@@ -55,6 +62,7 @@ final class Pages {
     used.clear(ref / REFS);
     fullGroups.clear(ref / REFS / GROUP_PAGES);
     usedCount--;
+    onUse.accept(-BYTES);
   }
 
   long usedBytes() {

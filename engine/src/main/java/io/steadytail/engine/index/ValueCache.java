@@ -1,6 +1,7 @@
 package io.steadytail.engine.index;
 
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.MemoryBudget;
 import java.nio.ByteBuffer;
 
 /**
@@ -33,12 +34,31 @@ final class ValueCache {
 
   private final ValueRing main;
   private final ValueRing probation;
+  private final MemoryBudget budget;
+  private final int slabBytes;
 
-  ValueCache(EngineSettings settings, Owners owners) {
-    long slabs = settings.cacheBytes() / settings.slabBytes();
+  /** The main ring's size while all of a node's caches are equal. */
+  private final long equalSlabs;
+
+  ValueCache(EngineSettings settings, MemoryBudget budget, Owners owners) {
+    this.budget = budget;
+    slabBytes = settings.slabBytes();
+    long slabs = settings.cacheBytes() / slabBytes;
     long onProbation = slabs < 2 ? 0 : Math.max(1, slabs / 16);
-    main = new ValueRing(settings, slabs - onProbation, owners, null);
-    probation = new ValueRing(settings, onProbation, owners, main);
+    equalSlabs = slabs - onProbation;
+    main = new ValueRing(settings, equalSlabs, equalSlabs * budget.stores(), owners, null);
+    probation = new ValueRing(settings, onProbation, onProbation, owners, main);
+  }
+
+  /** Moves towards a multiple of its first size. One call evicts the values of a slab at most. */
+  void resizeTowards(double factor) {
+    long wanted = Math.min(Math.max(1, (long) (factor * equalSlabs)), main.mostSlabs);
+    long lacking = wanted - main.allowedSlabs();
+    if (lacking > 0) {
+      main.allowMore((int) (budget.takeCache(lacking * slabBytes) / slabBytes));
+    } else if (lacking < 0) {
+      budget.giveCache((long) main.allowFewer((int) -lacking) * slabBytes);
+    }
   }
 
   long heldBytes() {

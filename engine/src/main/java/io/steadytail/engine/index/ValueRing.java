@@ -2,6 +2,7 @@ package io.steadytail.engine.index;
 
 import static io.steadytail.engine.index.ValueCache.NONE;
 
+import io.steadytail.core.Invariant;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.index.ValueCache.Owners;
 import java.nio.ByteBuffer;
@@ -45,13 +46,14 @@ final class ValueRing {
     int liveBytes;
   }
 
+  final int mostSlabs;
   private final List<Part> parts = new ArrayList<>();
   private final Owners owners;
   private final @Nullable ValueRing promoteTo;
   private final Slabs slabs;
   private final int slabBytes;
   private final int slabShift;
-  private final int maxParts;
+  private int maxParts;
   private int hand = -1;
   private int readAt;
   private int writeAt;
@@ -59,13 +61,37 @@ final class ValueRing {
   private long liveBytes;
   private long guestBytes;
 
-  ValueRing(EngineSettings settings, long maxSlabs, Owners owners, @Nullable ValueRing promoteTo) {
+  ValueRing(
+      EngineSettings settings,
+      long allowedSlabs,
+      long mostSlabs,
+      Owners owners,
+      @Nullable ValueRing promoteTo) {
     this.owners = owners;
     this.promoteTo = promoteTo;
     slabBytes = settings.slabBytes();
     slabShift = Integer.numberOfTrailingZeros(slabBytes / GRAIN);
-    maxParts = (int) Math.min(maxSlabs, ON_PROBATION >>> slabShift);
-    slabs = new Slabs(slabBytes, (long) maxParts * slabBytes, settings.offHeap());
+    this.mostSlabs = (int) Math.min(mostSlabs, ON_PROBATION >>> slabShift);
+    maxParts = (int) Math.min(allowedSlabs, this.mostSlabs);
+    slabs = new Slabs(slabBytes, (long) this.mostSlabs * slabBytes, settings.offHeap());
+  }
+
+  int allowedSlabs() {
+    return maxParts;
+  }
+
+  void allowMore(int count) {
+    maxParts += count;
+  }
+
+  /** Gives up slabs that it never used, or else the last one with its values. Says how many. */
+  int allowFewer(int most) {
+    int count = Math.clamp(maxParts - parts.size(), 1, most);
+    maxParts -= count;
+    if (parts.size() > maxParts) {
+      evictLastPart();
+    }
+    return count;
   }
 
   boolean hasRoom(boolean forGuest) {
@@ -176,6 +202,36 @@ final class ValueRing {
     }
   }
 
+  private void evictLastPart() {
+    int last = parts.size() - 1;
+    if (hand == last) {
+      evict(last, 0, writeAt);
+      evict(last, readAt, parts.getLast().usedBytes);
+      hand = -1;
+    } else {
+      evict(last, 0, parts.getLast().usedBytes);
+    }
+    Invariant.check(parts.removeLast().liveBytes == 0, "no entry points into a slab that goes");
+    if (slabs.holds(last)) {
+      slabs.release(last);
+    }
+  }
+
+  private void evict(int part, int from, int to) {
+    for (int at = from; at < to; ) {
+      int ref = ref(part, at);
+      at += sizeAt(address(ref));
+      if (slabs.getInt(address(ref) + LENGTH) != FREED) {
+        evict(ref);
+      }
+    }
+  }
+
+  private void evict(int ref) {
+    owners.evicted(slabs.getInt(address(ref) + OWNER), ownersOffset(ref));
+    free(ref);
+  }
+
   private void makeRoom(int size) {
     int spared = 0;
     while (true) {
@@ -212,8 +268,7 @@ final class ValueRing {
       return false;
     }
     if (!maySpare || (hits <= 0 && !isRoomy(hits == GUEST))) {
-      owners.evicted(owner, ownersOffset(ref));
-      free(ref);
+      evict(ref);
       return false;
     }
     setHits(at, hits > 0 ? hits - 1 : hits);
@@ -279,6 +334,10 @@ final class ValueRing {
   }
 
   private int ref(int offsetInHand) {
-    return (promoteTo == null ? 0 : ON_PROBATION) | (hand << slabShift) | (offsetInHand / GRAIN);
+    return ref(hand, offsetInHand);
+  }
+
+  private int ref(int part, int offset) {
+    return (promoteTo == null ? 0 : ON_PROBATION) | (part << slabShift) | (offset / GRAIN);
   }
 }

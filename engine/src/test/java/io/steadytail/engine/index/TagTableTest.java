@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class TagTableTest {
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Pages pages = new Pages(Pages.BYTES, false);
+  private final Pages pages = new Pages(Pages.BYTES, false, _ -> {});
   private final TagTable table = new TagTable(pages, 0);
   private final List<Long> held = new ArrayList<>();
   private int refs;

@@ -12,6 +12,7 @@ import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
@@ -261,6 +262,7 @@ public final class Node {
           each.withMemory(
               each.cacheBytes() * shards.size() / member.shards(),
               each.indexBytes() * shards.size() / member.shards());
+      var memory = new MemoryBudget(engine, member.shards());
       for (ShardLane shard : shards.subList(0, member.shards())) {
         shard
             .loop()
@@ -270,6 +272,7 @@ public final class Node {
                         first,
                         member,
                         engine,
+                        memory,
                         founding,
                         this,
                         () -> loop.execute(countOne),

@@ -6,6 +6,7 @@ import io.steadytail.core.disk.Completion;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.LsmStore;
+import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.format.FolderFormat;
 import io.steadytail.engine.io.Device;
 import io.steadytail.protocol.map.ClusterMap;
@@ -112,6 +113,7 @@ final class ShardLane {
       ClusterMap map,
       Member self,
       EngineSettings engine,
+      MemoryBudget memory,
       boolean founding,
       MoveListener moves,
       Runnable opened,
@@ -150,7 +152,13 @@ final class ShardLane {
           }
         };
     LsmStore.open(
-        loop(), scheduler.metered(loop(), lane.disk()), pacer, engine, map.clusterId(), serve);
+        loop(),
+        scheduler.metered(loop(), lane.disk()),
+        pacer,
+        engine,
+        memory,
+        map.clusterId(),
+        serve);
   }
 
   /** The folder has saved it, so this is where a version's formats and rules are turned on. */

@@ -69,10 +69,7 @@ final class NodeMetrics {
     all.gauge("runs", "Index runs", sum(EngineStats::runs));
     all.gauge("index_bytes", "Memory used by the index", sum(EngineStats::indexBytes));
     double fullest = node.engines().stream().mapToDouble(EngineStats::indexShare).max().orElse(0);
-    all.gauge(
-        "index_share",
-        "The fullest shard's part of its budget for keys",
-        Map.of(Labels.EMPTY, fullest));
+    all.gauge("index_share", "How full the memory for keys is", Map.of(Labels.EMPTY, fullest));
     all.gauge("disk_full", "Shards that are out of disk space", sum(e -> e.diskFull() ? 1 : 0));
     all.counter("ingested_bytes", "Keys and values accepted", sum(EngineStats::ingestedBytes));
     all.counter("written_bytes", "Everything written to the disk", sum(EngineStats::writtenBytes));

@@ -1,6 +1,7 @@
 package io.steadytail.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.steadytail.engine.MemoryBudget;
 import io.steadytail.server.config.NodeConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -55,8 +56,17 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
   /** For this process, with the heap that it was in fact given. */
   public static MemoryPlan of(NodeConfig config) throws IOException {
     long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
-    return new MemoryPlan(config.cacheBytes(), config.indexBytes())
-        .fittedTo(totalBytes(), heapBytes);
+    return askedBy(config).usableBy(Shards.of(config)).fittedTo(totalBytes(), heapBytes);
+  }
+
+  public static MemoryPlan askedBy(NodeConfig config) {
+    return new MemoryPlan(config.cacheBytes(), config.indexBytes());
+  }
+
+  MemoryPlan usableBy(int shards) {
+    return new MemoryPlan(
+        Math.min(cacheBytes, shards * MemoryBudget.MOST_CACHE_BYTES_PER_STORE),
+        Math.min(indexBytes, shards * MemoryBudget.MOST_INDEX_BYTES_PER_STORE));
   }
 
   /**
@@ -80,12 +90,21 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     return totalBytes - heapBytes - OWN_BYTES - slackBytes;
   }
 
-  /** What to tell the operator, if this is less than the settings ask for. */
-  public Optional<String> shortfall(NodeConfig config) {
-    return cacheBytes == config.cacheBytes() && indexBytes == config.indexBytes()
-        ? Optional.empty()
-        : Optional.of(
-            "'cache' and 'index' don't fit in %d MiB of memory, so the cache gets %d MiB and the index %d MiB"
-                .formatted(totalBytes() / MIB, cacheBytes / MIB, indexBytes / MIB));
+  /** What to tell the operator, if this is less than was asked for. */
+  public Optional<String> shortfall(MemoryPlan asked, int shards) {
+    if (equals(asked)) {
+      return Optional.empty();
+    }
+    String limit =
+        equals(asked.usableBy(shards))
+            ? "%d shards, of which each can use %d MiB of cache and %d MiB of index"
+                .formatted(
+                    shards,
+                    MemoryBudget.MOST_CACHE_BYTES_PER_STORE / MIB,
+                    MemoryBudget.MOST_INDEX_BYTES_PER_STORE / MIB)
+            : "%d MiB of memory".formatted(totalBytes() / MIB);
+    return Optional.of(
+        "'cache' and 'index' don't fit in %s, so the cache gets %d MiB and the index %d MiB"
+            .formatted(limit, cacheBytes / MIB, indexBytes / MIB));
   }
 }

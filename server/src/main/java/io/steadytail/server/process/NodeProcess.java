@@ -82,7 +82,7 @@ public final class NodeProcess {
     this.config = config;
     this.onFatal = onFatal;
     MemoryPlan memory = MemoryPlan.of(config);
-    memory.shortfall(config).ifPresent(LOG::warn);
+    memory.shortfall(MemoryPlan.askedBy(config), Shards.of(config)).ifPresent(LOG::warn);
     security = loadSecurity(config);
     InetSocketAddress address = address();
     InetSocketAddress httpAddress = httpAddress();
@@ -95,7 +95,7 @@ public final class NodeProcess {
       lanes.add(lane(shard, "shard-" + shard));
     }
     cores = Cores.deal(lanes.stream().map(Lane::loop).toList());
-    node = new Node(settings(shards, memory, found), control, lanes, new Progress(shards));
+    node = new Node(settings(shards, memory, found), control, lanes, new Progress(shards, memory));
     List<KeyRouter.Lane> coordinators =
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
@@ -266,8 +266,10 @@ public final class NodeProcess {
 
   private final class Progress implements NodeListener {
     private final int shards;
+    private final MemoryPlan memory;
 
-    Progress(int shards) {
+    Progress(int shards, MemoryPlan memory) {
+      this.memory = memory;
       this.shards = shards;
     }
 
@@ -288,6 +290,7 @@ public final class NodeProcess {
                 + " only serve Redis clients. To use more, replace it with a node of a new name",
             joinedWith,
             shards - joinedWith);
+        memory.usableBy(joinedWith).shortfall(memory, joinedWith).ifPresent(LOG::warn);
       }
       Thread.ofPlatform().daemon().start(() -> folder.rememberShards(joinedWith));
       Thread.ofPlatform().daemon().start(folder::markAsOriginal);

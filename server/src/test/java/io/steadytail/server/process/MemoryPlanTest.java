@@ -49,6 +49,14 @@ class MemoryPlanTest {
   }
 
   @Test
+  void moreThanTheShardsCanUseIsNamed() {
+    var asked = new MemoryPlan(40 * GIB, 20 * GIB);
+    assertThat(asked.usableBy(4).shortfall(asked, 4)).isEmpty();
+    assertThat(asked.usableBy(2).shortfall(asked, 2).orElseThrow())
+        .contains("don't fit in 2 shards", "the cache gets 32768 MiB and the index 12288 MiB");
+  }
+
+  @Test
   void tooLittleMemoryIsNamed() {
     assertThatThrownBy(() -> new MemoryPlan(GIB, GIB).fittedTo(GIB / 4, GIB / 12))
         .hasMessageContaining("256 MiB of memory leave no room");
