@@ -56,6 +56,11 @@ public final class Lane {
     return inBackground ? background : coordinator;
   }
 
+  /** Its links are streams of their own, and are not gathered. */
+  NettyNetwork network() {
+    return network;
+  }
+
   LatencyRecorder latencies() {
     return latencies;
   }

@@ -1,6 +1,7 @@
 package io.steadytail.client;
 
 import io.steadytail.client.latency.Latencies;
+import io.steadytail.protocol.feed.FeedCodec;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.MapCodec;
@@ -52,7 +53,7 @@ final class Lanes {
     this.cluster = cluster;
     loops = new NettyLoop[settings.loops()];
     try {
-      List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec());
+      List<Codec> codecs = List.of(new QuorumCodec(), new MapCodec(), new FeedCodec());
       List<NettyNetwork> networks = new ArrayList<>();
       for (int i = 0; i < loops.length; i++) {
         NettyLoop loop = NettyLoop.forCallers("steadytail-client-" + i, this::onThrown);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Watched;
+import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
@@ -101,6 +102,11 @@ public final class Op<T> {
   /** What it would return on the watched value. Nothing is sent or changed. */
   public T on(Watched watched) {
     return lookAt(watched.found());
+  }
+
+  /** What it would return on a value from the change feed. */
+  public T on(FeedEvent.Put put) {
+    return lookAt(Found.at(0, put.value(), put.value().length, put.expiresAtMillis(), put.type()));
   }
 
   <R> Op<R> map(Function<T, R> next) {

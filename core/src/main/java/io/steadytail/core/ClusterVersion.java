@@ -17,6 +17,9 @@ public final class ClusterVersion {
   /** Also release 0.4.0: hashes, sets, sorted sets and {@code WATCH}. */
   public static final int TYPES = 2;
 
+  /** Also release 0.4.0: the change feed, and its consumers in partitions' saved states. */
+  public static final int FEED = 3;
+
   /** The lowest that this release can run at. */
   public static final int OLDEST = FIRST;
 

@@ -122,6 +122,26 @@ public final class Replication {
     return new Changes(found, last ? head() : parts.catalog.positionAt(reached[0]), last);
   }
 
+  /**
+   * Offers the entries between two sequence numbers, oldest first, until one is not taken. Returns
+   * where the next walk starts, which is the head only if nothing is left.
+   *
+   * @param take may look keys up, but not list or change any
+   */
+  public Position walk(int partition, long after, long upTo, Predicate<Entry> take) {
+    long[] reached = {after};
+    boolean last =
+        index.walk(
+            partition,
+            after,
+            ref -> {
+              long sequence = entries.sequence(ref);
+              reached[0] = Math.clamp(upTo, reached[0], sequence - 1);
+              return sequence <= upTo && take.test(entries.entry(ref, entries.key(ref)));
+            });
+    return last ? head() : parts.catalog.positionAt(reached[0]);
+  }
+
   public BulkRead newBulkRead() {
     return new BulkRead(parts.device, parts.segments, parts.settings.sliceBytes());
   }

@@ -20,7 +20,7 @@ import java.util.List;
 
 /** Turns changes into little-endian bytes, and back. */
 public final class ChangeCodec {
-  public static final int MAX_STATE_BYTES = 3 << 10;
+  public static final int MAX_STATE_BYTES = 3584;
   public static final long MAX_SEQUENCE = (1L << 48) - 1;
 
   private static final int MAX_FIELD_BYTES = 72;

@@ -98,8 +98,11 @@ public final class Protos {
   }
 
   public static FieldsProto.Watermarks write(Watermarks watermarks) {
-    return FieldsProto.Watermarks.newBuilder()
-        .setCeiling(watermarks.ceiling())
+    var out = FieldsProto.Watermarks.newBuilder();
+    if (!watermarks.consumers().equals(Consumers.NONE)) {
+      out.setConsumers(write(watermarks.consumers()));
+    }
+    return out.setCeiling(watermarks.ceiling())
         .setLapsed(watermarks.lapsed())
         .setLoss(write(watermarks.loss()))
         .build();
@@ -107,7 +110,38 @@ public final class Protos {
 
   public static Watermarks read(FieldsProto.Watermarks watermarks) {
     return new Watermarks(
-        watermarks.getCeiling(), watermarks.getLapsed(), read(watermarks.getLoss()));
+        watermarks.getCeiling(),
+        watermarks.getLapsed(),
+        read(watermarks.getLoss()),
+        watermarks.hasConsumers() ? read(watermarks.getConsumers()) : Consumers.NONE);
+  }
+
+  private static FieldsProto.Consumers write(Consumers consumers) {
+    var out = FieldsProto.Consumers.newBuilder().setEndedMillis(consumers.endedMillis());
+    for (Consumers.Hold hold : consumers.holds()) {
+      out.addHolds(
+          FieldsProto.Consumers.Hold.newBuilder()
+              .setName(hold.name())
+              .setSerial(hold.serial())
+              .setEra(hold.era())
+              .setAsOfMillis(hold.asOfMillis())
+              .setKeepMillis(hold.keepMillis()));
+    }
+    return out.build();
+  }
+
+  private static Consumers read(FieldsProto.Consumers consumers) {
+    return new Consumers(
+        consumers.getHoldsList().stream().map(Protos::read).toList(), consumers.getEndedMillis());
+  }
+
+  private static Consumers.Hold read(FieldsProto.Consumers.Hold hold) {
+    return new Consumers.Hold(
+        hold.getName(),
+        hold.getSerial(),
+        hold.getEra(),
+        hold.getAsOfMillis(),
+        hold.getKeepMillis());
   }
 
   public static FieldsProto.Escrow write(Escrow escrow) {

@@ -8,8 +8,10 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.PurgeMark;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Consumers;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Watermarks;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +169,9 @@ final class Proof {
   private void finish(PurgeMark mark) {
     Eras eras = state.eras();
     if (eras.purged() < eraOf(mark) || eras.settled() < mark.floor()) {
+      if (awaitsConsumer(eraOf(mark))) {
+        return;
+      }
       if (!awaitsNewcomer(eraOf(mark))) {
         state.settlePurge(eraOf(mark), mark.floor());
         announce();
@@ -186,6 +191,22 @@ final class Proof {
     Standing shown = lastShown.get(state.placement().newcomer());
     boolean hasHadAnEra = shard.now() - eraSinceNanos >= shard.settings().eraInterval().toNanos();
     return (shown == null || shown.eras().clean() < purgeEra) && !(hasHadAnEra && isShortOfRoom());
+  }
+
+  /** Nothing rests on a consumer either, but one that misses a purge must list all keys (R15). */
+  private boolean awaitsConsumer(int purgeEra) {
+    Consumers consumers = state.watermarks().consumers();
+    if (consumers.holds().isEmpty()) {
+      return false;
+    }
+    long nowMillis = partition.time.agreedMillis();
+    if (!consumers.holdBack(purgeEra, nowMillis)) {
+      partition.inherit(Watermarks.of(consumers.endingAt(nowMillis)));
+      return false;
+    }
+    return !isShortOfRoom()
+        && !shard.store().room(true, false).isFull()
+        && state.eras().hasSettledItsPurges();
   }
 
   private void noteEra() {

@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Lists a whole replica's keys for a coordinator. */
-final class Scans {
+public final class Scans {
   private static final int MAX_SCAN_KEYS = 1000;
 
   /** The store never parts keys that share a hash, and all of them may not fit a message. */
@@ -91,7 +91,7 @@ final class Scans {
   }
 
   /** Only a read may say that a key has expired, since it first makes that final (R7, C8). */
-  private static State stateOf(Partition partition, Entry entry, long nowMillis) {
+  public static State stateOf(Partition partition, Entry entry, long nowMillis) {
     if (entry.hasExpiredBy(nowMillis) || Pins.hides(partition, entry, false)) {
       return State.UNSURE;
     }

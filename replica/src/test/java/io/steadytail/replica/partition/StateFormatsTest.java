@@ -8,6 +8,7 @@ import io.steadytail.engine.Position;
 import io.steadytail.engine.format.ChangeCodec;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.peer.AcceptedLoss;
+import io.steadytail.replica.peer.Consumers;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -66,6 +67,10 @@ final class StateFormatsTest {
     state.inherit(new Eras(1 << 29, 0, 0, large, large, large));
     AcceptedLoss loss = AcceptedLoss.of(large, Collections.nCopies(99, far));
     state.inherit(new Watermarks(large, large, loss));
+    for (int i = 10; i < 99; i++) {
+      var hold = new Consumers.Hold("x".repeat(22) + i, 1 << 29, 1 << 29, large, large);
+      state.inherit(Watermarks.of(new Consumers(List.of(hold), large)));
+    }
     PLACEMENT
         .holders()
         .forEach(node -> state.record(node, new Incarnation(-1, -1, new FenceCount(large, -1))));

@@ -14,6 +14,7 @@ import io.steadytail.core.pace.Strain;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Store;
+import io.steadytail.protocol.feed.FeedCodec;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapSource;
@@ -74,7 +75,12 @@ public final class Node {
   /** What every lane's network must speak. */
   public static List<Codec> codecs() {
     return List.of(
-        new QuorumCodec(), new PeerCodec(), new MapCodec(), new ControlCodec(), new RenewalCodec());
+        new QuorumCodec(),
+        new PeerCodec(),
+        new MapCodec(),
+        new ControlCodec(),
+        new RenewalCodec(),
+        new FeedCodec());
   }
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */

@@ -1,6 +1,7 @@
 package io.steadytail.server.node;
 
 import io.steadytail.core.ClusterVersion;
+import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
@@ -60,6 +61,8 @@ final class PeersAtVersion implements Network {
     public void onMessage(Link link, Message message) {
       if (message instanceof Request.Change change && isAhead(change)) {
         link.send(new Reply.Declined(change.id(), Reply.Reason.NOT_UPGRADED));
+      } else if (clusterVersion < ClusterVersion.FEED && message instanceof FeedMessage request) {
+        link.send(new FeedMessage.Refused(request.id(), FeedMessage.Reason.NOT_UPGRADED));
       } else if (link.versions().newest() < ClusterVersion.TYPES && message instanceof Request) {
         replicas.onMessage(olderClients.computeIfAbsent(link, StringsOnlyLink::new), message);
       } else if (!(message instanceof PeerMessage) || link.versions().newest() >= clusterVersion) {

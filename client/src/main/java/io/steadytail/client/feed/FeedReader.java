@@ -1,0 +1,209 @@
+package io.steadytail.client.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.steadytail.client.Operations;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.net.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads some partitions' changes, for as long as it takes and whatever fails. It is made and used
+ * on one loop. Each partition has one pass at a time, which keeps its events in order.
+ */
+public final class FeedReader {
+  private static final int ROUNDS_AT_ONCE = 16;
+  private static final int IDLE_INTERVALS = 4;
+  private static final int INTERVALS_PER_CALL = 20;
+  private static final int MOST_CALLS_PER_READ = 30;
+
+  /** Hears from a reader, on its loop. */
+  public interface Sink {
+    /** Whether more may be read. After a no, the reader waits for {@link #resume}. */
+    boolean hasRoom();
+
+    void take(FeedStep step);
+
+    /** Every partition has caught up, and the options said to stop there. */
+    void onEnd();
+  }
+
+  public final HoldSender holds;
+
+  private final Loop loop;
+  private final MapSource maps;
+  private final Operations reads;
+  private final FeedOptions options;
+  private final Sink sink;
+  private final ShardLinks links;
+  private final long intervalNanos;
+  private final Map<ShardLinks.Shard, Group> groups = new LinkedHashMap<>();
+
+  /** The partitions that have no source for now. */
+  private final Group stalled = new Group(null);
+
+  private final Queue<Group> due = new ArrayDeque<>();
+  private int rounds;
+  private int unfinished;
+  private boolean closed;
+
+  /**
+   * @param maps must have a map already
+   * @param reads for background work
+   * @param from has the partitions to read
+   */
+  public FeedReader(
+      Loop loop,
+      Network network,
+      MapSource maps,
+      Operations reads,
+      FeedOptions options,
+      FeedCursor from,
+      Sink sink) {
+    this.loop = loop;
+    this.maps = maps;
+    this.reads = reads;
+    this.options = options;
+    this.sink = sink;
+    intervalNanos = options.interval().toNanos();
+    links = new ShardLinks(loop, network, INTERVALS_PER_CALL * intervalNanos);
+    holds = new HoldSender(loop, links, maps, options, from);
+    from.partitions().forEach(each -> stalled.tracks.add(new Track(each, from.of(each))));
+    unfinished = stalled.tracks.size();
+    maps.subscribe(links::keepOnlyThoseIn);
+  }
+
+  public void start() {
+    if (unfinished == 0) {
+      sink.onEnd();
+    }
+    stalled.wake(0);
+  }
+
+  /** Call it when the sink has room again. */
+  public void resume() {
+    while (!closed && rounds < ROUNDS_AT_ONCE && !due.isEmpty() && sink.hasRoom()) {
+      due.remove().begin();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    holds.stop();
+    links.close();
+  }
+
+  /** The partitions that have one shard for their source, and go through its log together. */
+  private final class Group {
+    private final ShardLinks.@Nullable Shard source;
+    private final Stride stride = new Stride();
+
+    /** Those that are not in a round. */
+    private List<Track> tracks = new ArrayList<>();
+
+    /** Whether it has a round under way, or is sure to begin one. */
+    private boolean awake;
+
+    private long pauseNanos;
+
+    Group(ShardLinks.@Nullable Shard source) {
+      this.source = source;
+    }
+
+    void wake(long afterNanos) {
+      if (!awake && !tracks.isEmpty()) {
+        awake = true;
+        loop.schedule(
+            afterNanos,
+            () -> {
+              due.add(this);
+              resume();
+            });
+      }
+    }
+
+    void begin() {
+      ClusterMap map = requireNonNull(maps.current());
+      Map<Track, Pass> passes = new LinkedHashMap<>();
+      List<Track> waiting = tracks;
+      tracks = new ArrayList<>();
+      for (Track track : waiting) {
+        Pass pass = track.begin(map, links, options.skipsExisting());
+        if (pass == null) {
+          maps.suspectStale();
+          stalled.add(track, intervalNanos);
+        } else if (track.shardOf(pass.source).equals(source)) {
+          passes.put(track, pass);
+        } else {
+          groups.computeIfAbsent(track.shardOf(pass.source), Group::new).add(track, 0);
+        }
+      }
+      if (source == null || passes.isEmpty()) {
+        rest(intervalNanos);
+        return;
+      }
+      rounds++;
+      stride.begin(passes.values(), source.isFar());
+      // A large value on a slow link needs longer.
+      int misses = passes.keySet().stream().mapToInt(Track::misses).max().orElse(0);
+      long readNanos =
+          Math.min(1 + misses, MOST_CALLS_PER_READ) * intervalNanos * INTERVALS_PER_CALL;
+      new Round(loop, reads, options.prefix(), passes, stride, readNanos, () -> end(passes))
+          .start();
+    }
+
+    private void add(Track track, long afterNanos) {
+      tracks.add(track);
+      wake(afterNanos);
+    }
+
+    private void end(Map<Track, Pass> passes) {
+      rounds--;
+      if (closed) {
+        return;
+      }
+      stride.end(passes.values());
+      var step = new FeedStep();
+      List<Track> hungry = new ArrayList<>();
+      passes.forEach(
+          (track, pass) -> {
+            track.end(pass, step);
+            if (pass.stage() == Pass.Stage.FAILED) {
+              maps.suspectStale();
+              stalled.add(track, intervalNanos);
+            } else if (!pass.catchesUp()) {
+              hungry.add(track);
+            } else if (options.stopsWhenCaughtUp()) {
+              unfinished--;
+            } else {
+              tracks.add(track);
+            }
+          });
+      // A reply's room goes to those that are asked about first.
+      tracks.addAll(0, hungry);
+      if (!step.progress.isEmpty()) {
+        sink.take(step);
+      }
+      if (unfinished == 0) {
+        sink.onEnd();
+      }
+      long longer = step.events.isEmpty() ? 2 * pauseNanos : 0;
+      pauseNanos = Math.clamp(longer, intervalNanos, IDLE_INTERVALS * intervalNanos);
+      rest(hungry.isEmpty() ? pauseNanos : 0);
+      resume();
+    }
+
+    private void rest(long nanos) {
+      awake = false;
+      wake(nanos);
+    }
+  }
+}

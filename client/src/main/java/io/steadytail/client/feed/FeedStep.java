@@ -1,0 +1,34 @@
+package io.steadytail.client.feed;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Some events, and how far they take a {@link FeedCursor}. */
+public final class FeedStep {
+  /** About what an event, or a partition's progress, takes on the heap. */
+  private static final int OBJECT_BYTES = 160;
+
+  final List<FeedEvent> events = new ArrayList<>();
+  final Map<Integer, Progress> progress = new HashMap<>();
+
+  FeedStep() {}
+
+  public List<FeedEvent> events() {
+    return events;
+  }
+
+  /** About how much of the heap it keeps. */
+  public long bytes() {
+    long bytes = (long) OBJECT_BYTES * (events.size() + progress.size());
+    for (FeedEvent event : events) {
+      if (event instanceof FeedEvent.Put put) {
+        bytes += put.key().length + put.value().length;
+      } else if (event instanceof FeedEvent.Delete delete) {
+        bytes += delete.key().length;
+      }
+    }
+    return bytes;
+  }
+}

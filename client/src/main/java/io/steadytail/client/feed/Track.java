@@ -1,0 +1,132 @@
+package io.steadytail.client.feed;
+
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's progress, and the choice of two voters for its next pass. It is only tuning. */
+final class Track {
+  /** A voter that has failed a pass is asked last for so many. */
+  private static final int PASSES_AVOIDED = 30;
+
+  /** Another source would repeat what this one has given since it was last read to its head. */
+  private static final int MISSES_BEFORE_LEAVING_A_BACKLOG = 20;
+
+  private record Voter(int node, ShardLinks.Shard shard) {}
+
+  final int partition;
+  private Progress progress;
+  private @Nullable ClusterMap mapOfVoters;
+  private List<Voter> voters = List.of();
+
+  /** The source to stay with, until the consumer has caught up. */
+  private int source = Member.NONE;
+
+  private boolean behind;
+  private int misses;
+  private int avoided = Member.NONE;
+  private int passesToAvoid;
+
+  Track(int partition, Progress progress) {
+    this.partition = partition;
+    this.progress = progress;
+  }
+
+  /** Null if it must wait for its voters. */
+  @Nullable Pass begin(ClusterMap map, ShardLinks links, boolean skipsExisting) {
+    follow(map, links);
+    boolean stays = behind && misses < MISSES_BEFORE_LEAVING_A_BACKLOG && isVoter(source);
+    List<Integer> line = new ArrayList<>(voters.size());
+    for (Voter voter : voters) {
+      if (voter.shard.isUsable()) {
+        line.add(stays && voter.node == source ? 0 : line.size(), voter.node);
+      }
+    }
+    if (line.size() < 2 || (stays && line.getFirst() != source)) {
+      misses++;
+      return null;
+    }
+    if (passesToAvoid > 0 && line.size() > 2 && !(stays && avoided == source)) {
+      line.remove(Integer.valueOf(avoided));
+    }
+    int first = line.get(0);
+    int second = line.get(1);
+    boolean swaps = hasPlace(second) && (second == source || !hasPlace(first));
+    return new Pass(
+        partition, swaps ? second : first, swaps ? first : second, progress, behind, skipsExisting);
+  }
+
+  /** Of a voter of the last pass to begin. */
+  ShardLinks.Shard shardOf(int node) {
+    for (Voter voter : voters) {
+      if (voter.node == node) {
+        return voter.shard;
+      }
+    }
+    throw new IllegalArgumentException("not a voter: " + node);
+  }
+
+  /** How many attempts in a row have come to nothing. */
+  int misses() {
+    return misses;
+  }
+
+  void end(Pass pass, FeedStep step) {
+    if (pass.stage() == Pass.Stage.FAILED) {
+      int either = misses++ % 2 == 0 ? pass.partner : pass.source;
+      avoided = pass.blamed() == Member.NONE ? either : pass.blamed();
+      passesToAvoid = PASSES_AVOIDED;
+      return;
+    }
+    progress = pass.finish(step.events);
+    step.progress.put(partition, progress);
+    source = pass.catchesUp() ? Member.NONE : pass.source;
+    behind = pass.staysBehind();
+    misses = 0;
+    passesToAvoid = Math.max(0, passesToAvoid - 1);
+  }
+
+  private boolean hasPlace(int node) {
+    return progress.places().containsKey(node);
+  }
+
+  private boolean isVoter(int node) {
+    return voters.stream().anyMatch(voter -> voter.node == node);
+  }
+
+  /**
+   * A shard ranks the same for all its partitions, so that their values, which share its log, are
+   * read together. Two members at one address are one process, which must not vote twice.
+   */
+  @SuppressWarnings("ReferenceEquality") // Comparing whole maps would cost far more than a pass.
+  private void follow(ClusterMap map, ShardLinks links) {
+    if (map == mapOfVoters) {
+      return;
+    }
+    mapOfVoters = map;
+    List<Member> members = votersOf(map, partition);
+    members.sort(
+        Comparator.<Member>comparingInt(member -> (member.id() + member.shardOf(partition)) % 3)
+            .thenComparingInt(Member::id));
+    voters =
+        members.stream()
+            .map(member -> new Voter(member.id(), links.to(member.endpointOf(partition))))
+            .toList();
+  }
+
+  static List<Member> votersOf(ClusterMap map, int partition) {
+    List<Member> members = new ArrayList<>();
+    for (int node : map.placements().get(partition).voters()) {
+      Member member = map.member(node);
+      if (member != null
+          && member.status() != Member.Status.REMOVED
+          && members.stream().noneMatch(other -> other.address().equals(member.address()))) {
+        members.add(member);
+      }
+    }
+    return members;
+  }
+}

@@ -1,0 +1,98 @@
+package io.steadytail.replica.peer;
+
+import io.steadytail.protocol.feed.FeedMessage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feed's named consumers, which hold back a partition's purges (R15). No answer rests on this:
+ * a consumer whose hold is lost finds out that it was overtaken.
+ *
+ * @param holds in the order of their names
+ * @param endedMillis every hold that was to end by then is gone, so that no peer brings it back
+ */
+public record Consumers(List<Hold> holds, long endedMillis) {
+  public static final Consumers NONE = new Consumers(List.of(), 0);
+
+  /**
+   * One consumer's progress.
+   *
+   * @param serial rises with each change
+   * @param era it has every delete from before this era, and before {@code asOfMillis}
+   * @param keepMillis how long after that time the hold ends
+   */
+  public record Hold(String name, int serial, int era, long asOfMillis, long keepMillis) {
+    /** The era of a consumer that was forgotten. */
+    private static final int FORGOTTEN = Integer.MAX_VALUE;
+
+    private static final Comparator<Hold> BY_AGE =
+        Comparator.comparingInt(Hold::serial)
+            .thenComparingInt(Hold::era)
+            .thenComparingLong(Hold::asOfMillis)
+            .thenComparingLong(Hold::keepMillis);
+
+    public long endMillis() {
+      return asOfMillis + keepMillis;
+    }
+
+    public boolean lastsAt(long nowMillis) {
+      return !isForgotten() && endMillis() > nowMillis;
+    }
+
+    public Hold forgotten() {
+      return new Hold(name, serial + 1, FORGOTTEN, asOfMillis, keepMillis);
+    }
+
+    private boolean isForgotten() {
+      return era == FORGOTTEN;
+    }
+  }
+
+  public static Consumers of(Hold hold) {
+    return new Consumers(List.of(hold), 0);
+  }
+
+  public @Nullable Hold named(String name) {
+    return holds.stream().filter(hold -> hold.name.equals(name)).findAny().orElse(null);
+  }
+
+  public Stream<Hold> lastingAt(long nowMillis) {
+    return holds.stream().filter(hold -> hold.lastsAt(nowMillis));
+  }
+
+  /** Whether a purge in this era could take a tombstone that a consumer has yet to see. */
+  public boolean holdBack(int purgeEra, long nowMillis) {
+    return lastingAt(nowMillis).anyMatch(hold -> FeedMessage.overtakes(purgeEra, hold.era));
+  }
+
+  /** To be inherited: it removes the holds whose time is up. */
+  public Consumers endingAt(long nowMillis) {
+    return new Consumers(
+        List.of(),
+        holds.stream().mapToLong(Hold::endMillis).filter(end -> end <= nowMillis).max().orElse(0));
+  }
+
+  Consumers inheriting(Consumers peer) {
+    if (peer.equals(NONE) || peer.equals(this)) {
+      return this;
+    }
+    long ended = Math.max(endedMillis, peer.endedMillis);
+    Map<String, Hold> newest = new TreeMap<>();
+    Stream.concat(holds.stream(), peer.holds.stream())
+        .forEach(hold -> newest.merge(hold.name, hold, BinaryOperator.maxBy(Hold.BY_AGE)));
+    // They must fit in the saved state, even if members took different ones at once.
+    return new Consumers(
+        newest.values().stream()
+            .filter(hold -> hold.endMillis() > ended)
+            .sorted(Comparator.comparing(Hold::isForgotten))
+            .limit(FeedMessage.Hold.MAX_CONSUMERS)
+            .sorted(Comparator.comparing(Hold::name))
+            .toList(),
+        ended);
+  }
+}
