@@ -22,11 +22,6 @@ public interface Loop {
   /** Unix time, which may be wrong or jump. Only expiry, leases and displays read it. */
   long wallMillis();
 
-  /** The processor time that its thread has used. It stays zero if it can't tell. */
-  default long busyNanos() {
-    return 0;
-  }
-
   RandomGenerator random();
 
   /**

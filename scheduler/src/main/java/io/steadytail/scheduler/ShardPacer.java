@@ -160,7 +160,7 @@ final class ShardPacer implements Pacer {
     long elapsedNanos = nowNanos - busyReadAtNanos;
     if (Math.abs(elapsedNanos) >= Controller.WINDOW_NANOS) {
       long before = busyNanos;
-      busyNanos = loop.busyNanos();
+      busyNanos = loop.workedNanos();
       busyReadAtNanos = nowNanos;
       demand.busyShare = Math.clamp((double) (busyNanos - before) / elapsedNanos, 0, 1);
     }

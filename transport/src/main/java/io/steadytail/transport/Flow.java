@@ -187,6 +187,7 @@ final class Flow {
       } catch (RuntimeException ignored) {
         return; // Nobody can be told: without TLS it may be anybody's noise.
       }
+      loop.countMessage();
       listener.onDatagram(message);
     }
   }

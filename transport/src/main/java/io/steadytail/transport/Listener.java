@@ -96,6 +96,7 @@ public final class Listener implements AutoCloseable {
             new Headcount(mostConnections),
             new NettyLoop("listener", onFatal));
     listener.port = listener.bind(address, listener::nextFront);
+    listener.shards.forEach(shard -> shard.loop().spaceTurns());
     listener.bindDatagrams(new InetSocketAddress(address.getAddress(), listener.port));
     return listener;
   }

@@ -47,6 +47,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private long lentNanos = System.nanoTime() - BURST_NANOS;
   private @Nullable Datagrams datagrams;
   private @Nullable BootClock bootClock;
+  private @Nullable TurnSpacing spacing;
+  private long turnBeganNanos;
   private long turn;
   private long drainedNanos = System.nanoTime();
   private volatile boolean abandoned;
@@ -98,11 +100,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
-  public long busyNanos() {
-    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
-  }
-
-  @Override
   public long wallMillis() {
     return System.currentTimeMillis();
   }
@@ -133,7 +130,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public long workedNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
   }
 
   @Override
@@ -158,6 +155,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   void wake() {
     turns.wake();
+  }
+
+  /** For a shard's loop. See {@link TurnSpacing}. Any thread may call it. */
+  void spaceTurns() {
+    execute(() -> spacing = new TurnSpacing());
+  }
+
+  void countMessage() {
+    if (spacing != null) {
+      spacing.onMessage();
+    }
   }
 
   /** Call it on the loop. */
@@ -378,12 +386,27 @@ public final class NettyLoop implements Loop, AutoCloseable {
       if (loan != null && !hasTasks()) {
         loan.offer();
       }
+      if (spacing != null) {
+        awaitTurn(spacing);
+      }
       int ready = super.runIo();
       endLoan();
       if (ready == 0) {
         drainedNanos = System.nanoTime();
       }
       return ready;
+    }
+
+    /** Nothing ends the sleep early: sockets, timers and other threads' tasks all gather. */
+    private void awaitTurn(TurnSpacing rule) {
+      long now = System.nanoTime();
+      long waitNanos = rule.waitNanos(now - turnBeganNanos, wallMillis());
+      if (waitNanos > 0 && !hasTasks()) {
+        drainedNanos = turnBeganNanos; // So short a turn met no backlog.
+        LockSupport.parkNanos(waitNanos);
+        now += waitNanos;
+      }
+      turnBeganNanos = now;
     }
 
     @Override

@@ -25,7 +25,7 @@ final class Core implements Loop {
   }
 
   @Override
-  public long busyNanos() {
+  public long workedNanos() {
     return busyNanos;
   }
 
