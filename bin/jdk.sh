@@ -18,4 +18,13 @@ find_jdk() {
   exit 1
 }
 
+# The Java client is tested on one. Prints its home, or fails.
+find_jdk_21() {
+  local home
+  for home in "${JAVA21_HOME:-}" /usr/lib/jvm/* /opt/java/*/lib/jvm; do
+    grep -qs '^JAVA_VERSION="21' "$home/release" && echo "$home" && return
+  done
+  return 1
+}
+
 find_jdk
