@@ -40,8 +40,7 @@ final class OwnFitness {
     }
     Runnable done = left;
     if (done != null
-        && (sickness.stopsLog()
-            || replicas.stream().noneMatch(replica -> replica.seal.isWorthAwaiting()))) {
+        && (sickness.stopsLog() || replicas.stream().noneMatch(Replica::isWorthDelayingAStop))) {
       left = null;
       done.run();
     }

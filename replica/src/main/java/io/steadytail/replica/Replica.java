@@ -4,6 +4,7 @@ import io.steadytail.engine.Pulse;
 import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.catchup.CatchUp;
+import io.steadytail.replica.catchup.Farewell;
 import io.steadytail.replica.catchup.Repair;
 import io.steadytail.replica.catchup.SealPull;
 import io.steadytail.replica.catchup.TombstonePull;
@@ -32,6 +33,7 @@ final class Replica {
   private final PartitionState state;
   private final Repair repair;
   private final SealPull sealPull;
+  private final Farewell farewell;
   private final TombstonePull tombstonePull;
   private final Purge purge;
   private final Lapse lapse;
@@ -51,6 +53,7 @@ final class Replica {
     this.catchUp = new CatchUp(partition, lastShown);
     this.seal = new Seal(partition, lastShown);
     this.sealPull = new SealPull(partition, seal);
+    this.farewell = new Farewell(partition, lastShown, this::startOver);
     this.repair = new Repair(partition, lastShown);
     this.tombstonePull = new TombstonePull(partition, catchUp);
     this.purge = new Purge(partition, lastShown);
@@ -65,6 +68,11 @@ final class Replica {
     }
     rest.end();
     catchUp.tick();
+    farewell.tick();
+    if (partition.proxy.isHeld()) {
+      // The third seconds only a stamp that it knows, and can't call to ask.
+      partition.spreadNews();
+    }
     boolean purgeWaits = purge.tick();
     if (partition.isWhole()) {
       seal.tick();
@@ -84,6 +92,10 @@ final class Replica {
       }
       tombstonePull.tick();
     }
+  }
+
+  boolean isWorthDelayingAStop() {
+    return seal.isWorthAwaiting() || farewell.isWorthAwaiting();
   }
 
   /** Stops voting, and runs R4 as after a start. */
@@ -142,6 +154,9 @@ final class Replica {
     }
     Fence theirs = peer.fence();
     boolean isOut = theirs.out() == partition.shard.self();
+    if (isOut) {
+      partition.proxy.noteLeftOut(theirs);
+    }
     if (isOut && theirs.term() >= state.fence().term() && catchUp.hasFenced()) {
       // The others went on without us. Only a new term ends their seal and lets our votes count.
       startOver();

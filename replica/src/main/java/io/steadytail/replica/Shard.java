@@ -16,6 +16,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.change.Rounds;
+import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.AddressCheck.Finding;
 import io.steadytail.replica.peer.Body;
@@ -244,8 +245,10 @@ public final class Shard implements ShardReplicas, Receiver {
         return;
       }
       Replica replica = held.learn(call);
-      if (replica != null && call.body() instanceof Body.Step step) {
+      if (replica != null && call.body() instanceof Body.Step step && admits(replica, step)) {
         rounds.serve(link, replica.partition, call, step);
+      } else if (replica != null && !replica.partition.proxy.admits(call)) {
+        putOff(link, replica.partition, call);
       } else if (replica != null) {
         source.serve(link, replica.partition, replica.catchUp, call);
       } else if (!(call.body() instanceof Body.News)) {
@@ -254,6 +257,15 @@ public final class Shard implements ShardReplicas, Receiver {
     } else if (message instanceof PeerMessage.Inquire ask && held.isOfThisShard(ask.partition())) {
       held.onInquiry(link, ask);
     }
+  }
+
+  private static void putOff(Link link, Partition partition, Exchange call) {
+    partition.whenSaved(
+        () -> link.send(partition.exchange(call.from(), call.call(), new Body.Noted())));
+  }
+
+  private static boolean admits(Replica replica, Body.Step step) {
+    return replica.partition.admitsWrites() || !(step instanceof Body.Prepare);
   }
 
   /**

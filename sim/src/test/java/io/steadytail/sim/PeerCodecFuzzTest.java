@@ -91,6 +91,7 @@ class PeerCodecFuzzTest {
         Stream.of(
                 new Body.Hello(),
                 new Body.News(),
+                new Body.Farewell(),
                 new Body.Noted(),
                 new Body.ListChanges(new Position(5, 6), Work.REPAIR, Body.Purpose.VOTE),
                 new Body.ListChanges(

@@ -153,6 +153,9 @@ public final class Read extends Operation<@Nullable Found> {
     }
     valueBytes = Math.max(valueBytes, held.valueBytes());
     tally.add(seat.index, held);
+    if (held.role() == Held.Role.PROXY && voteWant == Want.VERSION && onReply == null) {
+      seekSecond(seats, now);
+    }
     time = tally.time(elapsedNanos(now));
     if (bar != null && !barred && tally.need() != Need.VOTE) {
       barred = true;
@@ -179,10 +182,17 @@ public final class Read extends Operation<@Nullable Found> {
   void plan(Seats seats, long now) {
     if (tally.need() == Need.NOTHING) {
       conclude(seats, now);
+    } else if (tally.need() == Need.VOTE
+        && voteWant == Want.TO_SECOND
+        && tally.proxyVoter() != ReadTally.NOBODY) {
+      gatherBesideProxy(seats, now);
     } else if (tally.need() == Need.VOTE) {
       boolean lacksValue = withValue && seats.awaitedValues() == 0 && tally.answered() == 0;
       if (!lacksValue || !values.askEarly(seats, now)) {
         gather(seats, now);
+      }
+      if (tally.hasSealedVote() && seats.awaited() == 0 && catchingUp(seats) != 0) {
+        retryStamps(seats, now); // The one voter may have been given a proxy since.
       }
     } else if (!tally.isSplit() || !awaitsThird(seats, now)) {
       resolve(seats, now);
@@ -210,6 +220,29 @@ public final class Read extends Operation<@Nullable Found> {
     values.ask(seats, seat, Request.Read.ANY_WAIT, Count.RESENDS, now);
   }
 
+  /** A replica that has declined to vote may still second, so it needs no rest. */
+  private void seekSecond(Seats seats, long now) {
+    voteWant = Want.TO_SECOND;
+    for (Seat seat : seats.all) {
+      if (seat.declined == Reply.Reason.CATCHING_UP) {
+        seat.restUntilNanos = now;
+      }
+    }
+  }
+
+  private static int catchingUp(Seats seats) {
+    return seats.where(seat -> seat.declined == Reply.Reason.CATCHING_UP);
+  }
+
+  /** Asks both others, since the partner may be back and then votes as usual. */
+  private void gatherBesideProxy(Seats seats, long now) {
+    Seat proxy = seats.all[tally.proxyVoter()];
+    if ((tally.answered() & proxy.bit()) == 0 && proxy.isFree(now)) {
+      values.ask(seats, proxy, Request.Read.ANY_WAIT, Count.VALUE_REFETCHES, now);
+    }
+    retryStamps(seats, now);
+  }
+
   /** Ends a read that has its answer, unless an earlier write or the time stands in the way. */
   private void conclude(Seats seats, long now) {
     Held answer = tally.answer();
@@ -234,7 +267,9 @@ public final class Read extends Operation<@Nullable Found> {
   }
 
   private void end(Seats seats, @Nullable Found found, long now) {
-    seats.avoidOutvoted(now);
+    if (votes().quorum() != 0) {
+      seats.avoidOutvoted(now);
+    }
     succeed(found);
   }
 

@@ -26,7 +26,7 @@ public final class ReadTally {
     NOTHING
   }
 
-  private static final int NOBODY = -1;
+  public static final int NOBODY = -1;
 
   private final Votes<Shown> votes = new Votes<>();
   private final boolean withValue;
@@ -37,6 +37,8 @@ public final class ReadTally {
 
   /** The voter whose answer is the oldest that is not too old, and so the first to be safe. */
   private int holder = NOBODY;
+
+  private @Nullable Proxy proxy;
 
   public ReadTally(boolean withValue) {
     this.withValue = withValue;
@@ -50,10 +52,30 @@ public final class ReadTally {
   }
 
   public void add(int voter, Held held) {
-    boolean whole = !withValue || held.valueBytes() < 0 || held.value() != null;
-    Shown earlier = votes.of(voter);
-    votes.put(voter, earlier == null ? Shown.of(held, whole) : earlier.then(held, whole));
+    if (held.role() == Held.Role.PROXY || held.role() == Held.Role.SECONDER) {
+      proxy = proxy == null ? new Proxy() : proxy;
+      proxy.add(voter, held);
+    }
+    if (held.role() != Held.Role.SECONDER) {
+      boolean whole = !withValue || held.valueBytes() < 0 || held.value() != null;
+      Shown earlier = votes.of(voter);
+      votes.put(voter, earlier == null ? Shown.of(held, whole) : earlier.then(held, whole));
+    }
     decide();
+  }
+
+  public boolean hasSealedVote() {
+    for (int voter = 0; voter < 3; voter++) {
+      if (votes.of(voter) != null && shown(voter).sealed() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The voter that has voted for its stopped partner too, or {@link #NOBODY}. */
+  public int proxyVoter() {
+    return proxy == null ? NOBODY : proxy.voter();
   }
 
   /** Keeps a voter's vote, and lets go of its value. */
@@ -77,7 +99,9 @@ public final class ReadTally {
 
   /** What its votes say of the time, if they were all cast within a span. */
   public Time time(long spanNanos) {
-    return Times.of(votes, Shown::time, spanNanos);
+    return proxy != null && votes.quorum() == 0
+        ? proxy.time(spanNanos)
+        : Times.of(votes, Shown::time, spanNanos);
   }
 
   /** Whether a value's time may have come, although no replica could yet expire it (R7). */
@@ -147,7 +171,10 @@ public final class ReadTally {
   private void decide() {
     holder = NOBODY;
     if (votes.quorum() == 0) {
-      need = Need.VOTE;
+      if (proxy != null && proxy.voter() != NOBODY && proxy.allows(answerOf(proxy.voter()))) {
+        holder = proxy.voter();
+      }
+      need = holder == NOBODY ? Need.VOTE : Need.NOTHING;
       return;
     }
     oldestAllowed = oldestAllowed();

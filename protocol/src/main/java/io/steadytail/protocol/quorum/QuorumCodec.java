@@ -67,8 +67,11 @@ public final class QuorumCodec implements Codec {
   private static final int SHORT_OF_DISK = 4;
   private static final int HAS_RESERVED = 8;
   private static final int KEEPS_UP = 16;
+  private static final int PROXY = 32;
+  private static final int SECONDER = 64;
+  private static final int ROLES = SEALED | PROXY | SECONDER;
   private static final int KNOWN_FLAGS =
-      SEALED | DROPS_HEDGES | SHORT_OF_DISK | HAS_RESERVED | KEEPS_UP;
+      ROLES | DROPS_HEDGES | SHORT_OF_DISK | HAS_RESERVED | KEEPS_UP;
 
   // And a listed key's state and type.
   private static final int STATE_BITS = 4;
@@ -259,7 +262,7 @@ public final class QuorumCodec implements Codec {
     boolean hasReserved = !held.reserved().equals(Version.ABSENT);
     out.writeLong(held.id())
         .writeByte(
-            (held.sealed() ? SEALED : 0)
+            flagOf(held.role())
                 | (hasReserved ? HAS_RESERVED : 0)
                 | (load.dropsHedges() ? DROPS_HEDGES : 0)
                 | (load.shortOfDisk() ? SHORT_OF_DISK : 0)
@@ -297,7 +300,7 @@ public final class QuorumCodec implements Codec {
         expiresAtMillis,
         ValueType.lengthOf(packed),
         Wire.readValue(in),
-        (flags & SEALED) != 0,
+        roleOf(flags),
         in.readLong(),
         (flags & HAS_RESERVED) != 0 ? Wire.readVersion(in) : Version.ABSENT,
         new Time(in.readLong(), in.readBoolean()),
@@ -309,6 +312,25 @@ public final class QuorumCodec implements Codec {
             (flags & SHORT_OF_DISK) != 0,
             (flags & KEEPS_UP) != 0),
         ValueType.of(packed));
+  }
+
+  private static int flagOf(Held.Role role) {
+    return switch (role) {
+      case VOTER -> 0;
+      case SEALED -> SEALED;
+      case PROXY -> PROXY;
+      case SECONDER -> SECONDER;
+    };
+  }
+
+  private static Held.Role roleOf(int flags) {
+    return switch (flags & ROLES) {
+      case 0 -> Held.Role.VOTER;
+      case SEALED -> Held.Role.SEALED;
+      case PROXY -> Held.Role.PROXY;
+      case SECONDER -> Held.Role.SECONDER;
+      default -> throw new IllegalArgumentException("unknown flags " + flags);
+    };
   }
 
   private static Declined readDeclined(ByteBuf in) {

@@ -19,7 +19,6 @@ public sealed interface Reply extends Message {
    *
    * @param valueBytes -1 if the key is absent or deleted
    * @param value present if it was asked for and there is one
-   * @param sealed whether it holds every write that was acknowledged under this stamp or before
    * @param floor the least counter that a write must exceed (R1, R8); zero unless a write asked
    * @param reserved a newer version that may be stored elsewhere, if a write asked, or else {@link
    *     Version#ABSENT}
@@ -31,13 +30,24 @@ public sealed interface Reply extends Message {
       long expiresAtMillis,
       int valueBytes,
       byte @Nullable [] value,
-      boolean sealed,
+      Role role,
       long floor,
       Version reserved,
       Time time,
       Load load,
       ValueType type)
       implements Reply, Stamped, Bulky {
+    /** What the reply counts for (R3). */
+    public enum Role {
+      VOTER,
+      /** It holds every write that was acknowledged under this stamp or before. */
+      SEALED,
+      /** The same, and it votes for its stopped partner too, which holds this version. */
+      PROXY,
+      /** No vote, and no word on the key: it is left out, and knows of no later stamp. */
+      SECONDER
+    }
+
     /** Of a string, or of no value. */
     public Held(
         long id,
@@ -58,12 +68,16 @@ public sealed interface Reply extends Message {
           expiresAtMillis,
           valueBytes,
           value,
-          sealed,
+          sealed ? Role.SEALED : Role.VOTER,
           floor,
           reserved,
           time,
           load,
           ValueType.STRING);
+    }
+
+    public boolean sealed() {
+      return role == Role.SEALED || role == Role.PROXY;
     }
 
     public boolean expires() {
@@ -79,7 +93,7 @@ public sealed interface Reply extends Message {
           expiresAtMillis,
           valueBytes,
           whole,
-          sealed,
+          role,
           floor,
           reserved,
           time,

@@ -19,7 +19,9 @@ public sealed interface Request extends Message {
     /** The version, as a write's first step. This is where the write is admitted. */
     TO_WRITE,
     /** The same for a delete, which a full node still admits. */
-    TO_DELETE
+    TO_DELETE,
+    /** The version, or from a replica that is left out, a second for a vote by proxy. */
+    TO_SECOND
   }
 
   /**

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.KeptAnswers;
@@ -100,6 +101,22 @@ class QuorumCodecTest {
     }
     for (long step : new long[] {0, 254, 255, 256, 1L << 32, Long.MAX_VALUE, -1}) {
       messages.add(new Request.Settle(1, KEY, new Version(7, -3, step), 9));
+    }
+    for (Reply.Held.Role role : Reply.Held.Role.values()) {
+      messages.add(
+          new Reply.Held(
+              1,
+              STAMP,
+              VERSION,
+              0,
+              -1,
+              null,
+              role,
+              0,
+              Version.ABSENT,
+              Time.UNKNOWN,
+              load,
+              ValueType.STRING));
     }
     for (Reply.Reason reason : Reply.Reason.values()) {
       messages.add(new Reply.Declined(12, reason));

@@ -93,6 +93,9 @@ public final class Ingest {
       return refusal;
     }
     hasCopied |= source instanceof ItemSource.Copy;
+    if (!(source instanceof ItemSource.Own)) {
+      partition.proxy.onTaking(item);
+    }
     if (item.version().isExpiry()) {
       onExpiry.accept(item);
     }

@@ -7,6 +7,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.peer.Body;
@@ -52,6 +53,7 @@ public final class Partition {
   public final Reservations reservations;
   public final Barrier barrier;
   public final Ingest ingest;
+  public final ProxyVote proxy;
   public final AcceptedDisks accepted = new AcceptedDisks(this);
 
   /** The peers from which a pull has found no room here, since one last reached their heads. */
@@ -76,6 +78,7 @@ public final class Partition {
 
   private int savesInFlight;
   private boolean closed;
+  private boolean admitsWrites = true;
 
   /**
    * @param onAnswer hears of each answer before its caller does
@@ -90,6 +93,7 @@ public final class Partition {
     this.records = new HeldRecords(this);
     this.reservations = new Reservations(this);
     this.ingest = new Ingest(this);
+    this.proxy = new ProxyVote(this);
     this.barrier = new Barrier(this);
     this.stamp = new Stamp(0, 0, 0);
     derive();
@@ -140,6 +144,7 @@ public final class Partition {
   public void abandonAttempt() {
     attempt++;
     readStamp.forget();
+    proxy.end();
     reservations.forgetOpen();
   }
 
@@ -152,9 +157,23 @@ public final class Partition {
     return isSaving() ? readStamp.get() : stamp;
   }
 
-  /** As {@link #holdsEveryWrite}, to go with that stamp. */
-  public boolean isSealedForReads() {
-    return holdsEveryWrite() && (!isSaving() || readStamp.wasSealed());
+  /** What its vote on a key counts for, under that stamp. */
+  public Role roleForReads(byte[] key) {
+    if (!holdsEveryWrite()) {
+      return Role.VOTER;
+    } else if (proxy.covers(key)) {
+      return Role.PROXY;
+    }
+    return !isSaving() || readStamp.wasSealed() ? Role.SEALED : Role.VOTER;
+  }
+
+  public boolean admitsWrites() {
+    return admitsWrites;
+  }
+
+  /** For the last moments before a stop. Writes that it has admitted go on. */
+  public void stopAdmittingWrites() {
+    admitsWrites = false;
   }
 
   public long floor() {
@@ -450,6 +469,6 @@ public final class Partition {
       place = placement.members().indexOf(isNewcomer() ? placement.leaver() : shard.self());
     }
     floor = state.eras().floor();
-    stamp = new Stamp(placement.epoch(), state.fenceStamp(), state.eras().admission());
+    stamp = new Stamp(placement.epoch(), state.stampOf(state.fence()), state.eras().admission());
   }
 }

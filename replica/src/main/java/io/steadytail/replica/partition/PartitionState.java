@@ -140,7 +140,7 @@ public final class PartitionState {
     return unconfirmed;
   }
 
-  /** The state has just been read from a disk, which may have been put back to a snapshot. */
+  /** No running process vouches for the disk, which may have been put back to a snapshot. */
   public void markRestarted() {
     if (fence.excludesSomeone()) {
       unconfirmed = fence;
@@ -483,12 +483,12 @@ public final class PartitionState {
     savedEras = eras;
   }
 
-  /** The fence as a stamp carries it. Mixing in the placement keeps forked maps' votes apart. */
-  long fenceStamp() {
+  /** A fence as a stamp carries it. Mixing in the placement keeps forked maps' votes apart. */
+  long stampOf(Fence shown) {
     return placement.fingerprint()
-        ^ ((long) fence.term() << 32
-            | (long) fence.restarts() << 2
-            | (placement.members().indexOf(fence.out()) + 1));
+        ^ ((long) shown.term() << 32
+            | (long) shown.restarts() << 2
+            | (placement.members().indexOf(shown.out()) + 1));
   }
 
   public byte[] encode() {

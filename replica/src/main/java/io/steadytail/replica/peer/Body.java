@@ -28,6 +28,9 @@ public sealed interface Body {
   /** Spreads a change at once. Not answered. */
   record News() implements Body {}
 
+  /** The sender has given up its vote before a stop, and the receiver may cast it on reads. */
+  record Farewell() implements Body {}
+
   /**
    * Asks what changed after a position: everything, if that is not in the receiver's history.
    *

@@ -30,6 +30,7 @@ final class BodyCodec {
     return switch (body) {
       case Body.Hello _ -> head.setHello(PLAIN);
       case Body.News _ -> head.setNews(PLAIN);
+      case Body.Farewell _ -> head.setFarewell(PLAIN);
       case Body.Noted _ -> head.setNoted(PLAIN);
       case Body.ListVersions _ -> head.setListVersions(PLAIN);
       case Body.Versions _ -> head.setVersions(PLAIN);
@@ -120,6 +121,7 @@ final class BodyCodec {
     return switch (head.getBodyCase()) {
       case HELLO -> new Body.Hello();
       case NEWS -> new Body.News();
+      case FAREWELL -> new Body.Farewell();
       case NOTED -> new Body.Noted();
       case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(bulk, Wire::readKey));
       case VERSIONS -> new Body.Versions(Wire.readList(bulk, BodyCodec::readEntry));

@@ -95,6 +95,10 @@ public final class Peer implements Receiver {
         && pong.fitness() != Fitness.STOPPED;
   }
 
+  public boolean runsWithoutStoring() {
+    return pong != null && silentNanos() < patienceNanos && pong.fitness() == Fitness.STOPPED;
+  }
+
   public boolean isWell() {
     return pong != null && pong.fitness() == Fitness.WELL && isReachable();
   }

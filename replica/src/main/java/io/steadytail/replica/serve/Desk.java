@@ -110,6 +110,8 @@ public final class Desk implements Inbox.Server {
       case Request.Settle settle when partition != null ->
           writeBacks.settle(link, partition, settle);
       case Request.Scan scan when partition != null -> scans.scan(link, partition, scan);
+      case Request.Change change when partition != null && !partition.admitsWrites() ->
+          Holdups.decline(link, change.id(), Reply.Reason.CATCHING_UP);
       case Request.Change change when partition != null -> rounds.change(link, partition, change);
       case Request.Read read -> decline(link, read.id());
       case Request.Reserve reserve -> decline(link, reserve.id());

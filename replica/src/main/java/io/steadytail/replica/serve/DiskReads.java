@@ -5,6 +5,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.protocol.net.Bulky;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
@@ -42,7 +43,7 @@ final class DiskReads {
       Link link,
       int partition,
       Stamp stamp,
-      boolean sealed,
+      Role role,
       Request.Read read,
       Entry entry,
       Time time,
@@ -89,7 +90,7 @@ final class DiskReads {
               link.send(
                   value == null
                       ? new Reply.Declined(read.id(), Reason.ABSTAINS)
-                      : voice.held(read.id(), stamp, entry, value, sealed, time));
+                      : voice.held(read.id(), stamp, entry, value, role, time));
             });
   }
 }

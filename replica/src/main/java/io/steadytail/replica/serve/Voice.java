@@ -7,6 +7,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.protocol.quorum.Load;
 import io.steadytail.protocol.quorum.LoadMeter;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
@@ -42,13 +43,8 @@ final class Voice {
   }
 
   Reply.Held held(
-      long id,
-      Stamp stamp,
-      @Nullable Entry entry,
-      byte @Nullable [] value,
-      boolean sealed,
-      Time time) {
-    return held(id, stamp, entry, value, sealed, 0, Version.ABSENT, time);
+      long id, Stamp stamp, @Nullable Entry entry, byte @Nullable [] value, Role role, Time time) {
+    return held(id, stamp, entry, value, role, 0, Version.ABSENT, time);
   }
 
   /** For a write's first step, which must also learn what others have reserved (R1). */
@@ -56,11 +52,11 @@ final class Voice {
       Request.Read read, Partition partition, @Nullable Entry entry, Version proposed, Time time) {
     if (!proposed.equals(Version.ABSENT)) {
       long below = proposed.counter() - 1;
-      return held(read.id(), partition.stamp(), entry, null, false, below, proposed, time);
+      return held(read.id(), partition.stamp(), entry, null, Role.VOTER, below, proposed, time);
     }
     long floor = Math.max(partition.floor(), partition.reservations.highest());
     Version reserved = partition.reservations.above(read.key(), entry);
-    return held(read.id(), partition.stamp(), entry, null, false, floor, reserved, time);
+    return held(read.id(), partition.stamp(), entry, null, Role.VOTER, floor, reserved, time);
   }
 
   private Reply.Held held(
@@ -68,7 +64,7 @@ final class Voice {
       Stamp stamp,
       @Nullable Entry entry,
       byte @Nullable [] value,
-      boolean sealed,
+      Role role,
       long floor,
       Version reserved,
       Time time) {
@@ -90,7 +86,7 @@ final class Voice {
         entry == null ? Item.NEVER : entry.expiresAtMillis(),
         entry == null ? Entry.TOMBSTONE : entry.valueBytes(),
         value,
-        sealed,
+        role,
         floor,
         reserved,
         time,

@@ -10,6 +10,7 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.LentValue;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
@@ -63,6 +64,8 @@ final class Votes {
   void read(Link link, Partition partition, Request.Read read) {
     if (isToWrite(read) && !link.rights().include(Rights.WRITE)) {
       Holdups.decline(link, read.id(), Reason.FORBIDDEN);
+    } else if (isToWrite(read) && !partition.admitsWrites()) {
+      abstain(link, read);
     } else if (!read.background()) {
       askedNanos = voice.nowNanos();
       lookUp(link, partition, read, askedNanos);
@@ -149,6 +152,9 @@ final class Votes {
   }
 
   private boolean mayVote(Link link, Partition partition, Request.Read read) {
+    if (read.want() == Want.TO_SECOND && !partition.votes() && second(link, partition, read)) {
+      return false;
+    }
     boolean votes = Holdups.mayVote(link, partition, read.id());
     if (!votes && partition.isVoter()) {
       voice.meter.setBack(voice.nowNanos());
@@ -157,6 +163,15 @@ final class Votes {
       voice.meter.warmUp(voice.nowNanos());
     }
     return votes;
+  }
+
+  /** Returns whether it has answered. */
+  private boolean second(Link link, Partition partition, Request.Read read) {
+    Stamp stamp = partition.proxy.stampToSecond();
+    if (stamp != null) {
+      link.send(voice.held(read.id(), stamp, null, null, Role.SECONDER, partition.time.shown()));
+    }
+    return stamp != null;
   }
 
   private void voteFromMemory(
@@ -171,7 +186,8 @@ final class Votes {
       return;
     }
     counters.add(value == null ? Event.VERSION_READS : Event.VALUE_READS, 1);
-    Reply.Held vote = voice.held(read.id(), stamp, entry, null, partition.isSealedForReads(), now);
+    Reply.Held vote =
+        voice.held(read.id(), stamp, entry, null, partition.roleForReads(read.key()), now);
     if (value == null) {
       link.send(vote);
     } else if (value.remaining() < Bulky.LARGE_BYTES) {
@@ -244,7 +260,7 @@ final class Votes {
         link,
         partition.id,
         stamp,
-        partition.isSealedForReads(),
+        partition.roleForReads(read.key()),
         read,
         entry,
         now,

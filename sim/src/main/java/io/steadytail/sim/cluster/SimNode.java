@@ -155,6 +155,15 @@ public final class SimNode {
     }
   }
 
+  /** An orderly stop whose process never ends by itself. */
+  public void leaveAndLinger() {
+    if (node != null && !stopping) {
+      stopping = true;
+      cluster.history().note(name + " begins to stop, and lingers");
+      node.leave(() -> {});
+    }
+  }
+
   public boolean isStopping() {
     return stopping;
   }

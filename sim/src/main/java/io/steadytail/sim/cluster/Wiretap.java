@@ -76,6 +76,8 @@ final class Wiretap implements SimNetwork.Filter {
     } else if (message instanceof Control.Envelope(_, AppendEntriesRequest append) && !mayFork) {
       checkOneLeader(append);
       checkNothingCommittedIsReplaced(append);
+    } else if (message instanceof Reply.Held held && held.role() == Reply.Held.Role.SECONDER) {
+      coverage.count("replica: votes by proxy seconded");
     } else if (message instanceof Reply.Declined declined) {
       coverage.count("declined: " + declined.reason());
     }

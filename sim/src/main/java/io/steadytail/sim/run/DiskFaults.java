@@ -23,6 +23,8 @@ final class DiskFaults {
 
   private final Map<String, List<Backup>> backups = new HashMap<>();
 
+  private boolean diskHangs;
+
   private DiskFaults(Chaos chaos, LossBudget losses) {
     this.chaos = chaos;
     this.dice = chaos.dice;
@@ -38,6 +40,9 @@ final class DiskFaults {
       chaos.offerBlow(faults::fallSick);
       chaos.offer(faults::startUnreadable);
       chaos.offer(faults::garbleInBlackOut);
+    }
+    if (chaos.dice.oneIn(6)) {
+      chaos.repeat(300, faults::stopBesideAHungDisk);
     }
     if (losses.policy() == Policy.ANY_THAT_SHOW) {
       chaos.includeBlow(faults::wipeShards);
@@ -95,6 +100,41 @@ final class DiskFaults {
     }
     if (dice.oneIn(2)) {
       chaos.after(dice.millis(300, 1500), () -> chaos.strike(chaos.anyNode()));
+    }
+  }
+
+  /** The node that stops leaves a proxy (R3), and others are struck while that is held. */
+  private void stopBesideAHungDisk() {
+    SimNode sick = chaos.anyNode();
+    SimNode stopped = chaos.anyNode();
+    if (diskHangs || sick == stopped || !sick.isWhole()) {
+      return;
+    }
+    chaos.note("orderly stop beside a hung disk", stopped + " beside " + sick);
+    Duration lasts = dice.millis(2500, 4000);
+    diskHangs = true;
+    chaos.after(lasts, () -> diskHangs = false);
+    for (SimDisk disk : sick.disks().subList(1, sick.disks().size())) {
+      disk.hang(true);
+      chaos.undoAfter(lasts, disk::heal);
+    }
+    stopOnceSealed(stopped);
+  }
+
+  private void stopOnceSealed(SimNode node) {
+    if (node.hasStarted() && node.isWhole() && node.isSealed()) {
+      node.stop();
+      chaos.after(dice.millis(200, 1000), () -> chaos.strike(chaos.anyNode()));
+      chaos.undoAfter(
+          dice.millis(400, 1000),
+          () -> {
+            if (node.isStopping()) {
+              node.crash();
+            }
+            node.start();
+          });
+    } else if (diskHangs) {
+      chaos.after(Duration.ofMillis(50), () -> stopOnceSealed(node));
     }
   }
 

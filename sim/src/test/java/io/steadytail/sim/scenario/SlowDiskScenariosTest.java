@@ -2,26 +2,173 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.client.Expiry;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
+/** A's disk hangs, and B then stops in order. It leaves C its vote on reads, which A seconds. */
 class SlowDiskScenariosTest extends Scene {
-  private static final String PROMISE = "two running replicas answer";
+  private static final Predicate<Message> FAREWELLS = Gate.body(Body.Farewell.class);
+  private static final Duration SHORT = Duration.ofMillis(120);
 
   @Scenario
-  void readsGoOnWhileOneDiskHangsAndAnotherNodeStops() throws Exception {
+  void readsGoOnWhileOneDiskHangsAndAnotherNodeStops() {
     String value = put(KEY);
-    dataOf(a).hang(true);
-    put("other");
-    awaitSeal(b, c);
+    leaveOutA();
     assertThat(objectionsToStopping(b)).isNotEmpty();
-    b.stop();
-    await(() -> !b.isRunning());
+    stopB();
 
-    KnownBug.expectFailure(
-        PROMISE, () -> assertThat(tryRead(a, c, KEY).value()).as(PROMISE).isEqualTo(value));
+    assertThat(tryRead(a, c, KEY).value()).isEqualTo(value);
 
     b.start();
     assertThat(read(b, c, KEY)).isEqualTo(value);
     dataOf(a).hang(false);
+  }
+
+  @Scenario
+  void theyShowWhatTheSlowNodeHasMissed() {
+    put(KEY);
+    put("deleted");
+    leaveOutA();
+    String value = put(KEY);
+    delete("deleted");
+    saved(client.put("brief", 20, Expiry.after(Duration.ofSeconds(1)), PATIENT, NOTHING));
+    stopB();
+    pass(1500);
+
+    assertThat(read(a, c, KEY)).isEqualTo(value);
+    assertThat(read(a, c, "deleted")).isNull();
+    assertThat(read(a, c, "brief")).isNull();
+  }
+
+  @Scenario
+  void noReadOfABusyKeyFailsFromTheStopToTheReturn() {
+    leaveOutA();
+    List<Operation> reads = new ArrayList<>();
+
+    b.stop();
+    readAndWriteUntil(() -> !b.isRunning(), reads);
+    int atTheStop = reads.size();
+    readAndWriteUntil(() -> reads.size() > atTheStop + 300, reads);
+    b.start();
+    readAndWriteUntil(b::isWhole, reads);
+
+    await(() -> reads.stream().allMatch(Operation::hasEnded));
+    assertThat(reads).filteredOn(read -> read.result() != Result.OK).isEmpty();
+  }
+
+  @Scenario
+  void aVoteByProxyNeedsItsSecond() {
+    put(KEY);
+    leaveOutA();
+    stopB();
+
+    assertRefused(tryRead(c, c, KEY));
+  }
+
+  @Scenario
+  void aWriteThatCameAfterTheLastPullIsNotReadByProxy() {
+    Gate late = holdAFailedWriteOnItsWayToC();
+    Gate farewell = stop(FAREWELLS);
+    b.stop();
+    farewell.awaitCatch();
+
+    late.deliver();
+    pass(10);
+    farewell.deliver();
+    await(() -> !b.isRunning());
+
+    assertOnlyTheWrittenKeyIsRefused();
+  }
+
+  @Scenario
+  void aWriteThatCameAfterTheFarewellIsNotReadByProxy() {
+    Gate late = holdAFailedWriteOnItsWayToC();
+    stopB();
+
+    late.deliver();
+    pass(10);
+
+    assertOnlyTheWrittenKeyIsRefused();
+  }
+
+  @Scenario
+  void theProxyEndsBeforeThePartnerIsWholeAndALateFarewellRenewsNothing() {
+    put(KEY);
+    leaveOutA();
+    Gate first = stop(FAREWELLS);
+    b.leaveAndLinger();
+    first.awaitCatch().lift();
+    assertThat(read(a, c, KEY)).isNotNull();
+    restart(b);
+    awaitWhole(b);
+
+    first.deliver();
+    pass(10);
+
+    assertRefused(tryRead(a, c, KEY));
+  }
+
+  /** C may only be cut off, and would go on answering with A while B wrote with its successor. */
+  @Scenario
+  void aNodeThatHasGivenItsProxyLetsInNoSuccessorOfTheHolder() {
+    put(KEY);
+    leaveOutA();
+    Gate farewell = stop(FAREWELLS);
+    b.leaveAndLinger();
+    farewell.awaitCatch().deliver();
+    pass(10);
+
+    wipeShards(c);
+    awaitVoteOrDemand(c);
+
+    assertThat(c.isWhole()).isFalse();
+    b.crash();
+    b.start();
+    dataOf(a).hang(false);
+    assertWaitsAndVouchFor(b, c);
+  }
+
+  private void leaveOutA() {
+    dataOf(a).hang(true);
+    put("other");
+    awaitSeal(b, c);
+  }
+
+  private void stopB() {
+    b.stop();
+    await(() -> !b.isRunning());
+  }
+
+  private void readAndWriteUntil(BooleanSupplier end, List<Operation> reads) {
+    while (!end.getAsBoolean()) {
+      client.put(KEY + reads.size() % 50, 20, Expiry.NEVER, SHORT, NOTHING);
+      reads.add(client.get(KEY + reads.size() % 50, true, SHORT, NOTHING));
+      pass(1);
+    }
+  }
+
+  private Gate holdAFailedWriteOnItsWayToC() {
+    leaveOutA();
+    stop(Request.Write.class).to(a, b);
+    Gate late = stop(Request.Write.class).to(c);
+    startPut(client, KEY);
+    late.awaitCatch();
+    return late;
+  }
+
+  /** Were C's disk lost now, the value would be gone after it had been read. */
+  private void assertOnlyTheWrittenKeyIsRefused() {
+    assertThat(valueOn(c, KEY)).isNotNull();
+    assertRefused(tryRead(a, c, KEY));
+    assertThat(read(a, c, "other")).isNotNull();
   }
 }
