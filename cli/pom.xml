@@ -53,7 +53,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
       </plugin>
-      <!-- Netty would unpack these into /tmp at each start, which may be full or noexec. -->
+      <!-- These would be unpacked into /tmp at each start, which may be full or noexec. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
@@ -64,8 +64,8 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>netty-transport-native-epoll</includeArtifactIds>
-              <includes>META-INF/native/*.so</includes>
+              <includeArtifactIds>netty-transport-native-epoll,lua51-platform</includeArtifactIds>
+              <includes>META-INF/native/*.so,liblua51*64.so</includes>
               <fileMappers>
                 <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
               </fileMappers>

@@ -19,6 +19,13 @@
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-client</artifactId>
     </dependency>
+    <!-- Lua 5.1 as a C library, for each system. -->
+    <dependency>
+      <groupId>party.iroiro.luajava</groupId>
+      <artifactId>lua51-platform</artifactId>
+      <version>4.0.2</version>
+      <classifier>natives-desktop</classifier>
+    </dependency>
     <dependency>
       <groupId>io.steadytail</groupId>
       <artifactId>steadytail-testkit</artifactId>

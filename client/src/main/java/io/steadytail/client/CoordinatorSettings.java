@@ -1,5 +1,7 @@
 package io.steadytail.client;
 
+import io.steadytail.protocol.change.Interpreter;
+
 /**
  * How a coordinator keeps its tail flat. The defaults suit production; the alternatives exist so
  * that a benchmark can show what each control is worth.
@@ -9,6 +11,7 @@ package io.steadytail.client;
  * @param maxPending operations in progress, past which new ones are refused
  * @param maxPendingBytes the same for the values being written
  * @param zone where the coordinator runs, or empty. Values are read there unless that is slow
+ * @param interpreter tries the scripts of a Redis port
  */
 public record CoordinatorSettings(
     Choice choice,
@@ -16,7 +19,8 @@ public record CoordinatorSettings(
     Hedging hedging,
     int maxPending,
     long maxPendingBytes,
-    String zone) {
+    String zone,
+    Interpreter interpreter) {
 
   /** How replicas are ranked. */
   public enum Choice {
@@ -40,26 +44,37 @@ public record CoordinatorSettings(
   }
 
   public static CoordinatorSettings defaults() {
-    return new CoordinatorSettings(Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20, "");
+    return new CoordinatorSettings(
+        Choice.PEAK_EWMA, true, Hedging.BUDGETED, 32_768, 64L << 20, "", Interpreter.NONE);
   }
 
   public CoordinatorSettings withChoice(Choice choice) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
   }
 
   public CoordinatorSettings withKeyAffinity(boolean keyAffinity) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
   }
 
   public CoordinatorSettings withHedging(Hedging hedging) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
   }
 
   public CoordinatorSettings withZone(String zone) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
+  }
+
+  public CoordinatorSettings withInterpreter(Interpreter interpreter) {
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
   }
 
   public CoordinatorSettings withMaxPending(int maxPending, long maxPendingBytes) {
-    return new CoordinatorSettings(choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone);
+    return new CoordinatorSettings(
+        choice, keyAffinity, hedging, maxPending, maxPendingBytes, zone, interpreter);
   }
 }

@@ -77,6 +77,21 @@ class TypesAgainstValkeyTest {
             .toList());
   }
 
+  /** Each line of the file is a script, which finds a string under its one key. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void soDoScripts(int protocol) throws IOException {
+    List<List<String>> steps = new ArrayList<>();
+    for (String script : RealServer.script("scripts-as-valkey.txt")) {
+      String quoted = '"' + script.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+      steps.add(List.of("SET k v", "EVAL " + quoted + " 1 k a 2", "GET k"));
+    }
+    for (String line : RealServer.script("script-commands-as-valkey.txt")) {
+      steps.add(List.of(line.split("; ")));
+    }
+    compare(protocol, steps);
+  }
+
   private void compare(int protocol, List<List<String>> steps) throws IOException {
     List<String> differences = new ArrayList<>();
     int needlessAborts = 0;

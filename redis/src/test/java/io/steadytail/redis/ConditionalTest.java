@@ -103,11 +103,6 @@ class ConditionalTest {
     assertThat(server.store.values).isEmpty();
   }
 
-  @Test
-  void otherScriptsAreRefused() throws IOException {
-    assertThat(client.call("EVAL", "return 1", "0")).contains("runs no scripts");
-  }
-
   private List<String> firstWords(String... commands) throws IOException {
     return client.pipeline(commands).stream().map(reply -> reply.split(" ", 2)[0]).toList();
   }

@@ -12,8 +12,11 @@ import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
+import io.steadytail.redis.script.Workers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +26,15 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A store whose operations take effect after a random delay, so that concurrent ones race. */
 final class MemoryOperations implements Operations {
   static final int PARTITIONS = 64;
+
+  /** All tests share it, and a busy machine makes it refuse nothing. */
+  static final Interpreter SCRIPTS = new Workers(1, Duration.ofMinutes(1));
 
   /** Stands for every scan among the {@link #failures}. */
   static final String SCANS = "(scans)";
@@ -129,10 +136,18 @@ final class MemoryOperations implements Operations {
         key,
         outcome,
         () -> {
-          var applied = Commands.apply(commands, contentOf(key), 0);
-          types.put(applied.result().value(), applied.result().type());
-          values.compute(text(key), (_, _) -> applied.result().value());
-          outcome.succeeded(applied.answers());
+          Consumer<Commands.Applied> store =
+              applied -> {
+                types.put(applied.result().value(), applied.result().type());
+                values.compute(text(key), (_, _) -> applied.result().value());
+                outcome.succeeded(applied.answers());
+              };
+          if (Commands.haveScript(commands)) {
+            SCRIPTS.run(
+                new Interpreter.Job(key, commands, contentOf(key), 0, Set.of()), loop, store);
+          } else {
+            store.accept(Commands.apply(commands, contentOf(key), 0));
+          }
         });
   }
 

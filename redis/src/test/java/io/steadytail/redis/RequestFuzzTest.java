@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
@@ -43,6 +44,7 @@ class RequestFuzzTest {
             "*2\r\n$4\r\nECHO\r\n$5000000\r\nabc",
             "hello 3 auth u p setname n\r\nclient getname\r\nmulti\r\nget a\r\nexec\r\n",
             "scan 0 match a[^b-c\\]]*? count 5 type string\r\nconfig get [a-*\r\ninfo server\r\n",
+            "eval \"#!lua flags=no-writes\\nreturn 1\" 1 k a\r\nevalsha_ro a 0\r\nscript exists a\r\n",
             "getrange a -5 9\r\nslowlog get -1\r\ntime\r\nkeys a*\r\nflushdb async\r\n",
             "cluster nodes\r\ncluster keyslot {a}b\r\ncommand info get\r\nsetex a 1 b\r\n")
         .map(text -> text.getBytes(ISO_8859_1));
@@ -125,6 +127,6 @@ class RequestFuzzTest {
         health,
         new LocalMap(),
         new WalkPace(loop),
-        new Instance().join(loop, () -> null));
+        new Instance(Interpreter.NONE).join(loop, () -> null));
   }
 }

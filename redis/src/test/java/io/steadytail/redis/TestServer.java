@@ -50,7 +50,7 @@ final class TestServer implements AutoCloseable {
   /** Only {@link #standStill} and {@link #runFor} move it, so a busy machine is no standstill. */
   private final AtomicLong clockNanos = new AtomicLong();
 
-  final Instance instance = new Instance();
+  final Instance instance = new Instance(MemoryOperations.SCRIPTS);
   final RedisFront front;
   private final Listener listener;
   private final List<Channel> channels = new CopyOnWriteArrayList<>();

@@ -1,5 +1,6 @@
 package io.steadytail.replica;
 
+import io.steadytail.protocol.change.Interpreter;
 import java.time.Duration;
 
 /**
@@ -17,6 +18,7 @@ import java.time.Duration;
  * @param receipts how many coordinators' last conditional writes a key remembers; at most 1,024
  * @param reservationBytes the heap for a shard's open reservations, and again for stranded ones
  * @param pulseInterval how often a shard saves a pulse, by which peers tell the age of its disk
+ * @param interpreter runs the scripts of the rounds that it proposes
  */
 public record ReplicaSettings(
     Duration pingInterval,
@@ -30,7 +32,8 @@ public record ReplicaSettings(
     double pairPurgesAt,
     int receipts,
     int reservationBytes,
-    Duration pulseInterval) {
+    Duration pulseInterval,
+    Interpreter interpreter) {
 
   /** With room for some 80,000 reservations of each kind. */
   public ReplicaSettings(
@@ -56,18 +59,23 @@ public record ReplicaSettings(
         pairPurgesAt,
         receipts,
         16 << 20,
-        repairInterval.multipliedBy(2));
+        repairInterval.multipliedBy(2),
+        Interpreter.NONE);
   }
 
   public ReplicaSettings withReservationBytes(int bytes) {
-    return with(bytes, pulseInterval);
+    return with(bytes, pulseInterval, interpreter);
   }
 
   public ReplicaSettings withPulseInterval(Duration interval) {
-    return with(reservationBytes, interval);
+    return with(reservationBytes, interval, interpreter);
   }
 
-  private ReplicaSettings with(int bytes, Duration betweenPulses) {
+  public ReplicaSettings withInterpreter(Interpreter scripts) {
+    return with(reservationBytes, pulseInterval, scripts);
+  }
+
+  private ReplicaSettings with(int bytes, Duration betweenPulses, Interpreter scripts) {
     return new ReplicaSettings(
         pingInterval,
         retryInterval,
@@ -80,7 +88,8 @@ public record ReplicaSettings(
         pairPurgesAt,
         receipts,
         bytes,
-        betweenPulses);
+        betweenPulses,
+        scripts);
   }
 
   public static ReplicaSettings defaults() {

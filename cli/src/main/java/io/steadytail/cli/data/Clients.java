@@ -3,6 +3,7 @@ package io.steadytail.cli.data;
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.CommandFailure;
 import io.steadytail.client.ClientSettings;
+import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.RefusedException;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.protocol.map.ClusterMap;
@@ -16,10 +17,11 @@ final class Clients {
   private Clients() {}
 
   static SteadytailClient connect(ClusterOptions cluster, Access access, int loops) {
-    return connect(cluster, access, loops, "");
+    return connect(cluster, access, loops, CoordinatorSettings.defaults());
   }
 
-  static SteadytailClient connect(ClusterOptions cluster, Access access, int loops, String zone) {
+  static SteadytailClient connect(
+      ClusterOptions cluster, Access access, int loops, CoordinatorSettings coordinator) {
     UUID meant = cluster.id().get();
     SteadytailClient client;
     try {
@@ -28,7 +30,7 @@ final class Clients {
               ClientSettings.of(cluster.seeds())
                   .withSecurity(access)
                   .withLoops(loops)
-                  .withZone(zone));
+                  .withCoordinator(coordinator));
     } catch (RefusedException refused) {
       throw new CommandFailure(String.valueOf(refused.getMessage()));
     }

@@ -5,12 +5,14 @@ import io.steadytail.cli.Daemon;
 import io.steadytail.cli.ListenOptions;
 import io.steadytail.cli.Steadytail;
 import io.steadytail.cli.Subcommand;
+import io.steadytail.client.CoordinatorSettings;
 import io.steadytail.client.Lane;
 import io.steadytail.core.Preload;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.route.KeyRouter;
+import io.steadytail.redis.script.Workers;
 import io.steadytail.server.cores.Cores;
 import io.steadytail.server.observe.GatewayObserver;
 import io.steadytail.transport.Listener;
@@ -55,11 +57,13 @@ public final class GatewayCommand implements Subcommand {
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
-    try (var client = Clients.connect(cluster, access, threads, zone)) {
+    var workers = Workers.start();
+    var coordinator = CoordinatorSettings.defaults().withZone(zone).withInterpreter(workers);
+    try (var client = Clients.connect(cluster, access, threads, coordinator)) {
       // Its connections live on the lanes, so it can't outlast them.
       client.onRestart(Steadytail::halt);
       List<RedisFront> fronts = new ArrayList<>();
-      var redis = new Instance();
+      var redis = new Instance(workers);
       List<Listener.Front> doors = new ArrayList<>();
       List<KeyRouter.Lane> lanes =
           client.lanes().stream()

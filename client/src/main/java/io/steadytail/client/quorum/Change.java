@@ -11,8 +11,10 @@ import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,11 +97,13 @@ public final class Change {
     }
   }
 
-  /** Only a read says whether a fixed time has passed. */
+  /** Only a read says whether a fixed time has passed, as any script may need to know. */
   private static boolean isWorthReadingFor(List<Command> commands) {
     boolean changes = false;
     for (Command command : commands) {
-      if (command instanceof Command.IfUnchanged || command.life().kind() == Life.Kind.AT) {
+      if (command instanceof Command.IfUnchanged
+          || command instanceof Command.Script
+          || command.life().kind() == Life.Kind.AT) {
         return true;
       }
       changes |= command.usuallyChanges();
@@ -127,18 +132,32 @@ public final class Change {
 
   private void decide(Held mark) {
     refuseTheHurried();
-    List<Command> commands = batch.commands().stream().map(this::endingPastLives).toList();
+    long surelyPassed = time.settled() ? passedMillis : 0;
+    List<Command> commands =
+        batch.commands().stream().map(each -> Commands.asOf(surelyPassed, each)).toList();
     if (!time.settled() && commands.stream().map(Command::life).anyMatch(this::mayHavePassed)) {
       context.counters.add(Count.REFUSED);
       batch.failed(Failure.REFUSED, Time.DISPUTED);
       return;
     }
-    Commands.Applied applied = tryOn(mark, commands);
-    if (!applied.changes()) {
-      batch.succeeded(applied.answers());
-      return;
+    var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
+    Predicate<Watch> unchanged =
+        watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era());
+    if (Commands.haveScript(commands)) {
+      var job = Interpreter.Job.of(key, commands, content, time.knownMillis(), unchanged);
+      Interpreter interpreter = context.settings.interpreter();
+      interpreter.run(job, context.loop, tried -> conclude(commands, mark.version(), tried));
+    } else {
+      conclude(commands, mark.version(), tryOn(content, commands, unchanged));
     }
-    handOver(commands, mark.version(), era);
+  }
+
+  private void conclude(List<Command> commands, Version mark, Commands.Applied tried) {
+    if (tried.changes()) {
+      handOver(commands, mark, era);
+    } else {
+      batch.succeeded(tried.answers());
+    }
   }
 
   private void handOver(List<Command> commands, Version mark, int itsEra) {
@@ -160,17 +179,6 @@ public final class Change {
     }
   }
 
-  /** So that the commands after it in the request find no key. */
-  private Command endingPastLives(Command command) {
-    return switch (command) {
-      case Command.Put put when hasPassed(put.life()) ->
-          new Command.Put(put.value(), Life.at(0), put.when(), put.expected(), put.returnsOld());
-      case Command.Expire expire when hasPassed(expire.life()) ->
-          new Command.Expire(Life.at(0), expire.conditions(), expire.returnsOld());
-      default -> command;
-    };
-  }
-
   private boolean hasPassed(Life life) {
     return life.kind() == Life.Kind.AT && time.settled() && life.millis() <= passedMillis;
   }
@@ -180,14 +188,10 @@ public final class Change {
   }
 
   /** No operation is in progress here, so nothing else would end the batch and free its key. */
-  private Commands.Applied tryOn(Held held, List<Command> commands) {
-    var content = new Content(held.value(), held.valueBytes(), held.expiresAtMillis(), held.type());
+  private Commands.Applied tryOn(
+      Content content, List<Command> commands, Predicate<Watch> unchanged) {
     try {
-      return Commands.apply(
-          commands,
-          content,
-          time.knownMillis(),
-          watch -> watch.isStill(held.version(), content.exists(), held.stamp().era()));
+      return Commands.apply(commands, content, time.knownMillis(), unchanged);
     } catch (RuntimeException bug) {
       batch.failed(Failure.REFUSED, "its commands could not be worked out: " + bug);
       throw bug;

@@ -103,7 +103,7 @@ final class Diagnosis {
       case BAD_VERSION -> "found the version implausible";
       case UNRESERVED -> "has changed its fence";
       case NOT_UPGRADED ->
-          "takes no hashes, sets or WATCH until 'steadytail upgrade finish' has run";
+          "takes no hashes, sets, scripts or WATCH until 'steadytail upgrade finish' has run";
       case TOO_OLD -> "has an answer that this client is too old for: upgrade the client";
       case FORBIDDEN -> "forbids it";
     };

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * (C6). They hold a value only where a command returns it, and say only what each command changed.
  */
 public final class Answers {
-  private static final int MAX_BYTES = Limits.MAX_VALUE_BYTES;
+  public static final int MAX_BYTES = Limits.MAX_VALUE_BYTES;
 
   private static final int NEW_LENGTH = 1;
   private static final int NEW_EXPIRY = 2;
@@ -34,14 +34,29 @@ public final class Answers {
 
   private Answers() {}
 
-  /** If the answers would fit in no message, nothing is applied, and each says "too large". */
+  /**
+   * If the answers would fit in no message, or a script's not in its caller's room, nothing is
+   * applied, and each says "too large".
+   */
   public static Applied fitting(List<Command> commands, Applied applied) {
-    if (encode(commands, applied.answers()).length <= MAX_BYTES) {
+    if (!overflowACaller(commands, applied.answers())
+        && encode(commands, applied.answers()).length <= MAX_BYTES) {
       return applied;
     }
     Answer first = applied.answers().getFirst();
     var refusal = new Answer(Status.TOO_LARGE, first.before(), first.before(), first.nowMillis());
     return new Applied(Collections.nCopies(commands.size(), refusal), first.before());
+  }
+
+  /** Whether a script's reply found no room. */
+  public static boolean overflowACaller(List<Command> commands, List<Answer> answers) {
+    for (int i = 0; i < answers.size(); i++) {
+      if (answers.get(i).status() == Status.TOO_LARGE
+          && commands.get(i) instanceof Command.Script) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** It stops short if they are not {@link #fitting}. */

@@ -29,6 +29,7 @@ public final class ChangeWire {
   private static final int IF_UNCHANGED = 7;
   private static final int TYPED = 8;
   private static final int RESTORE = 9;
+  private static final int SCRIPT = 10;
 
   private static final Verb[] VERBS = Verb.values();
   private static final ValueType[] TYPES = ValueType.values();
@@ -79,6 +80,8 @@ public final class ChangeWire {
             out.writeByte(RESTORE).writeByte(restore.type().ordinal()), restore.value());
         writeLife(out, restore.life());
       }
+      case Command.Script(byte[] call, int replyBytes, long passedMillis) ->
+          Wire.writeValue(out.writeByte(SCRIPT).writeInt(replyBytes).writeLong(passedMillis), call);
       case Command.IfUnchanged(Watch watch, int commands) -> {
         Wire.writeVersion(out.writeByte(IF_UNCHANGED), watch.version());
         out.writeBoolean(watch.exists()).writeInt(watch.era()).writeInt(commands);
@@ -109,6 +112,11 @@ public final class ChangeWire {
       }
       case RESTORE ->
           new Command.Restore(TYPES[in.readUnsignedByte()], readOperand(in), readLife(in));
+      case SCRIPT -> {
+        int replyBytes = in.readInt();
+        long passedMillis = in.readLong();
+        yield new Command.Script(readOperand(in), replyBytes, passedMillis);
+      }
       case IF_UNCHANGED ->
           new Command.IfUnchanged(
               new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt()), in.readInt());

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One step of a conditional write. {@link Commands#apply} gives each its meaning. */
+/** One step of a conditional write. A {@link Sequence} gives each its meaning. */
 public sealed interface Command {
   /** Whether its effect or its caller needs the bytes of the value that it finds. */
   boolean readsValue();
@@ -283,6 +283,48 @@ public sealed interface Command {
     /** The reply of one that only looks. */
     public Result lookAt(Content content) {
       return verb.run(words, seed, content.tableOf(verb.type()));
+    }
+  }
+
+  /**
+   * A program, which an {@link Interpreter} runs. Only what it leaves of the key is replicated.
+   *
+   * @param call the program and its arguments, in the interpreter's own form
+   * @param replyBytes the room that its caller has. A longer reply makes it {@link
+   *     Answer.Status#TOO_LARGE}, and then none of its request is applied
+   * @param passedMillis a time that has surely come, by its request's read, or zero
+   */
+  record Script(byte[] call, int replyBytes, long passedMillis) implements Command {
+    /** Thousands of callers can each have this much room without setting it aside. */
+    public static final int SHORT_REPLY_BYTES = 16 << 10;
+
+    public static final int MAX_REPLY_BYTES = 2 << 20;
+
+    /** Whether it may run a command. One that gives a life needs clocks that agree (R7). */
+    public boolean knowsTimeFor(Command command, long nowMillis) {
+      Life life = command.life();
+      boolean timed = life.kind() == Life.Kind.AFTER || life.kind() == Life.Kind.AT;
+      return !timed || life.isOver() || (nowMillis != 0 && passedMillis != 0);
+    }
+
+    @Override
+    public boolean readsValue() {
+      return true;
+    }
+
+    @Override
+    public int bytes() {
+      return call.length;
+    }
+
+    @Override
+    public int weight() {
+      return 4;
+    }
+
+    @Override
+    public int since() {
+      return ClusterVersion.TYPES;
     }
   }
 

@@ -1,25 +1,11 @@
 package io.steadytail.protocol.change;
 
 import io.steadytail.core.Limits;
-import io.steadytail.core.ValueType;
-import io.steadytail.protocol.change.Answer.Status;
-import io.steadytail.protocol.change.Command.Add;
-import io.steadytail.protocol.change.Command.AddDecimal;
-import io.steadytail.protocol.change.Command.Append;
-import io.steadytail.protocol.change.Command.Delete;
 import io.steadytail.protocol.change.Command.Expire;
-import io.steadytail.protocol.change.Command.Look;
 import io.steadytail.protocol.change.Command.Put;
-import io.steadytail.protocol.collection.Result;
-import io.steadytail.protocol.collection.ResultWire;
-import io.steadytail.protocol.collection.Table;
-import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What commands do to a key. It is a pure function: the proposer runs it for the result and the
@@ -49,6 +35,16 @@ public final class Commands {
     return commands.stream().anyMatch(Command::readsValue);
   }
 
+  /** Whether only an {@link Interpreter} can work them out. */
+  public static boolean haveScript(List<Command> commands) {
+    for (Command command : commands) {
+      if (command instanceof Command.Script) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static boolean onlyLook(List<Command> commands) {
     return commands.stream().allMatch(Command::onlyLooks);
   }
@@ -58,6 +54,24 @@ public final class Commands {
     return commands.stream()
         .map(Command::life)
         .anyMatch(life -> life.kind() == Life.Kind.AFTER && !life.isOver());
+  }
+
+  /**
+   * The command, given a time that has surely come. A life that had ended by then ends at once, so
+   * that the commands after it find no key.
+   */
+  public static Command asOf(long passedMillis, Command command) {
+    Life life = command.life();
+    boolean ended = life.kind() == Life.Kind.AT && life.millis() <= passedMillis;
+    return switch (command) {
+      case Put put when ended ->
+          new Put(put.value(), Life.at(0), put.when(), put.expected(), put.returnsOld());
+      case Expire expire when ended ->
+          new Expire(Life.at(0), expire.conditions(), expire.returnsOld());
+      case Command.Script script ->
+          new Command.Script(script.call(), script.replyBytes(), passedMillis);
+      default -> command;
+    };
   }
 
   public static int weight(List<Command> commands) {
@@ -77,187 +91,22 @@ public final class Commands {
     return bytes;
   }
 
-  /**
-   * Runs commands in order, all at one instant. One that fails changes nothing, and the rest go on.
-   *
-   * @param base counts as live whatever its expiry, since only C8 says when a key has expired
-   * @param unchanged whether the base is what a watch found
-   */
+  /** Runs commands as a {@link Sequence}. None may be a script. */
   public static Applied apply(
       List<Command> commands, Content base, long nowMillis, Predicate<Watch> unchanged) {
-    List<Answer> answers = new ArrayList<>(commands.size());
-    Content content = base;
-    boolean changed = false;
-    int toAbort = 0;
-    Table table = null; // While it is open, it stands for the content's value.
-    for (Command command : commands) {
-      if (changed && table != null && command instanceof Look && command.readsValue()) {
-        content = content.withValue(table.value());
-      }
-      var step = new Step(content, nowMillis);
-      Answer answer;
-      if (toAbort > 0) {
-        toAbort--;
-        answer = step.not(Status.ABORTED);
-      } else if (command instanceof Command.IfUnchanged guard
-          && (changed || !unchanged.test(guard.watch()))) {
-        toAbort = guard.commands();
-        answer = step.not(Status.ABORTED);
-      } else if (command instanceof Command.Typed typed) {
-        ValueType type = typed.verb().type();
-        table = table == null ? content.tableOf(type) : table;
-        answer = step.run(typed, content.suits(type) ? table : null);
-      } else {
-        answer = step.run(command);
-        table = answer.isDone() && !(command instanceof Expire) ? null : table;
-      }
-      answers.add(answer);
-      changed |= answer.isDone();
-      content = answer.after();
-      table = content.exists() ? table : null;
-    }
-    return new Applied(
-        answers, changed && table != null ? content.withValue(table.value()) : content);
+    return apply(commands, new Sequence(base, nowMillis, unchanged, Sequence.Scripts.NONE));
   }
 
-  /** The same on a base whose version is not known, so that every watch aborts. */
+  static Applied apply(List<Command> commands, Sequence sequence) {
+    List<Answer> answers = new ArrayList<>(commands.size());
+    for (Command command : commands) {
+      answers.add(sequence.run(command));
+    }
+    return new Applied(answers, sequence.result());
+  }
+
+  /** Runs them on a base whose version is not known, so that every watch aborts. */
   public static Applied apply(List<Command> commands, Content base, long nowMillis) {
     return apply(commands, base, nowMillis, watch -> false);
-  }
-
-  private record Step(Content before, long now) {
-    /** The table is null if the key holds another type. */
-    Answer run(Command.Typed typed, @Nullable Table table) {
-      Result result = typed.verb().run(typed.words(), typed.seed(), table);
-      if (table == null) {
-        return replying(Status.WRONG_TYPE, before, result);
-      }
-      if (!table.isChanged() || result instanceof Result.Problem) {
-        table.rollBack();
-        return replying(Status.SKIPPED, before, result);
-      }
-      if (!table.isWithinLimits()) {
-        table.rollBack();
-        return replying(Status.TOO_LARGE, before, new Result.Problem(Table.TOO_LARGE));
-      }
-      table.commit();
-      var after = new Content(null, table.valueBytes(), before.expiresAtMillis(), table.type());
-      return replying(Status.DONE, table.size() == 0 ? Content.ABSENT : after, result);
-    }
-
-    private Answer replying(Status status, Content after, Result result) {
-      return new Answer(status, before, after, now, ResultWire.encode(result));
-    }
-
-    Answer run(Command command) {
-      boolean takesAString =
-          command instanceof Append || (command.readsValue() && !command.onlyLooks());
-      if (takesAString && !before.suits(ValueType.STRING)) {
-        return not(Status.WRONG_TYPE);
-      }
-      return switch (command) {
-        case Command.Typed unused -> throw new AssertionError("it runs on a table");
-        case Command.Restore(ValueType type, byte[] value, Life life) ->
-            live(new Content(value, value.length, 0, type), life);
-        case Look unused -> not(Status.SKIPPED);
-        case Command.IfUnchanged unused -> not(Status.SKIPPED);
-        case Put put ->
-            allows(put) ? live(Content.of(put.value(), 0), put.life()) : not(Status.SKIPPED);
-        case Delete delete ->
-            before.exists() && has(delete.expected()) ? done(Content.ABSENT) : not(Status.SKIPPED);
-        case Expire expire -> allows(expire) ? live(before, expire.life()) : not(Status.SKIPPED);
-        case Add add -> add.creates() || before.exists() ? add(add.amount()) : not(Status.SKIPPED);
-        case AddDecimal add -> add(add.amount());
-        case Append append -> append(append.suffix());
-      };
-    }
-
-    private boolean allows(Put put) {
-      return has(put.expected())
-          && switch (put.when()) {
-            case ALWAYS -> true;
-            case ABSENT -> !before.exists();
-            case PRESENT -> before.exists();
-          };
-    }
-
-    private boolean allows(Expire expire) {
-      long at = expire.life().expiresAtMillis(before.expiresAtMillis(), now);
-      // Less one, "never" is the greatest unsigned number.
-      int order = Long.compareUnsigned(at - 1, before.expiresAtMillis() - 1);
-      int met =
-          (before.expires() ? Expire.IF_EXPIRING : Expire.IF_ENDLESS)
-              | (order > 0 ? Expire.IF_LATER : 0)
-              | (order < 0 ? Expire.IF_SOONER : 0);
-      return before.exists() && (expire.conditions() & ~met) == 0;
-    }
-
-    private boolean has(byte @Nullable [] expected) {
-      return expected == null || Arrays.equals(before.value(), expected);
-    }
-
-    private Answer add(long amount) {
-      Long old = before.exists() ? Numbers.integer(value()) : Long.valueOf(0);
-      if (old == null) {
-        return not(Status.NOT_AN_INTEGER);
-      }
-      try {
-        return rewrite(Numbers.bytes(Math.addExact(old, amount)));
-      } catch (ArithmeticException e) {
-        return not(Status.OVERFLOW);
-      }
-    }
-
-    private Answer add(BigDecimal amount) {
-      BigDecimal old = before.exists() ? Numbers.decimal(value()) : BigDecimal.ZERO;
-      if (old == null) {
-        return not(Numbers.isInfinite(value()) ? Status.OVERFLOW : Status.NOT_A_NUMBER);
-      }
-      // The sum would have as many digits as the exponent says.
-      if (!Numbers.isInRange(amount)) {
-        return not(Status.OVERFLOW);
-      }
-      BigDecimal sum = old.add(amount);
-      return Numbers.isInRange(sum) ? rewrite(Numbers.bytes(sum)) : not(Status.OVERFLOW);
-    }
-
-    private Answer append(byte[] suffix) {
-      if (!before.exists()) {
-        return rewrite(suffix);
-      }
-      int bytes = before.valueBytes() + suffix.length;
-      if (before.value() == null || bytes > Limits.MAX_CHANGED_VALUE_BYTES) {
-        return done(new Content(null, bytes, before.expiresAtMillis()));
-      }
-      byte[] joined = Arrays.copyOf(before.value(), bytes);
-      System.arraycopy(suffix, 0, joined, before.valueBytes(), suffix.length);
-      return rewrite(joined);
-    }
-
-    private Answer live(Content content, Life life) {
-      long at = life.expiresAtMillis(before.expiresAtMillis(), now);
-      return done(
-          life.isOver()
-              ? Content.ABSENT
-              : new Content(content.value(), content.valueBytes(), at, content.type()));
-    }
-
-    private byte[] value() {
-      return Objects.requireNonNull(before.value(), "a command that reads the value is given it");
-    }
-
-    private Answer rewrite(byte[] value) {
-      return done(Content.of(value, before.expiresAtMillis()));
-    }
-
-    private Answer done(Content after) {
-      return Math.max(before.valueBytes(), after.valueBytes()) > Limits.MAX_CHANGED_VALUE_BYTES
-          ? not(Status.TOO_LARGE)
-          : new Answer(Status.DONE, before, after, now);
-    }
-
-    private Answer not(Status status) {
-      return new Answer(status, before, before, now);
-    }
   }
 }

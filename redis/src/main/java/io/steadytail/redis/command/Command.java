@@ -42,11 +42,12 @@ record Command(String name, int arity, Keys keys, @Nullable Rights needs, Handle
     return arity < 0 ? words >= -arity : words == arity;
   }
 
+  boolean writes() {
+    return needs != null && needs.include(Rights.WRITE);
+  }
+
   Resp describe() {
-    String flag =
-        needs != null && needs.include(Rights.WRITE)
-            ? "write"
-            : keys == Keys.NONE ? "fast" : "readonly";
+    String flag = writes() ? "write" : keys == Keys.NONE ? "fast" : "readonly";
     return new Resp.Array(
         List.of(
             Resp.of(name),

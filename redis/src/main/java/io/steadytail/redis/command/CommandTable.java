@@ -5,21 +5,30 @@ import static io.steadytail.protocol.net.Rights.READ;
 import static io.steadytail.protocol.net.Rights.WRITE;
 
 import io.steadytail.protocol.collection.Verb;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.Command.Handler;
 import io.steadytail.redis.command.Command.Keys;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.resp.Resp;
+import io.steadytail.redis.script.Invocation.Mode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Every command that has a name here, including those that are refused with a reason. */
 public final class CommandTable {
+  /** The handler of a command that is the same on any connection, and so in a script too. */
+  interface Sessionless {
+    Call plan(RandomGenerator random, Arguments words);
+  }
 
+  private final Map<String, Sessionless> sessionless = new HashMap<>();
   private final Map<String, Command> byName = new LinkedHashMap<>();
   private final Resp described;
 
@@ -64,13 +73,14 @@ public final class CommandTable {
     write("decrby", 3, Keys.FIRST, ChangeCommands::subtract);
     write("incrbyfloat", 3, Keys.FIRST, ChangeCommands::addDecimal);
     write("append", 3, Keys.FIRST, ChangeCommands::append);
-    write("eval", -3, Keys.OF_SCRIPT, KnownScripts::eval);
+
+    scripts("", WRITE, Mode.WRITE);
+    scripts("_ro", READ, Mode.READ);
+    add(new Command("script", -2, Keys.NONE, READ, ScriptCommands::script));
 
     for (Verb verb : Verb.values()) {
-      Handler plan = (session, words) -> TypedCommands.plan(verb, session, words);
-      add(
-          new Command(
-              verb.redisName(), verb.arity(), Keys.FIRST, verb.writes() ? WRITE : READ, plan));
+      Sessionless plan = (random, words) -> TypedCommands.plan(verb, random, words);
+      add(verb.redisName(), verb.arity(), Keys.FIRST, verb.writes() ? WRITE : READ, plan);
     }
     for (String name : List.of("sinter", "sunion", "sdiff")) {
       read(name, -2, Keys.ALL, TypedCommands::combine);
@@ -102,11 +112,11 @@ public final class CommandTable {
 
     // Cluster clients send only commands that COMMAND lists, so these must be listed to be heard.
     for (Unsupported kind : Unsupported.values()) {
-      Handler refuse =
+      Sessionless refuse =
           (_, words) -> {
             throw kind.refusalOf(words);
           };
-      kind.commands().forEach(name -> add(new Command(name, -1, Keys.FIRST, READ, refuse)));
+      kind.commands().forEach(name -> add(name, -1, Keys.FIRST, READ, refuse));
     }
     local("randomkey", 1, (_, _) -> Resp.error("ERR RANDOMKEY is not supported; use SCAN"));
     described = new Resp.Array(byName.values().stream().map(Command::describe).toList());
@@ -114,6 +124,10 @@ public final class CommandTable {
 
   @Nullable Command find(String lowerCaseName) {
     return byName.get(lowerCaseName);
+  }
+
+  @Nullable Sessionless findSessionless(String lowerCaseName) {
+    return sessionless.get(lowerCaseName);
   }
 
   private Resp command(Arguments words) {
@@ -139,11 +153,18 @@ public final class CommandTable {
   }
 
   private void read(String name, int arity, Keys keys, Function<Arguments, Call> plan) {
-    add(new Command(name, arity, keys, READ, (_, words) -> plan.apply(words)));
+    add(name, arity, keys, READ, (_, words) -> plan.apply(words));
   }
 
   private void write(String name, int arity, Keys keys, Function<Arguments, Call> plan) {
-    add(new Command(name, arity, keys, WRITE, (_, words) -> plan.apply(words)));
+    add(name, arity, keys, WRITE, (_, words) -> plan.apply(words));
+  }
+
+  private void scripts(String suffix, Rights needs, Mode mode) {
+    Handler bySource = (session, words) -> ScriptCommands.eval(session, words, mode);
+    Handler byDigest = (session, words) -> ScriptCommands.evalByDigest(session, words, mode);
+    add(new Command("eval" + suffix, -3, Keys.OF_SCRIPT, needs, bySource));
+    add(new Command("evalsha" + suffix, -3, Keys.OF_SCRIPT, needs, byDigest));
   }
 
   private void local(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {
@@ -156,6 +177,12 @@ public final class CommandTable {
 
   private static Handler answering(BiFunction<Session, Arguments, Resp> answer) {
     return (session, words) -> Call.answered(answer.apply(session, words));
+  }
+
+  private void add(String name, int arity, Keys keys, Rights needs, Sessionless handler) {
+    sessionless.put(name, handler);
+    Handler inSession = (session, words) -> handler.plan(session.host.loop().random(), words);
+    add(new Command(name, arity, keys, needs, inSession));
   }
 
   private void add(Command command) {

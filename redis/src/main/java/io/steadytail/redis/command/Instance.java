@@ -3,10 +3,12 @@ package io.steadytail.redis.command;
 import io.netty.channel.Channel;
 import io.steadytail.client.latency.Latencies;
 import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.Traffic;
 import io.steadytail.redis.resp.Resp;
+import io.steadytail.redis.script.ScriptCache;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,9 +25,15 @@ public final class Instance {
   private static final long ANSWER_SECONDS = 2;
 
   final long startedNanos = System.nanoTime();
+  final Interpreter interpreter;
+  final ScriptCache scripts = new ScriptCache();
   private final SlowLog slowLog = new SlowLog();
   private final List<Part> parts = new CopyOnWriteArrayList<>();
   private final AtomicLong lastClientId = new AtomicLong();
+
+  public Instance(Interpreter interpreter) {
+    this.interpreter = interpreter;
+  }
 
   /** The copies that one shard holds, and the memory that they take. */
   public record Stored(

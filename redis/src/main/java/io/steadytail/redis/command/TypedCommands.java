@@ -15,14 +15,15 @@ import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 
 /** The commands on hashes, sets and sorted sets. Each {@link Verb} reads its own words. */
 final class TypedCommands {
   private TypedCommands() {}
 
-  static Call plan(Verb verb, Session session, Arguments words) {
-    var typed = new Typed(verb, words.from(2), session.host.loop().random().nextLong());
+  static Call plan(Verb verb, RandomGenerator random, Arguments words) {
+    var typed = new Typed(verb, words.from(2), random.nextLong());
     return call(words.key(1), typed, TypedCommands::respOf);
   }
 

@@ -34,7 +34,7 @@ enum Unsupported {
       "bitmaps or writes inside a string",
       "setbit getbit bitcount bitpos bitfield bitfield_ro bitop setrange"),
   SKETCHES("HyperLogLogs", "pfadd pfcount pfmerge"),
-  SCRIPTS("scripts", "evalsha evalsha_ro eval_ro script fcall fcall_ro function");
+  FUNCTIONS("functions; use EVAL", "fcall fcall_ro function");
 
   private final String lack;
   private final String names;

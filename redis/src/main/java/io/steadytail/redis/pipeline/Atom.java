@@ -1,10 +1,14 @@
 package io.steadytail.redis.pipeline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.redis.resp.Resp;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -23,6 +27,28 @@ public record Atom(Command command, Function<Answer, Resp> format) {
   /** One whose reply is an integer. */
   public static Atom counting(Command command, ToLongFunction<Answer> count) {
     return new Atom(command, answer -> Resp.of(count.applyAsLong(answer)));
+  }
+
+  public static Atom of(Command.Script script) {
+    return new Atom(script, Atom::replyOfScript);
+  }
+
+  private static Resp replyOfScript(Answer answer) {
+    byte[] reply = Objects.requireNonNull(answer.reply());
+    if (answer.status() == Answer.Status.ABORTED) {
+      return Resp.error(Failures.refused(new String(reply, UTF_8)));
+    }
+    // Whatever a script says once it has changed its key, nobody here may take it for a refusal.
+    return reply[0] == '-' && !answer.isDone()
+        ? Resp.error(new String(reply, 1, reply.length - 3, ISO_8859_1))
+        : new Resp.Encoded(reply);
+  }
+
+  /** The same, for a caller that has set aside room for a script's longest reply. */
+  public Atom withRoom() {
+    return command instanceof Command.Script script
+        ? of(new Command.Script(script.call(), Command.Script.MAX_REPLY_BYTES, 0))
+        : this;
   }
 
   public Resp reply(Answer answer) {
@@ -72,7 +98,8 @@ public record Atom(Command command, Function<Answer, Resp> format) {
           Command.AddDecimal _,
           Command.Append _,
           Command.IfUnchanged _,
-          Command.Restore _ ->
+          Command.Restore _,
+          Command.Script _ ->
           false;
       case Command.Typed typed -> typed.verb().showsRows();
     };

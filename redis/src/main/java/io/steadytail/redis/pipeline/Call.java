@@ -14,6 +14,7 @@ public abstract sealed class Call
         Call.Deferred,
         ChangeCall,
         KeyByKey,
+        ReadingScriptCall,
         ScanCall,
         SetCall,
         WalkCall,

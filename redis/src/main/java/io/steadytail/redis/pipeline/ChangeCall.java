@@ -4,6 +4,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
@@ -27,13 +28,18 @@ public final class ChangeCall extends Call {
 
   private static final int ATOM_BYTES = 192;
 
-  private final List<Atom> atoms;
   private final Function<List<Resp>, Resp> join;
   private final int values;
+  private final boolean hasScript;
   private final List<ChangeCall> riders = new ArrayList<>();
 
   /** Its own, and then its riders'. */
   private final List<Command> commands;
+
+  private List<Atom> atoms;
+
+  /** Whether it has room for the longest replies of its scripts. */
+  private boolean hasRoom;
 
   private int commandWeight;
   private long commandBytes;
@@ -44,6 +50,7 @@ public final class ChangeCall extends Call {
     this.join = join;
     values = valuesShownBy(atoms);
     commands = new ArrayList<>(commandsOf(atoms));
+    hasScript = Commands.haveScript(commands);
     commandWeight = Commands.weight(commands);
     commandBytes = Commands.bytes(commands);
     heldBytes += bytesOf(atoms);
@@ -112,6 +119,10 @@ public final class ChangeCall extends Call {
         new Step<List<Answer>>() {
           @Override
           public void succeeded(List<Answer> answers) {
+            if (!hasRoom && lacksRoom(answers)) {
+              runAgainWithRoom(pipeline);
+              return;
+            }
             if (answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES
                 && answers.stream().noneMatch(Answer::isDone)) {
               endAsRead(pipeline, answers);
@@ -144,6 +155,20 @@ public final class ChangeCall extends Call {
             outcome);
   }
 
+  private boolean lacksRoom(List<Answer> answers) {
+    return answers.getFirst().status() == Answer.Status.TOO_LARGE
+        && Answers.overflowACaller(commands, answers);
+  }
+
+  /** A script's reply was not short, so nothing was applied. Each rider runs by itself. */
+  private void runAgainWithRoom(Pipeline pipeline) {
+    riders.clear();
+    hasRoom = true;
+    atoms = atoms.stream().map(Atom::withRoom).toList();
+    pipeline.settle(this, 0);
+    pipeline.postpone(this, atoms.size() == 1 ? Command.Script.MAX_REPLY_BYTES : Answers.MAX_BYTES);
+  }
+
   /**
    * The key's value is too large to change, and for the room that was kept. So each rider runs by
    * itself, and this call may run again, as a read does.
@@ -151,7 +176,7 @@ public final class ChangeCall extends Call {
   private void endAsRead(Pipeline pipeline, List<Answer> answers) {
     riders.clear();
     Resp answer = join.apply(replies(atoms, answers));
-    boolean fits = values == 0 || pipeline.hold(this, answer.maxBytes());
+    boolean fits = (values == 0 && !hasScript) || pipeline.hold(this, answer.maxBytes());
     pipeline.settle(this, 0);
     if (fits) {
       pipeline.finish(this, answer);
@@ -162,7 +187,7 @@ public final class ChangeCall extends Call {
 
   private Resp replyTo(Pipeline pipeline, List<Answer> answers) {
     Resp answer = join.apply(replies(atoms, answers));
-    pipeline.settle(this, values > 0 ? answer.maxBytes() : 0);
+    pipeline.settle(this, values > 0 || hasScript ? answer.maxBytes() : 0);
     return answer;
   }
 

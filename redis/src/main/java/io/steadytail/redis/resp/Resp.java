@@ -46,9 +46,13 @@ public sealed interface Resp {
 
   /** For a long reply that is sent often, and is the same in both versions. */
   static Resp encoded(Resp reply) {
+    return new Encoded(bytesOf(reply, false));
+  }
+
+  static byte[] bytesOf(Resp reply, boolean resp3) {
     ByteBuf out = Unpooled.wrappedBuffer(new byte[reply.maxBytes()]).clear();
-    reply.write(out, false);
-    return new Encoded(ByteBufUtil.getBytes(out));
+    reply.write(out, resp3);
+    return ByteBufUtil.getBytes(out);
   }
 
   /** Line ends become spaces, so that text quoted from a request can't forge a second reply. */

@@ -1,6 +1,8 @@
 package io.steadytail.replica.change;
 
 import io.steadytail.core.Version;
+import io.steadytail.protocol.change.Commands.Applied;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
@@ -34,8 +36,11 @@ sealed interface Plan {
       Body.@Nullable Step trace,
       UnaryOperator<Request.Change> marking,
       List<Question> questions,
-      Function<BitSet, Steps> then)
+      Function<BitSet, Plan> then)
       implements Plan {}
+
+  /** The plan goes on once the scripts of the request at a place have run (C13). */
+  record Interpret(int place, Interpreter.Job job, Function<Applied, Plan> then) implements Plan {}
 
   /**
    * What the coordinator of one request is asked.

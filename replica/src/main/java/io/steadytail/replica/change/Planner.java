@@ -9,6 +9,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.quorum.Request;
@@ -21,10 +22,12 @@ import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.KeyCopy;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that turn two promises and a batch into a {@link Plan}. It has no side effects. */
@@ -76,8 +79,9 @@ final class Planner {
   /** Whether a request may be refused or put off, unless the time is settled. */
   boolean needsTime(List<Request.Change> requests) {
     boolean mayHaveExpired = mayHaveExpired(base());
-    return requests.stream()
-        .anyMatch(request -> mayHaveExpired || Commands.countFromNow(request.commands()));
+    return requests.stream().map(Request.Change::commands).anyMatch(Commands::haveScript)
+        || requests.stream()
+            .anyMatch(request -> mayHaveExpired || Commands.countFromNow(request.commands()));
   }
 
   Plan plan(List<Request.Change> requests) {
@@ -102,7 +106,10 @@ final class Planner {
     }
     Version current = expired ? version.expired() : version;
     Batch draft = new Batch(current, found);
-    draft.apply(requests, (_, _) -> true);
+    return draft.apply(requests, 0, (_, _) -> true, () -> ask(requests, base, found, draft));
+  }
+
+  private Plan ask(List<Request.Change> requests, Item base, Content found, Batch draft) {
     if (draft.answers.isEmpty() && !requests.isEmpty()) {
       return new Plan.AwaitExpiry();
     }
@@ -120,10 +127,10 @@ final class Planner {
             return propose(base, found, draft);
           }
           // Without those that are left out, a request may get answers that it was not shown.
-          Batch rest = new Batch(current, found);
-          rest.apply(
-              requests, (place, needed) -> confirmed.get(place) && draft.shows(place, needed));
-          return propose(base, found, rest);
+          Batch rest = new Batch(draft.base, found);
+          rest.interpreted.putAll(draft.interpretedBeforeAnyGap(confirmed));
+          Permit permit = (place, needed) -> confirmed.get(place) && draft.shows(place, needed);
+          return rest.apply(requests, 0, permit, () -> propose(base, found, rest));
         });
   }
 
@@ -229,6 +236,9 @@ final class Planner {
     /** One for each request that was applied. */
     private final SortedMap<Integer, Plan.Question> questions = new TreeMap<>();
 
+    /** What the requests with scripts came to. */
+    private final SortedMap<Integer, Applied> interpreted = new TreeMap<>();
+
     private Content content;
     private boolean changed;
     private int sentBack;
@@ -239,8 +249,9 @@ final class Planner {
       this.content = found;
     }
 
-    void apply(List<Request.Change> requests, Permit permit) {
-      for (int place = 0; place < requests.size(); place++) {
+    /** Gives {@code then}'s plan, or first one that has a script run. */
+    Plan apply(List<Request.Change> requests, int from, Permit permit, Supplier<Plan> then) {
+      for (int place = from; place < requests.size(); place++) {
         Request.Change request = requests.get(place);
         Receipt last = receipts.of(request.coordinator());
         if (last != null && last.number() >= request.number()) {
@@ -252,10 +263,41 @@ final class Planner {
             || !eras.admits(request.era())
             || (!time.settled() && Commands.countFromNow(request.commands()))) {
           answers.put(place, Optional.empty());
-        } else {
+        } else if (!Commands.haveScript(request.commands())) {
           applyNew(place, request, permit);
+        } else if (interpreted.containsKey(place)) {
+          take(place, request, interpreted.get(place), permit);
+        } else if (mayShow(request) && permit.allows(place, null)) {
+          return interpret(requests, place, permit, then);
         }
       }
+      return then.get();
+    }
+
+    private Plan interpret(
+        List<Request.Change> requests, int place, Permit permit, Supplier<Plan> then) {
+      Request.Change request = requests.get(place);
+      return new Plan.Interpret(
+          place,
+          Interpreter.Job.of(
+              opening.key(), request.commands(), content, time.knownMillis(), this::isUnchanged),
+          applied -> {
+            interpreted.put(place, applied);
+            take(place, request, applied, permit);
+            return apply(requests, place + 1, permit, then);
+          });
+    }
+
+    /**
+     * These still stand. A second run might give other answers, and then one silent coordinator
+     * would keep every script out of every round.
+     */
+    SortedMap<Integer, Applied> interpretedBeforeAnyGap(BitSet confirmed) {
+      return interpreted.headMap(
+          questions.keySet().stream()
+              .filter(place -> !confirmed.get(place))
+              .findFirst()
+              .orElseThrow());
     }
 
     boolean shows(int place, byte @Nullable [] needed) {
@@ -265,7 +307,9 @@ final class Planner {
 
     /** Its coordinator confirms the new mark only if it has confirmed no other. */
     private void applyUnread(int place, Request.Change request, Permit permit) {
-      if (standsInForARead() && !receipts.mayHaveForgotten(heldByBoth)) {
+      if (standsInForARead()
+          && !receipts.mayHaveForgotten(heldByBoth)
+          && !Commands.haveScript(request.commands())) {
         applyNew(place, request, permit);
       } else {
         sendBack(place);
@@ -277,16 +321,24 @@ final class Planner {
       sentBack++;
     }
 
-    private void applyNew(int place, Request.Change request, Permit permit) {
+    /** Only the request's own read shows that it began before the expiry. */
+    private boolean mayShow(Request.Change request) {
       boolean isMark = !changed && content.exists() && base.equals(request.mark());
-      if (!isMark && content.expires() && content.expiresAtMillis() <= time.millis()) {
-        // Only the request's own read shows that it began before the expiry.
-        return;
+      boolean inDoubt = !isMark && content.expires() && content.expiresAtMillis() <= time.millis();
+      return !inDoubt;
+    }
+
+    private void applyNew(int place, Request.Change request, Permit permit) {
+      if (mayShow(request)) {
+        Applied applied =
+            Commands.apply(request.commands(), content, time.knownMillis(), this::isUnchanged);
+        take(place, request, applied, permit);
       }
+    }
+
+    private void take(int place, Request.Change request, Applied outcome, Permit permit) {
       List<Command> commands = request.commands();
-      Applied applied =
-          Answers.fitting(
-              commands, Commands.apply(commands, content, time.knownMillis(), this::isUnchanged));
+      Applied applied = Answers.fitting(commands, outcome);
       if (request.isUnread() && !applied.changes()) {
         // A read answers it without giving the key a new version, which would abort its watchers.
         sendBack(place);

@@ -210,7 +210,28 @@ final class Proposer {
   }
 
   private void follow(Planner.Opening opening, List<Waiting> batch, Poll.Quorum promises) {
-    switch (planner(opening, promises).plan(requests(batch))) {
+    Plan plan = planner(opening, promises).plan(requests(batch));
+    interpret(plan, batch, whole -> begin(opening, batch, whole));
+  }
+
+  /** Runs the scripts that a plan waits for, one request after another. */
+  private void interpret(Plan plan, List<Waiting> batch, Consumer<Plan> then) {
+    if (!(plan instanceof Plan.Interpret next)) {
+      then.accept(plan);
+      return;
+    }
+    poll = null;
+    Consumer<Commands.Applied> resume = ran -> interpret(next.then().apply(ran), batch, then);
+    if (batch.get(next.place()).isAwaited(shard.now())) {
+      shard.settings().interpreter().run(next.job(), shard.loop(), resume);
+    } else {
+      shard.loop().execute(() -> resume.accept(next.job().refused("its time was up")));
+    }
+  }
+
+  private void begin(Planner.Opening opening, List<Waiting> batch, Plan whole) {
+    switch (whole) {
+      case Plan.Interpret _ -> throw new AssertionError("its scripts have run");
       case Plan.Steps plan -> take(opening.ballot(), batch, plan, 0);
       case Plan.Ask ask -> leaveTrace(opening.ballot(), batch, ask);
       case Plan.PrepareAgain(Version tombstone) -> {
@@ -250,12 +271,10 @@ final class Proposer {
               rollCall = null;
               // What the others find must not depend on a coordinator that may miss again.
               batch.stream().filter(waiting -> waiting.misses > 0).forEach(queue::addLast);
-              Plan.Steps plan = ask.then().apply(confirmed);
-              if (plan.answers().isEmpty() && !closing && ask.trace() == null) {
-                next();
-              } else {
-                take(ballot, batch, plan, 0);
-              }
+              interpret(
+                  ask.then().apply(confirmed),
+                  batch,
+                  plan -> afterRoll(ballot, batch, ask, (Plan.Steps) plan));
             });
     for (Plan.Question question : ask.questions()) {
       Waiting asked = batch.get(question.place());
@@ -264,6 +283,14 @@ final class Proposer {
     rollCall.start(ask.questions());
     if (readWaits || queue.size() > batch.size()) {
       hurry();
+    }
+  }
+
+  private void afterRoll(Ballot ballot, List<Waiting> batch, Plan.Ask ask, Plan.Steps plan) {
+    if (plan.answers().isEmpty() && !closing && ask.trace() == null) {
+      next();
+    } else {
+      take(ballot, batch, plan, 0);
     }
   }
 

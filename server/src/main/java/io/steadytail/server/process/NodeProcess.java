@@ -11,6 +11,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.RedisFront;
 import io.steadytail.redis.command.Instance;
 import io.steadytail.redis.route.KeyRouter;
+import io.steadytail.redis.script.Workers;
 import io.steadytail.redis.topology.DealByShard;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ReplicaSettings;
@@ -56,6 +57,7 @@ public final class NodeProcess {
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<RedisFront> fronts = new ArrayList<>();
   private final CompletableFuture<Failure> failure = new CompletableFuture<>();
+  private final Workers workers = Workers.start();
   private final Cores cores;
   private final Security security;
   private final DataFolder folder;
@@ -100,7 +102,7 @@ public final class NodeProcess {
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
-    var redis = new Instance();
+    var redis = new Instance(workers);
     var entrances = new ArrayList<Listener.Front>();
     for (int shard = 0; shard < shards; shard++) {
       var loop = (NettyLoop) lanes.get(shard).loop();
@@ -258,9 +260,9 @@ public final class NodeProcess {
         config.seeds(),
         found ? config.seeds() : List.of(),
         EngineSettings.defaults(memory.cacheBytes() / shards, memory.indexBytes() / shards),
-        ReplicaSettings.defaults(),
+        ReplicaSettings.defaults().withInterpreter(workers),
         config.background(),
-        CoordinatorSettings.defaults(),
+        CoordinatorSettings.defaults().withInterpreter(workers),
         config.cluster());
   }
 

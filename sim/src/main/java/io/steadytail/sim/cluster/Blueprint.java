@@ -25,6 +25,10 @@ public record Blueprint(
   private static final int KIB = 1024;
   private static final long MILLI = 1_000_000;
 
+  public Blueprint {
+    replica = replica.withInterpreter(SimScripts.INTERPRETER);
+  }
+
   /** One partition on three nodes, so that a scenario knows where every key lives. */
   public static Blueprint onePartition() {
     return new Blueprint(
@@ -66,7 +70,8 @@ public record Blueprint(
             // Room for three, or for all.
             oneOf(random, 700, 1 << 20, 1 << 20, 1 << 20),
             // A snapshot from since the last pulse passes for a restart, and must be tried too.
-            Duration.ofMillis(pingMillis % 2 == 0 ? 6000 : 5 * pingMillis));
+            Duration.ofMillis(pingMillis % 2 == 0 ? 6000 : 5 * pingMillis),
+            SimScripts.INTERPRETER);
     // Partitions are rebuilt in a convoy only if several share a source.
     int several = pingMillis % 3 == 0 ? 2 : 4;
     return new Blueprint(

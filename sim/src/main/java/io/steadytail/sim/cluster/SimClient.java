@@ -54,7 +54,8 @@ public final class SimClient {
     loop = cluster.world().newLoop();
     Network network = cluster.network().attach(loop, name);
     maps = new MapFollower(loop, network, cluster.seeds());
-    coordinator = new Coordinator(loop, network, maps, settings);
+    coordinator =
+        new Coordinator(loop, network, maps, settings.withInterpreter(SimScripts.INTERPRETER));
   }
 
   public String name() {
@@ -162,6 +163,22 @@ public final class SimClient {
       List<Command> commands,
       Duration timeout,
       Runnable then) {
+    return send(key, watching, commands, false, timeout, then);
+  }
+
+  /** A conditional write whose commands are run by a script. */
+  public Operation script(String key, List<Command> commands, Duration timeout, Runnable then) {
+    cluster.coverage().count("client: scripts");
+    return send(key, null, commands, true, timeout, then);
+  }
+
+  private Operation send(
+      String key,
+      @Nullable Watching watching,
+      List<Command> commands,
+      boolean asScript,
+      Duration timeout,
+      Runnable then) {
     Operation change = history.beginChange(name, key, commands);
     cluster.values.compute(key);
     for (Command command : commands) {
@@ -195,8 +212,10 @@ public final class SimClient {
             history.endWatch(watching.read(), change, !isAborted(answers));
           }
         };
-    Outcome<List<Answer>> outcome = recording(change, success, then);
-    loop.execute(() -> coordinator.change(Values.encode(key), sent, deadline(timeout), outcome));
+    Outcome<List<Answer>> recorded = recording(change, success, then);
+    List<Command> request = asScript ? List.of(SimScripts.of(sent)) : sent;
+    Outcome<List<Answer>> outcome = asScript ? SimScripts.unpacking(recorded) : recorded;
+    loop.execute(() -> coordinator.change(Values.encode(key), request, deadline(timeout), outcome));
     return change;
   }
 

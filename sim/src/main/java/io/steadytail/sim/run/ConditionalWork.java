@@ -34,6 +34,7 @@ final class ConditionalWork {
   private final int hotKeys;
   private final int coldKeys;
   private final int plainOneIn;
+  private final int scriptOneIn;
 
   ConditionalWork(
       SimCluster cluster,
@@ -50,6 +51,7 @@ final class ConditionalWork {
     hotKeys = dice.between(1, 2);
     coldKeys = dice.pick(List.of(1, 4, 16));
     plainOneIn = dice.pick(List.of(2, 3, 6));
+    scriptOneIn = dice.pick(List.of(2, 8, 50));
     for (int kind = 0; kind < KINDS; kind++) {
       for (int weight = dice.pick(List.of(0, 1, 3)); weight > 0; weight--) {
         kinds.add(kind);
@@ -76,10 +78,17 @@ final class ConditionalWork {
     }
     if (dice.oneIn(20)) {
       cluster.coverage().count("client: bursts of conditional writes");
-      IntStream.range(0, 2)
-          .forEach(_ -> client.change(key, commands(client, key), dice.millis(5, 1000), () -> {}));
+      IntStream.range(0, 2).forEach(_ -> send(client, key, dice.millis(5, 1000), () -> {}));
     }
-    client.change(key, commands(client, key), timeout, then);
+    send(client, key, timeout, then);
+  }
+
+  private void send(SimClient client, String key, Duration timeout, Runnable then) {
+    if (dice.oneIn(scriptOneIn)) {
+      client.script(key, commands(client, key), timeout, then);
+    } else {
+      client.change(key, commands(client, key), timeout, then);
+    }
   }
 
   /** At most one of them sets an expiry, as the checker keeps one for each operation. */

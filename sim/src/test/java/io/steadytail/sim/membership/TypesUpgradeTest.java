@@ -18,6 +18,7 @@ import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.server.node.Node;
+import io.steadytail.sim.cluster.SimScripts;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,8 @@ class TypesUpgradeTest {
       centre.await(status -> status.healthy() && status.leader() != null);
     }
     assertThat(modern.change(ADD)).asString().startsWith("REFUSED").contains("upgrade finish");
+    Command script = SimScripts.of(List.of(new Command.Add(1)));
+    assertThat(modern.change(List.of(script))).asString().contains("upgrade finish");
     centre.command(AdminClient::finishUpgrade);
     centre.runFor(5);
 
@@ -76,7 +79,12 @@ class TypesUpgradeTest {
     Client(String host) {
       Network network = centre.network.attach(loop, host);
       var maps = new MapFollower(loop, network, centre.seeds());
-      coordinator = new Coordinator(loop, network, maps, CoordinatorSettings.defaults());
+      coordinator =
+          new Coordinator(
+              loop,
+              network,
+              maps,
+              CoordinatorSettings.defaults().withInterpreter(SimScripts.INTERPRETER));
       centre.world.await(() -> maps.current() != null);
     }
 

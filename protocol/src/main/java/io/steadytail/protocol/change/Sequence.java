@@ -1,0 +1,232 @@
+package io.steadytail.protocol.change;
+
+import io.steadytail.core.Limits;
+import io.steadytail.core.ValueType;
+import io.steadytail.protocol.change.Answer.Status;
+import io.steadytail.protocol.change.Command.Add;
+import io.steadytail.protocol.change.Command.AddDecimal;
+import io.steadytail.protocol.change.Command.Append;
+import io.steadytail.protocol.change.Command.Delete;
+import io.steadytail.protocol.change.Command.Expire;
+import io.steadytail.protocol.change.Command.Look;
+import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.collection.Result;
+import io.steadytail.protocol.collection.ResultWire;
+import io.steadytail.protocol.collection.Table;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs commands on a key one by one, all at one instant. One that fails changes nothing. */
+public final class Sequence {
+  /** Gives a script its meaning. */
+  public interface Scripts {
+    Scripts NONE =
+        (script, before, nowMillis) -> {
+          throw new IllegalStateException("a script needs an interpreter");
+        };
+
+    /** Unless the answer is done, it leaves {@code before}. */
+    Answer run(Command.Script script, Content before, long nowMillis);
+  }
+
+  private final long nowMillis;
+  private final Predicate<Watch> unchanged;
+  private final Scripts scripts;
+  private Content content;
+  private boolean changed;
+  private int toAbort;
+
+  /** While it is open, it stands for the content's value. */
+  private @Nullable Table table;
+
+  /**
+   * @param base counts as live whatever its expiry, since only C8 says when a key has expired
+   * @param unchanged whether the base is what a watch found
+   */
+  public Sequence(Content base, long nowMillis, Predicate<Watch> unchanged, Scripts scripts) {
+    this.content = base;
+    this.nowMillis = nowMillis;
+    this.unchanged = unchanged;
+    this.scripts = scripts;
+  }
+
+  public Answer run(Command command) {
+    if (command instanceof Command.Script || (command instanceof Look && command.readsValue())) {
+      content = result();
+    }
+    var step = new Step(content, nowMillis);
+    Answer answer;
+    if (toAbort > 0) {
+      toAbort--;
+      answer = step.not(Status.ABORTED);
+    } else if (command instanceof Command.IfUnchanged guard
+        && (changed || !unchanged.test(guard.watch()))) {
+      toAbort = guard.commands();
+      answer = step.not(Status.ABORTED);
+    } else if (command instanceof Command.Typed typed) {
+      ValueType type = typed.verb().type();
+      table = table == null ? content.tableOf(type) : table;
+      answer = step.run(typed, content.suits(type) ? table : null);
+    } else {
+      answer =
+          command instanceof Command.Script script
+              ? scripts.run(script, content, nowMillis)
+              : step.run(command);
+      table = answer.isDone() && !(command instanceof Expire) ? null : table;
+    }
+    changed |= answer.isDone();
+    content = answer.after();
+    table = content.exists() ? table : null;
+    // Hundreds of scripts in a row could each leave a value of their own.
+    return command instanceof Command.Script ? answer.withoutValues() : answer;
+  }
+
+  public boolean hasChanged() {
+    return changed;
+  }
+
+  /** The very same object as the base, unless some command is done. */
+  public Content result() {
+    return changed && table != null ? content.withValue(table.value()) : content;
+  }
+
+  private record Step(Content before, long now) {
+    /** The table is null if the key holds another type. */
+    Answer run(Command.Typed typed, @Nullable Table table) {
+      Result result = typed.verb().run(typed.words(), typed.seed(), table);
+      if (table == null) {
+        return replying(Status.WRONG_TYPE, before, result);
+      }
+      if (!table.isChanged() || result instanceof Result.Problem) {
+        table.rollBack();
+        return replying(Status.SKIPPED, before, result);
+      }
+      if (!table.isWithinLimits()) {
+        table.rollBack();
+        return replying(Status.TOO_LARGE, before, new Result.Problem(Table.TOO_LARGE));
+      }
+      table.commit();
+      var after = new Content(null, table.valueBytes(), before.expiresAtMillis(), table.type());
+      return replying(Status.DONE, table.size() == 0 ? Content.ABSENT : after, result);
+    }
+
+    private Answer replying(Status status, Content after, Result result) {
+      return new Answer(status, before, after, now, ResultWire.encode(result));
+    }
+
+    Answer run(Command command) {
+      boolean takesAString =
+          command instanceof Append || (command.readsValue() && !command.onlyLooks());
+      if (takesAString && !before.suits(ValueType.STRING)) {
+        return not(Status.WRONG_TYPE);
+      }
+      return switch (command) {
+        case Command.Typed unused -> throw new AssertionError("it runs on a table");
+        case Command.Script unused -> throw new AssertionError("an interpreter runs it");
+        case Command.Restore(ValueType type, byte[] value, Life life) ->
+            live(new Content(value, value.length, 0, type), life);
+        case Look unused -> not(Status.SKIPPED);
+        case Command.IfUnchanged unused -> not(Status.SKIPPED);
+        case Put put ->
+            allows(put) ? live(Content.of(put.value(), 0), put.life()) : not(Status.SKIPPED);
+        case Delete delete ->
+            before.exists() && has(delete.expected()) ? done(Content.ABSENT) : not(Status.SKIPPED);
+        case Expire expire -> allows(expire) ? live(before, expire.life()) : not(Status.SKIPPED);
+        case Add add -> add.creates() || before.exists() ? add(add.amount()) : not(Status.SKIPPED);
+        case AddDecimal add -> add(add.amount());
+        case Append append -> append(append.suffix());
+      };
+    }
+
+    private boolean allows(Put put) {
+      return has(put.expected())
+          && switch (put.when()) {
+            case ALWAYS -> true;
+            case ABSENT -> !before.exists();
+            case PRESENT -> before.exists();
+          };
+    }
+
+    private boolean allows(Expire expire) {
+      long at = expire.life().expiresAtMillis(before.expiresAtMillis(), now);
+      // Less one, "never" is the greatest unsigned number.
+      int order = Long.compareUnsigned(at - 1, before.expiresAtMillis() - 1);
+      int met =
+          (before.expires() ? Expire.IF_EXPIRING : Expire.IF_ENDLESS)
+              | (order > 0 ? Expire.IF_LATER : 0)
+              | (order < 0 ? Expire.IF_SOONER : 0);
+      return before.exists() && (expire.conditions() & ~met) == 0;
+    }
+
+    private boolean has(byte @Nullable [] expected) {
+      return expected == null || Arrays.equals(before.value(), expected);
+    }
+
+    private Answer add(long amount) {
+      Long old = before.exists() ? Numbers.integer(value()) : Long.valueOf(0);
+      if (old == null) {
+        return not(Status.NOT_AN_INTEGER);
+      }
+      try {
+        return rewrite(Numbers.bytes(Math.addExact(old, amount)));
+      } catch (ArithmeticException e) {
+        return not(Status.OVERFLOW);
+      }
+    }
+
+    private Answer add(BigDecimal amount) {
+      BigDecimal old = before.exists() ? Numbers.decimal(value()) : BigDecimal.ZERO;
+      if (old == null) {
+        return not(Numbers.isInfinite(value()) ? Status.OVERFLOW : Status.NOT_A_NUMBER);
+      }
+      // The sum would have as many digits as the exponent says.
+      if (!Numbers.isInRange(amount)) {
+        return not(Status.OVERFLOW);
+      }
+      BigDecimal sum = old.add(amount);
+      return Numbers.isInRange(sum) ? rewrite(Numbers.bytes(sum)) : not(Status.OVERFLOW);
+    }
+
+    private Answer append(byte[] suffix) {
+      if (!before.exists()) {
+        return rewrite(suffix);
+      }
+      int bytes = before.valueBytes() + suffix.length;
+      if (before.value() == null || bytes > Limits.MAX_CHANGED_VALUE_BYTES) {
+        return done(new Content(null, bytes, before.expiresAtMillis()));
+      }
+      byte[] joined = Arrays.copyOf(before.value(), bytes);
+      System.arraycopy(suffix, 0, joined, before.valueBytes(), suffix.length);
+      return rewrite(joined);
+    }
+
+    private Answer live(Content content, Life life) {
+      long at = life.expiresAtMillis(before.expiresAtMillis(), now);
+      return done(
+          life.isOver()
+              ? Content.ABSENT
+              : new Content(content.value(), content.valueBytes(), at, content.type()));
+    }
+
+    private byte[] value() {
+      return Objects.requireNonNull(before.value(), "a command that reads the value is given it");
+    }
+
+    private Answer rewrite(byte[] value) {
+      return done(Content.of(value, before.expiresAtMillis()));
+    }
+
+    private Answer done(Content after) {
+      return Math.max(before.valueBytes(), after.valueBytes()) > Limits.MAX_CHANGED_VALUE_BYTES
+          ? not(Status.TOO_LARGE)
+          : new Answer(Status.DONE, before, after, now);
+    }
+
+    private Answer not(Status status) {
+      return new Answer(status, before, before, now);
+    }
+  }
+}

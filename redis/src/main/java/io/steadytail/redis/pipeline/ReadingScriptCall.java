@@ -1,0 +1,91 @@
+package io.steadytail.redis.pipeline;
+
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Found;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command.Script;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.redis.resp.Resp;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A script that may not write, or has no key. It runs on what an ordinary read finds. */
+public final class ReadingScriptCall extends Call {
+  private final Atom atom;
+  private final Interpreter interpreter;
+  private final Loop loop;
+  private boolean hasRoom;
+
+  /** It takes one key or none. */
+  public ReadingScriptCall(byte[][] keys, Atom atom, Interpreter interpreter, Loop loop) {
+    super(keys, false);
+    this.atom = atom;
+    this.interpreter = interpreter;
+    this.loop = loop;
+    heldBytes += atom.heldBytes();
+  }
+
+  @Override
+  public boolean needsReplicas() {
+    return true;
+  }
+
+  @Override
+  public @Nullable Atom asAtom() {
+    return keys.length == 0 ? null : atom;
+  }
+
+  @Override
+  void start(Pipeline pipeline) {
+    if (keys.length == 0) {
+      run(pipeline, new byte[0], null);
+      return;
+    }
+    var outcome =
+        new Step<@Nullable Found>() {
+          @Override
+          public void succeeded(@Nullable Found found) {
+            run(pipeline, keys[0], found);
+          }
+
+          @Override
+          public void failed(Failure failure, String reason) {
+            pipeline.finish(ReadingScriptCall.this, Failures.of(failure, reason));
+          }
+        };
+    pipeline.operations().read(keys[0], true, pipeline.deadlineNanos(), outcome);
+  }
+
+  private void run(Pipeline pipeline, byte[] key, @Nullable Found found) {
+    var job =
+        new Interpreter.Job(
+            key,
+            List.of((hasRoom ? atom.withRoom() : atom).command()),
+            found == null ? Content.ABSENT : found.content(),
+            nowMillis(found),
+            Set.of());
+    interpreter.run(job, loop, ran -> end(pipeline, ran.answers().getFirst()));
+  }
+
+  /** A read tells the replicas' time only through a key's expiry. */
+  private long nowMillis(@Nullable Found found) {
+    if (found == null || found.ttlMillis() == -1) {
+      return loop.wallMillis();
+    }
+    return found.ttlMillis() == Found.UNKNOWN_TTL ? 0 : found.expiresAtMillis() - found.ttlMillis();
+  }
+
+  private void end(Pipeline pipeline, Answer answer) {
+    if (answer.status() == Answer.Status.TOO_LARGE && !hasRoom) {
+      hasRoom = true;
+      pipeline.postpone(this, Script.MAX_REPLY_BYTES);
+    } else {
+      Resp answered = atom.reply(answer);
+      pipeline.settle(this, answered.maxBytes());
+      pipeline.finish(this, answered);
+    }
+  }
+}

@@ -1,0 +1,342 @@
+-- Builds the world that scripts see, and returns the function that runs one.
+--
+-- Invariants: a script can reach nothing but what `globals` lists, and leaves nothing behind for
+-- the next. Once `stopped` is set, no pcall lets it go on, and the host starts Lua anew.
+
+local callHost, resp, redis, cjson, cmsgpack, struct, bit = ...
+
+local MOST_SECONDS = 0.25
+local MOST_KB = 64 * 1024
+local MOST_IDLE_KB = 16 * 1024
+local STEPS_PER_CHECK = 5000
+local READ_ONLY = "Attempt to modify a readonly table"
+local NO_MEMORY = "ERR the script took over 64 MiB of memory"
+
+local type, select, error, pcall, next, gcinfo = type, select, error, pcall, next, gcinfo
+local clock, sethook, yield = os.clock, debug.sethook, coroutine.yield
+
+-- Limits
+
+local stopped, deadline
+
+local function stop(reason)
+  stopped = stopped or reason
+  error(stopped, 0)
+end
+
+local function checkMemory()
+  if gcinfo() > MOST_KB then
+    collectgarbage()
+    if gcinfo() > MOST_KB then stop(NO_MEMORY) end
+  end
+end
+
+local function checkLimits()
+  if not deadline then return end
+  if stopped or clock() > deadline then stop("ERR the script took over 250 ms of CPU time") end
+  checkMemory()
+end
+
+-- An allocation that failed inside the host would unwind through Java's frames.
+local function host(...)
+  checkMemory()
+  return callHost(...)
+end
+
+local function isOutOfMemory(problem)
+  return type(problem) == "string" and problem:sub(-17) == "not enough memory"
+end
+
+-- Passes on the results of a protected call, unless it has caught a limit.
+local function unlessStopped(ok, ...)
+  if stopped or (not ok and isOutOfMemory((...))) then stop(NO_MEMORY) end
+  return ok, ...
+end
+
+local function newCoroutine(body)
+  local thread = coroutine.create(body)
+  sethook(thread, checkLimits, "", STEPS_PER_CHECK)
+  return thread
+end
+
+-- What the libraries share
+
+-- Gives a function the front of a C function. A tail call to one in Lua would erase the script's
+-- own frame, and an error could not name its line. The front is a coroutine's, which an error ends.
+local function builtIn(body)
+  local front, serve, thread, dying
+  local function renew()
+    dying, thread = thread, newCoroutine(serve) -- A running coroutine must not be collected.
+    callHost(front, thread)
+  end
+  local function answer(ok, ...)
+    if ok then return yield(...) end
+    if isOutOfMemory((...)) then stop(NO_MEMORY) end
+    renew()
+    error((...), 0)
+  end
+  function serve(...) return serve(answer(pcall(body, ...))) end
+  front = coroutine.wrap(serve)
+  renew()
+  return front
+end
+
+local kit = { host = host, stop = stop }
+
+function kit.badArgument(place, name, why)
+  error(("bad argument #%d to '%s' (%s)"):format(place, name, why), 0)
+end
+
+local function wrongType(wanted, name, place, ...)
+  local got = place > select("#", ...) and "no value" or type((select(place, ...)))
+  kit.badArgument(place, name, wanted .. " expected, got " .. got)
+end
+
+-- The argument at a place among the rest, as a number.
+function kit.number(name, place, ...)
+  return tonumber((select(place, ...)) or false) or wrongType("number", name, place, ...)
+end
+
+function kit.string(name, place, ...)
+  local value = select(place, ...)
+  if type(value) == "string" or type(value) == "number" then return value .. "" end
+  wrongType("string", name, place, ...)
+end
+
+-- An integer's lowest bytes, the highest of them first.
+function kit.integerBytes(number, size)
+  local bytes = {}
+  for i = size, 1, -1 do
+    bytes[i] = number % 256
+    number = math.floor(number / 256)
+  end
+  return string.char(unpack(bytes))
+end
+
+function kit.integerOf(bytes, signed)
+  local negative = signed and bytes:byte(1) > 127
+  local number = 0
+  for i = 1, #bytes do
+    number = number * 256 + (negative and 255 - bytes:byte(i) or bytes:byte(i))
+  end
+  return negative and -number - 1 or number
+end
+
+-- Read-only tables. Each is empty, and stands for another.
+
+local contents = {}
+
+local function lock(content)
+  local front = setmetatable({}, {
+    __index = content,
+    __newindex = function() error(READ_ONLY, 2) end,
+    __metatable = debug.getmetatable("").__metatable or false,
+  })
+  contents[front] = content
+  return front
+end
+
+-- All that `getmetatable` shows of a string, or of a locked table.
+getmetatable("").__metatable = lock({})
+
+local function library(content)
+  for name, value in pairs(content) do
+    if type(value) == "function" then content[name] = builtIn(value) end
+  end
+  return lock(content)
+end
+
+resp = resp(kit)
+local resetJson
+cjson, resetJson = cjson(kit)
+
+local globals = {
+  _VERSION = _VERSION, assert = assert, error = error, gcinfo = gcinfo, getmetatable = getmetatable,
+  ipairs = ipairs, rawequal = rawequal, select = select, tonumber = tonumber, tostring = tostring,
+  type = type,
+  math = lock(math),
+  os = lock({ clock = clock }),
+  string = lock(string),
+  table = lock(table),
+  bit = library(bit(kit)),
+  cjson = library(cjson),
+  cmsgpack = library(cmsgpack(kit)),
+  redis = library(redis(kit, resp)),
+  struct = library(struct(kit)),
+}
+local environment = lock(globals)
+globals._G, globals.server = environment, globals.redis
+
+function globals.next(subject, key) return next(contents[subject] or subject, key) end
+
+function globals.rawget(subject, key) return rawget(contents[subject] or subject, key) end
+
+function globals.pairs(subject)
+  if contents[subject] then return globals.next, subject, nil end
+  return pairs(subject)
+end
+
+function globals.rawset(subject, ...)
+  if contents[subject] then error(READ_ONLY, 0) end
+  return rawset(subject, ...)
+end
+
+function globals.setmetatable(subject, ...)
+  if contents[subject] then error(READ_ONLY, 0) end
+  return setmetatable(subject, ...)
+end
+
+-- Lua 5.1 lets the count overflow, and then writes past its stack.
+function globals.unpack(list, first, last)
+  local from, to = tonumber(first) or 1, tonumber(last) or type(list) == "table" and #list or 0
+  if not (to - from < 8000 and from >= -2 ^ 31 and from < 2 ^ 31 and to >= -2 ^ 31 and to < 2 ^ 31) then
+    error("too many results to unpack")
+  end
+  return unpack(list, first, last)
+end
+
+-- The collector's settings would outlast the script.
+function globals.collectgarbage(option, size)
+  if option == nil or option == "collect" or option == "count" or option == "step" then
+    return collectgarbage(option, size)
+  end
+  return 0
+end
+
+-- Bytecode can do anything. And Lua 5.1 may collect a chunk's name while it parses, unless that
+-- very string is in use, so the name ends where C would end it.
+local function compile(text, name)
+  if text:byte(1) == 27 then text = " " .. text end
+  local chunk, problem = loadstring(text, name:match("^%Z*"))
+  if chunk then return setfenv(chunk, environment) end
+  return unlessStopped(nil, problem)
+end
+
+function globals.loadstring(...)
+  local text = kit.string("loadstring", 1, ...)
+  return compile(text, select(2, ...) and kit.string("loadstring", 2, ...) or text)
+end
+
+function globals.load(reader, name)
+  local pieces = {}
+  for piece in reader do
+    if piece == "" then break end
+    pieces[#pieces + 1] = piece
+  end
+  return globals.loadstring(table.concat(pieces), name or "=(load)")
+end
+
+-- A library's front may have ended before it could renew itself.
+local function caught(ok, ...)
+  if not ok and type((...)) == "string" and (...):find("stack overflow", 1, true) then
+    callHost("restart", 0)
+  end
+  return unlessStopped(ok, ...)
+end
+
+local function withPlainError(ok, ...)
+  local problem = ...
+  if not ok and type(problem) == "table" and type(rawget(problem, "err")) == "string" then
+    return ok, problem.err
+  end
+  return ok, ...
+end
+
+function globals.pcall(...) return withPlainError(caught(pcall(...))) end
+
+-- A handler that ran for a limit's error would do so inside the hook, where no limit applies.
+function globals.xpcall(body, handler)
+  return caught(xpcall(body, function(problem)
+    return stopped or handler((select(2, caught(false, problem))))
+  end))
+end
+
+local function resume(...) return caught(coroutine.resume(...)) end
+
+local function orRaise(ok, ...)
+  if not ok then error((...), 0) end
+  return ...
+end
+
+globals.coroutine = lock({
+  create = newCoroutine, resume = resume, running = coroutine.running, status = coroutine.status,
+  yield = yield,
+  wrap = function(body)
+    local thread = newCoroutine(body)
+    return function(...) return orRaise(resume(thread, ...)) end
+  end,
+})
+
+setmetatable(globals, {
+  __index = function(_, name)
+    error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
+  end,
+})
+
+-- Running a script
+
+local function describe(problem)
+  if stopped then return end
+  caught(false, problem)
+  local place
+  for level = 2, 20 do
+    place = debug.getinfo(level, "Sl")
+    if not place or (place.currentline > 0 and place.source ~= "=sandbox") then break end
+  end
+  place = place or { source = "@user_script", short_src = "user_script", currentline = 1 }
+  local text
+  if type(problem) == "table" then
+    text = type(rawget(problem, "err")) == "string" and problem.err or "ERR unknown error"
+  else
+    local ours = tostring(problem):match("^sandbox:%d+(:.*)")
+    text = "ERR " .. (ours and place.short_src .. ":" .. place.currentline .. ours or tostring(problem))
+  end
+  return { err = text .. " script: on " .. place.source .. ":" .. place.currentline .. "." }
+end
+
+local compiled = {}
+
+local function evaluate(source, key, keys, arguments, version, seed)
+  local script, problem = compiled[source]
+  if not script then
+    script, problem = compile((source:gsub("^#![^\n]*", "")), "@user_script")
+    if not script then
+      return resp.encode({ err = "ERR Error compiling script (new function): " .. problem })
+    end
+    compiled[source] = script
+  end
+  if not key then return "+OK\r\n" end
+
+  globals.KEYS, globals.ARGV = {}, resp.decode(arguments)
+  for i = 1, keys do globals.KEYS[i] = key end
+  math.randomseed(seed)
+  resp.version = 2
+  resetJson()
+  local ok, result = unlessStopped(xpcall(script, describe))
+  if not ok and type(result) ~= "table" then result = { err = "ERR " .. tostring(result) } end
+  return resp.encode(result, version)
+end
+
+sethook(checkLimits, "", STEPS_PER_CHECK)
+
+-- Returns a reply, or "!" and the limit that was passed. With only a source, it only compiles that.
+return function(...)
+  deadline = clock() + MOST_SECONDS
+  local ok, reply = pcall(function(...)
+    local reply = evaluate(...)
+    deadline = nil
+    return reply
+  end, ...)
+  deadline = nil
+  if stopped or not ok then
+    return "!" .. (stopped or isOutOfMemory(reply) and NO_MEMORY or "ERR " .. reply)
+  end
+
+  globals.KEYS, globals.ARGV = nil, nil
+  local spoilt = gcinfo() > MOST_IDLE_KB
+  for front in next, contents do
+    spoilt = spoilt or next(front) ~= nil -- The table library heeds no metatable.
+  end
+  if spoilt then callHost("restart", 0) end
+  return reply
+end

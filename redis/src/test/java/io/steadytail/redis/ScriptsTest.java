@@ -1,0 +1,206 @@
+package io.steadytail.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.redis.TestServer.Client;
+import io.steadytail.transport.Authenticator;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a script can't do. Its replies are compared with Valkey's in {@code compat}. */
+class ScriptsTest {
+  private TestServer server;
+  private Client client;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = new TestServer(Authenticator.OPEN);
+    client = server.connect();
+    client.call("SET", "k", "old");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while true do end",
+        "while true do pcall(function() while true do end end) end",
+        "local function spin() while true do end end while true do xpcall(spin, spin) end",
+        "coroutine.resume(coroutine.create(function() while true do end end))",
+        "while true do redis.pcall('get', KEYS[1]) end",
+      })
+  void anEndlessScriptIsStopped(String script) throws IOException {
+    assertChangesNothing(script, "over 250 ms of CPU time");
+  }
+
+  /** Whether time or memory runs out first depends on the machine. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "local s = 'x' pcall(function() while true do s = s .. s end end)",
+        "local t, s = {}, ('x'):rep(1e6) for i = 1, 1e9 do t[i] = s .. i end",
+        "local t = {} t[1], t[2] = t, t return t",
+        "return ('x'):rep(2^31 - 1)",
+        "return ('a'):rep(40):find(('a*'):rep(40) .. 'b')",
+        "return ('a'):rep(1e6):find(('a?'):rep(1e6))",
+      })
+  void soIsOneThatRunsAwayWithinASingleStep(String script) throws IOException {
+    assertChangesNothing(script, "the script took");
+  }
+
+  @Test
+  void memoryThatIsHeldIsCounted() throws IOException {
+    assertChangesNothing(
+        "local t, s = {}, ('x'):rep(2^20) for i = 1, 65 do t[i] = s .. i end redis.call('ping')",
+        "the script took over");
+  }
+
+  @Test
+  void whatRedisWouldRunAndWeCannotUndoesTheWholeScript() throws IOException {
+    assertChangesNothing("redis.pcall('set', 'other', 1)", "only one key");
+    assertChangesNothing("redis.pcall('del', KEYS[1], 'other')", "only one key");
+    assertChangesNothing("redis.pcall('publish', 'news', 1)", "no publish and subscribe");
+    assertChangesNothing("redis.pcall('flushall')", "not allowed from script");
+    assertChangesNothing("redis.pcall('append', KEYS[1], ('x'):rep(2^20))", "at most 1 MiB");
+    assertChangesNothing("return ('x'):rep(2^21)", "over 2 MiB");
+    assertThat(client.call("EVAL", "return 1", "2", "k", "other")).contains("several keys");
+    assertThat(client.call("EVAL", "return redis.call('get', '')", "0")).contains("in KEYS");
+    assertThat(client.call("EVAL", " ".repeat(300_000), "0")).contains("256 KiB");
+    assertThat(client.call("EVAL", "", "1", "k", "a".repeat(2 << 20))).contains("2 MiB");
+  }
+
+  @Test
+  void otherClientsAreServedWhileAScriptRuns() throws Exception {
+    eval("return 1");
+    List<ProcessHandle> frozen = workers();
+    signal("-STOP", frozen);
+    try {
+      client.send(Client.framed("EVAL", "return 'late'", "0"));
+      assertThat(server.connect().call("GET", "k")).isEqualTo("old");
+    } finally {
+      signal("-CONT", frozen);
+    }
+    assertThat(client.reply()).isEqualTo("late");
+  }
+
+  @Test
+  void aScriptReachesNoFileSocketOrJava(@TempDir Path dir) throws IOException {
+    Path secret = Files.writeString(dir.resolve("secret.lua"), "return 'the fare'");
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      for (String attempt :
+          List.of(
+              "io.open(ARGV[1]):read('*a')",
+              "dofile(ARGV[1])",
+              "loadfile(ARGV[1])()",
+              "os.remove(ARGV[1])",
+              "os.execute('touch ' .. ARGV[1] .. '.new')",
+              "package.loadlib(ARGV[1], 'open')",
+              "require('socket').connect('127.0.0.1', ARGV[2])",
+              "java.import('java.net.Socket')('127.0.0.1', tonumber(ARGV[2]))",
+              "debug.getregistry()",
+              "getfenv(pcall).dofile(ARGV[1])",
+              "loadstring('return dofile')()(ARGV[1])",
+              "coroutine.wrap(loadstring)('return dofile')()(ARGV[1])",
+              "getmetatable(_G).__index.dofile(ARGV[1])",
+              "loadstring(string.dump(function() return 1 end))()",
+              "newproxy(true)")) {
+        String port = "" + socket.getLocalPort();
+        assertThat(client.call("EVAL", "return " + attempt, "0", secret.toString(), port))
+            .as(attempt)
+            .matches("-ERR .*(nonexistent global|a nil value).*");
+      }
+      socket.setSoTimeout(1);
+      assertThatThrownBy(socket::accept).isInstanceOf(SocketTimeoutException.class);
+    }
+    assertThat(dir.toFile().list()).containsExactly("secret.lua");
+  }
+
+  @Test
+  void aScriptLeavesNothingForTheNext() throws IOException {
+    String look =
+        "return {cjson.encode(1/3), tostring(redis[1]), tostring(rawget(_G, 1)), ('a'):upper(),"
+            + " tostring(KEYS.x), type(redis.call('hget', 'none', 'a'))}";
+    String clean = client.call("EVAL", look, "1", "none");
+    assertThat(clean).isEqualTo("[0.33333333333333, nil, nil, A, nil, boolean]");
+    for (String mess :
+        List.of(
+            "cjson.encode_number_precision(2) redis.setresp(3) KEYS.x = 1",
+            "table.insert(redis, 'x') table.insert(_G, 'x')",
+            "getmetatable('').__index.upper = string.lower",
+            "rawset(string, 'upper', string.lower)",
+            "local function dive() pcall(cjson.encode, 1) pcall(dive) end dive()")) {
+      eval(mess);
+      assertThat(client.call("EVAL", look, "1", "none")).as(mess).isEqualTo(clean);
+    }
+  }
+
+  @Test
+  void aLongReplyIsAppliedOnceAndInItsPlace() throws IOException {
+    String script = "EVAL \"return redis.call('incr', KEYS[1]) .. (' '):rep(%d)\" 1 n";
+    assertThat(
+            client.pipeline(
+                "INCR n",
+                script.formatted(0),
+                script.formatted(99_999),
+                "INCR n",
+                script.formatted(0)))
+        .map(String::strip)
+        .containsExactly(":1", "2", "3", ":4", "5");
+    assertThat(client.pipeline("MULTI", "INCR n", script.formatted(99_999), "EXEC").getLast())
+        .startsWith("[:6, 7 ");
+    assertThat(client.call("EVAL_RO", "return ('x'):rep(99999)", "1", "n")).hasSize(99_999);
+  }
+
+  @Test
+  void aFloodOfNewScriptsPushesOutOnlyItsOwnKind() throws IOException {
+    String loaded = client.call("SCRIPT", "LOAD", "return 'loaded'");
+    String first = client.call("EVAL", "return redis.sha1hex(ARGV[1])", "0", "return 0");
+    eval("return 0");
+    assertThat(client.call("EVALSHA", first, "0")).isEqualTo(":0");
+    for (int i = 0; i < 40; i++) {
+      eval("return " + i + " ".repeat(250_000));
+    }
+    assertThat(client.call("SCRIPT", "EXISTS", loaded, first)).isEqualTo("[:1, :0]");
+  }
+
+  private void assertChangesNothing(String script, String cause) throws IOException {
+    assertThat(eval("redis.call('set', KEYS[1], 'new') " + script))
+        .startsWith("-ERR")
+        .contains(cause, "changed nothing");
+    assertThat(eval("return redis.call('get', KEYS[1])")).isEqualTo("old");
+    assertThat(server.store.values).containsOnlyKeys("k");
+  }
+
+  private String eval(String script) throws IOException {
+    return client.call("EVAL", script, "1", "k");
+  }
+
+  private static List<ProcessHandle> workers() {
+    return ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").endsWith("ScriptWorker"))
+        .toList();
+  }
+
+  private static void signal(String signal, List<ProcessHandle> processes) throws Exception {
+    for (ProcessHandle process : processes) {
+      new ProcessBuilder("kill", signal, "" + process.pid()).start().waitFor();
+    }
+  }
+}

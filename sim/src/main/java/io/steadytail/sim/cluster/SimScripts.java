@@ -1,0 +1,94 @@
+package io.steadytail.sim.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.core.Loop;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
+import io.steadytail.protocol.change.ChangeWire;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Command.Script;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Commands.Applied;
+import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.protocol.quorum.Time;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Stands in for Lua. A script is a list of commands, and its reply holds their answers. Like the
+ * real ones, a run takes time, a slow one may fail, and no two runs need reply alike.
+ */
+public enum SimScripts implements Interpreter {
+  INTERPRETER;
+
+  private static final long USUAL_NANOS = 2_000_000;
+  private static final long SLOW_NANOS = 300_000_000;
+  private static final long FAILING_NANOS = 200_000_000;
+
+  public static Script of(List<Command> commands) {
+    ByteBuf call = Unpooled.buffer();
+    ChangeWire.writeCommands(call, commands);
+    return new Script(ByteBufUtil.getBytes(call), Script.MAX_REPLY_BYTES, 0);
+  }
+
+  /** Gives {@code caller} the answers of a script's commands. */
+  static Outcome<List<Answer>> unpacking(Outcome<List<Answer>> caller) {
+    return new Outcome<>() {
+      @Override
+      public void succeeded(List<Answer> answers) {
+        byte[] reply = Objects.requireNonNull(answers.getFirst().reply());
+        if (answers.getFirst().status() == Answer.Status.ABORTED) {
+          caller.failed(Failure.REFUSED, new String(reply, UTF_8));
+        } else {
+          caller.succeeded(Answers.decode(Arrays.copyOfRange(reply, 1, reply.length)));
+        }
+      }
+
+      @Override
+      public void failed(Failure failure, String reason) {
+        caller.failed(failure, reason);
+      }
+
+      @Override
+      public boolean isAwaited() {
+        return caller.isAwaited();
+      }
+    };
+  }
+
+  @Override
+  public void run(Job job, Loop loop, Consumer<Applied> then) {
+    RandomGenerator random = loop.random();
+    long nanos = random.nextLong(random.nextInt(20) == 0 ? SLOW_NANOS : USUAL_NANOS);
+    Applied outcome =
+        nanos > FAILING_NANOS
+            ? job.refused("its worker has ended")
+            : job.apply((script, before, now) -> run(script, before, now, random.nextInt(2)));
+    loop.schedule(nanos, () -> then.accept(outcome));
+  }
+
+  private static Answer run(Script script, Content before, long nowMillis, int whim) {
+    List<Command> commands =
+        ChangeWire.readCommands(Unpooled.wrappedBuffer(script.call())).stream()
+            .map(command -> Commands.asOf(script.passedMillis(), command))
+            .toList();
+    if (!commands.stream().allMatch(command -> script.knowsTimeFor(command, nowMillis))) {
+      return Answer.refusal(Time.DISPUTED, before, nowMillis);
+    }
+    Applied applied = Commands.apply(commands, before, nowMillis);
+    ByteBuf reply = Unpooled.buffer().writeByte(whim);
+    reply.writeBytes(Answers.encode(commands, applied.answers()));
+    Answer.Status status = applied.changes() ? Answer.Status.DONE : Answer.Status.SKIPPED;
+    return new Answer(status, before, applied.result(), nowMillis, ByteBufUtil.getBytes(reply));
+  }
+}

@@ -1,0 +1,78 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.history.Operation;
+import io.steadytail.sim.history.Operation.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** A round waits for its scripts, and each runs on what the one before it left (C13). */
+class ScriptScenariosTest extends RoundScene {
+  private static final int CLIENTS = 6;
+  private static final int CALLS = 5;
+
+  private record Appended(Operation operation, int bytes) {}
+
+  private final List<Appended> appends = new ArrayList<>();
+
+  @RepeatedTest(3)
+  void scriptsThroughManyCoordinatorsShareRoundsAndEachAppliesOnce() {
+    int bytes = putBytes();
+    AtomicInteger proposals = count(PROPOSAL, a, b);
+    appendAtOnce(Stream.generate(this::newClient).limit(CLIENTS).toList());
+    assertThat(proposals.get()).isLessThanOrEqualTo(2 * CLIENTS);
+    assertEveryPairReads(bytes + bytesSaved());
+  }
+
+  @RepeatedTest(3)
+  void aScriptThatIsNotConfirmedLeavesNoMarkOnThoseAfterIt() {
+    int bytes = putBytes();
+    List<SimClient> clients = Stream.generate(this::newClient).limit(CLIENTS).toList();
+    stop(Request.Confirm.class).from(clients.getFirst());
+    stop(Request.Confirm.class).from(clients.getLast());
+    appendAtOnce(clients);
+    assertEveryPairReads(bytes + bytesSaved());
+  }
+
+  @RepeatedTest(3)
+  void aScriptThatChangesNothingNeedsNoRound() {
+    int bytes = putBytes();
+    AtomicInteger prepares = count(PREPARE, a, b);
+    SimClient client = newClient();
+    List<Operation> looks = new ArrayList<>();
+    for (int call = 0; call < CALLS; call++) {
+      looks.add(client.script(KEY, List.of(new Command.Look(true)), PATIENT, NOTHING));
+      await(client::isIdle);
+    }
+    assertThat(looks)
+        .filteredOn(look -> look.result() == Result.OK)
+        .isNotEmpty()
+        .allMatch(look -> look.found().valueBytes() == bytes);
+    assertThat(prepares).hasValue(0);
+  }
+
+  private void appendAtOnce(List<SimClient> clients) {
+    for (SimClient client : clients) {
+      for (int call = 0; call < CALLS; call++) {
+        Command append = new Command.Append(client.newValue(KEY, 20));
+        appends.add(
+            new Appended(client.script(KEY, List.of(append), PATIENT, NOTHING), append.bytes()));
+      }
+    }
+    await(() -> clients.stream().allMatch(SimClient::isIdle));
+  }
+
+  private int bytesSaved() {
+    List<Appended> saved =
+        appends.stream().filter(each -> each.operation().result() == Result.OK).toList();
+    assertThat(saved).hasSizeGreaterThan(CALLS);
+    return saved.stream().mapToInt(Appended::bytes).sum();
+  }
+}
