@@ -146,10 +146,11 @@ final class Recovery {
       // One that was still growing is short. Being suspect, it is emptied and never recycled.
       segment.cutTo(found.file.sizeBytes());
     }
-    segment.suspect =
-        found == null
-            || found.label == null
-            || found.file.sizeBytes() < (long) info.sectors() * Sectors.BYTES;
+    if (found == null
+        || found.label == null
+        || found.file.sizeBytes() < (long) info.sectors() * Sectors.BYTES) {
+      segment.markSuspect();
+    }
     parts.segments.add(segment);
   }
 

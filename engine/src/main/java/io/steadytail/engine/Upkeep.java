@@ -2,7 +2,6 @@ package io.steadytail.engine;
 
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
-import io.steadytail.engine.log.Segment;
 
 /** Starts background work when it is due, and tells the pacer how much is owed. */
 final class Upkeep {
@@ -110,12 +109,7 @@ final class Upkeep {
   }
 
   private boolean tailHoldsFinishedSegment() {
-    for (Segment segment : parts.segments.all()) {
-      if (parts.segments.isInTail(segment) && parts.log.isPast(segment)) {
-        return true;
-      }
-    }
-    return false;
+    return parts.segments.tail().anyMatch(parts.log::isPast);
   }
 
   /** It reaches its top as the files near twice the live data. */

@@ -11,6 +11,7 @@ public interface Disk {
   /** Offsets, lengths and buffer addresses of reads and writes are multiples of this. */
   int alignmentBytes();
 
+  /** Completes with the files' names, sorted. */
   void list(Completion<List<String>> done);
 
   /** Opens a file, creating it if need be. */

@@ -9,10 +9,11 @@ import io.steadytail.engine.log.LogWriter;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.SegmentSupply;
 import io.steadytail.engine.log.Segments;
+import io.steadytail.engine.log.Settled;
 import io.steadytail.engine.log.Space;
 import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,8 @@ public final class Cleaner {
   /** A small value's key and header are not live, but moving it just for them would be waste. */
   private static final int ALLOWANCE_PER_VALUE = 48;
 
-  /** A write of tiny values ends in up to a block of padding, which cleaning would write again. */
-  private static final int PADDING_PER_VALUE = 4096 / ColdWriter.MAX_VALUES;
+  /** Bounds the time that picking takes, where most candidates must be passed over. */
+  private static final int MOST_CANDIDATES = 2 * Survey.MAX_SEGMENTS;
 
   private static final int REST_TICKS = 10;
 
@@ -76,13 +77,11 @@ public final class Cleaner {
 
   /** How far the settled segments are over the size at which cleaning rests. */
   public long excessBytes() {
-    double excess = 0;
-    for (Segment segment : segments.all()) {
-      if (segments.isSettled(segment)) {
-        excess += segment.usableBytes() - settings.spaceRatio() * segment.liveBytes();
-        excess -= (double) ALLOWANCE_PER_VALUE * segment.liveValues();
-      }
-    }
+    Settled settled = segments.settled();
+    double excess =
+        settled.usableBytes()
+            - settings.spaceRatio() * settled.liveBytes()
+            - (double) ALLOWANCE_PER_VALUE * settled.liveValues();
     return Math.max(0, (long) excess);
   }
 
@@ -119,31 +118,28 @@ public final class Cleaner {
   private List<Segment> pick() {
     long excess = excessBytes();
     boolean due = excess > 0 || space.isNearlyFull();
-    var candidates = new ArrayList<Segment>();
     long movableBytes = supply.movableBytes();
-    int newest = 0;
-    for (Segment segment : segments.all()) {
-      newest = segment.number;
-      boolean worthIt = segment.suspect || (due && utilisation(segment) <= MAX_UTILISATION);
-      if (worthIt
-          && segment.liveValues() > 0
-          && segment.liveBytes() <= movableBytes
-          && segment.restsUntilTick <= ticks
-          && segments.isSettled(segment)) {
-        candidates.add(segment);
-      }
-    }
-    int now = newest + 1;
-    candidates.sort(Comparator.comparingDouble(segment -> -merit(segment, now)));
+    Iterator<Segment> candidates =
+        new Candidates(segments, due ? MAX_UTILISATION : 0, space.isFull());
     double share = ROUND_SHARE * segments.sizeBytes();
     // On a busy loop the walk takes seconds, so a large debt is paid in few rounds.
     double owed = Math.max(Math.min((double) excess, share), excess / 2.0);
     double wantedBytes = due ? share + owed : Double.MAX_VALUE;
     var victims = new ArrayList<Segment>();
     int values = 0;
-    for (Segment segment : candidates) {
+    int mostValues = Survey.mostValues(index);
+    for (int seen = 0; seen < MOST_CANDIDATES && candidates.hasNext(); ) {
+      Segment segment = candidates.next();
+      seen += segment.isSuspect() ? 0 : 1; // Or many damaged ones would hide all others.
+      if (!(segment.isSuspect() || segment.utilisation() <= MAX_UTILISATION)
+          || segment.liveBytes() > movableBytes
+          || segment.restsUntilTick > ticks) {
+        continue;
+      }
       // In several turns, no victim would be freed before all had been moved.
-      if (wantedBytes <= 0 || (values > 0 && values + segment.liveValues() >= Survey.MAX_VALUES)) {
+      if (wantedBytes <= 0
+          || victims.size() == Survey.MAX_SEGMENTS
+          || (values > 0 && values + segment.liveValues() >= mostValues)) {
         break;
       }
       victims.add(segment);
@@ -151,20 +147,6 @@ public final class Cleaner {
       values += segment.liveValues();
     }
     return victims;
-  }
-
-  /** Space freed over bytes moved, times age: a young segment's values may yet die unaided. */
-  private double merit(Segment segment, int now) {
-    if (segment.suspect) {
-      return Double.MAX_VALUE;
-    }
-    double live = utilisation(segment);
-    return (1 - live) / (live + 0.05) * (space.isFull() ? 1 : Math.sqrt(now - segment.number));
-  }
-
-  private static double utilisation(Segment segment) {
-    return (segment.liveBytes() + (double) PADDING_PER_VALUE * segment.liveValues())
-        / segment.usableBytes();
   }
 
   private void clean(List<Segment> victims, Survey survey) {
@@ -177,7 +159,7 @@ public final class Cleaner {
       return;
     }
     // Each victim is freed as soon as it can be, since the next may need its file.
-    boolean endsSegment = survey.endsTurn(window);
+    boolean endsSegment = survey.endsTurn();
     Runnable next =
         () -> {
           if (endsSegment) {
@@ -185,9 +167,8 @@ public final class Cleaner {
           }
           device.soon(() -> clean(victims, survey));
         };
-    window.takeCached(index, cold::addCached);
+    window.takeCached(cold::addCached);
     window.read(
-        index,
         device.paced(Work.COMPACTION),
         (value, stored) -> {
           if (stored == null) {

@@ -6,7 +6,6 @@ import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.Segments;
 import io.steadytail.engine.log.StoredValue;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,11 +38,13 @@ public final class Inspection {
     if (running) {
       return;
     }
-    List<Segment> due = segments.all().stream().filter(Segment::awaitsInspection).toList();
+    List<Segment> due =
+        Survey.group(check.index(), segments.suspects().stream().filter(Segment::awaitsInspection));
     if (!due.isEmpty()) {
       running = true;
       check.run(
-          new ArrayDeque<>(due),
+          due,
+          _ -> {},
           () -> {
             due.forEach(Segment::noteInspected);
             running = false;

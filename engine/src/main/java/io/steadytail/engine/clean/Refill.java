@@ -9,7 +9,6 @@ import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.Segments;
 import io.steadytail.engine.log.StoredValue;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ public final class Refill {
   private final Segments segments;
   private final SavedCache saved;
   private final int sliceBytes;
-  private final ArrayDeque<Segment> unread = new ArrayDeque<>();
+  private int unreadBelow;
   private BiPredicate<Integer, byte[]> wanted = (_, _) -> false;
   private Runnable done = () -> {};
   private boolean filling;
@@ -56,9 +55,7 @@ public final class Refill {
     saved.load(
         device.paced(WORK),
         warm -> {
-          if (!warm) {
-            segments.all().forEach(unread::addFirst);
-          }
+          unreadBelow = warm ? 0 : Integer.MAX_VALUE;
           surveyNext();
         });
   }
@@ -73,13 +70,13 @@ public final class Refill {
   }
 
   private void surveyNext() {
-    List<Segment> group = Survey.takeGroup(unread);
+    List<Segment> group = Survey.group(index, segments.below(unreadBelow));
     if (group.isEmpty() || !index.cached.hasRoomToRefill()) {
-      unread.clear();
       filling = false;
       device.reportDebt(WORK, 0);
       done.run();
     } else {
+      unreadBelow = group.getLast().number;
       readNext(new Survey(index, group, device.paced(WORK), sliceBytes));
     }
   }
@@ -99,7 +96,7 @@ public final class Refill {
         .paced(WORK)
         .step(
             window.values().isEmpty() ? Cost.CPU_ONLY : window.cost(),
-            () -> window.read(index, Pace.atOnce(WORK), this::keep, _ -> readNext(survey)));
+            () -> window.read(Pace.atOnce(WORK), this::keep, _ -> readNext(survey)));
   }
 
   private boolean isWanted(StoredValue value) {

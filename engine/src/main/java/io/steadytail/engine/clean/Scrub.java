@@ -4,6 +4,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.format.Catalog;
 import io.steadytail.engine.format.Manifest.Run;
+import io.steadytail.engine.format.Manifest.ScrubPlace;
 import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
@@ -12,7 +13,8 @@ import io.steadytail.engine.log.Segments;
 import io.steadytail.engine.log.StoredValue;
 import io.steadytail.engine.runs.RunReader;
 import io.steadytail.engine.runs.Runs;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -58,16 +60,46 @@ public final class Scrub {
     device.after(settings.scrubPauseNanos() / 4, this::beginPass);
   }
 
+  /** Goes on with the pass that the last process began, if there is one. */
   private void beginPass() {
-    var unchecked = new ArrayDeque<>(segments.all());
-    catalog.save(() -> checkRuns(new ArrayDeque<>(catalog.runs), unchecked));
+    catalog.files.saveWhole(this::checkRuns);
   }
 
-  private void checkRuns(ArrayDeque<Run> left, ArrayDeque<Segment> unchecked) {
-    left.retainAll(catalog.runs);
-    Run run = left.poll();
+  private void checkSegments() {
+    List<Segment> group =
+        Survey.group(values.index(), segments.below(catalog.scrub.segmentsBelow()));
+    if (group.isEmpty()) {
+      catalog.scrub = ScrubPlace.START;
+      device.after(settings.scrubPauseNanos(), this::beginPass);
+      return;
+    }
+    values.run(
+        group,
+        this::pass,
+        () -> {
+          pass(group.getLast());
+          checkSegments();
+        });
+  }
+
+  /** The next save of the manifest keeps the place, and there is one every few seconds. */
+  private void pass(Segment segment) {
+    catalog.scrub = new ScrubPlace(0, segment.number);
+  }
+
+  private void pass(Run run) {
+    catalog.scrub = new ScrubPlace(run.fileId(), Integer.MAX_VALUE);
+    checkRuns();
+  }
+
+  private void checkRuns() {
+    Run run =
+        catalog.runs.stream()
+            .filter(each -> each.fileId() < catalog.scrub.runsBelow())
+            .max(Comparator.comparingInt(Run::fileId))
+            .orElse(null);
     if (run == null) {
-      values.run(unchecked, () -> device.after(settings.scrubPauseNanos(), this::beginPass));
+      checkSegments();
       return;
     }
     new RunReader(
@@ -84,9 +116,9 @@ public final class Scrub {
                 // A merge deleted it just before we opened it, which made an empty file.
                 catalog.save(() -> device.delete(run.name()));
               }
-              checkRuns(left, unchecked);
+              pass(run);
             })
-        .start(_ -> checkRuns(left, unchecked));
+        .start(_ -> pass(run));
   }
 
   private void judge(Run run, boolean sound) {

@@ -7,14 +7,16 @@ import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.ColdWriter;
 import io.steadytail.engine.log.Segment;
-import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,31 +24,38 @@ import org.jspecify.annotations.Nullable;
  * Walks the index once to find the live values of some segments.
  *
  * <p>That is a sequential pass over memory in place of a lookup for each dead record. And when a
- * value turns out damaged, its key is known.
+ * value turns out damaged, its key is known. A survey may find a fixed share of the index, so the
+ * walk costs each value the same in a store of any size (journal/dense-nodes.md).
  */
 final class Survey {
-  /** Bounds the memory of a survey. At about so many, the walk waits until they are handed out. */
-  static final int MAX_VALUES = 200_000;
+  static final int MAX_SEGMENTS = 256;
+
+  private static final int LEAST_VALUES = 200_000;
+
+  /** A value takes 8 bytes here, so a survey takes about a hundredth as much as the index. */
+  private static final int ENTRIES_PER_VALUE = 16;
 
   /** About a tenth of a millisecond, counted in entries that are passed over. */
   private static final int WORK_PER_SLICE = 8192;
 
   private static final int WORK_PER_STRETCH = 40;
   private static final int WORK_PER_VALUE = 16;
-  private static final int FILTER_MASK = 4095;
+  private static final int FILTER_MASK = 65_535;
 
   /** A segment's windows, by the stretch of it in which their values start. */
-  private record Target(Segment segment, List<List<Window>> stretches) {}
+  private record Target(
+      Segment segment, int stretchBytes, Int2ObjectHashMap<Window> filling, List<Window> windows) {}
 
   private final List<Target> targets = new ArrayList<>();
   private final Int2ObjectHashMap<Target> byNumber = new Int2ObjectHashMap<>();
   private final BitSet filter = new BitSet();
   private final Index index;
   private final Pace pace;
-  private final int windowBytes;
   private final int[] found = new int[Lookups.MAX];
   private final int[] spare = new int[Lookups.MAX];
   private final ArrayDeque<Window> windows = new ArrayDeque<>();
+  private final ArrayDeque<Target> inTurn = new ArrayDeque<>();
+  private final int mostValues;
   private int foundCount;
   private int heldValues;
   private long cursor = Index.FIRST_STRETCH;
@@ -55,32 +64,46 @@ final class Survey {
   Survey(Index index, List<Segment> segments, Pace pace, int sliceBytes) {
     this.index = index;
     this.pace = pace;
-    windowBytes = sliceBytes / 8 * 7;
+    mostValues = mostValues(index);
+    int windowBytes = Math.min(sliceBytes / 8 * 7, Window.MAX_STRETCH_BYTES);
     for (Segment segment : segments) {
-      targets.add(new Target(segment, new ArrayList<>()));
+      // Windows that share a stretch would each read all of it.
+      long spacing = segment.sizeBytes() / Math.max(1, segment.liveValues());
+      int stretchBytes = Math.clamp(spacing * ColdWriter.MAX_VALUES * 7 / 8, 1, windowBytes);
+      targets.add(new Target(segment, stretchBytes, new Int2ObjectHashMap<>(), new ArrayList<>()));
       byNumber.put(segment.number, targets.getLast());
       filter.set(segment.number & FILTER_MASK);
     }
   }
 
-  /** Takes the next few segments that have live values, which are worth a survey together. */
-  static List<Segment> takeGroup(ArrayDeque<Segment> segments) {
+  /** Bounds the memory of a survey. At about so many, the walk waits until they are handed out. */
+  static int mostValues(Index index) {
+    return (int) Math.max(LEAST_VALUES, index.tally.entries() / ENTRIES_PER_VALUE);
+  }
+
+  /** The first few segments, which are worth a survey together. */
+  static List<Segment> group(Index index, Stream<Segment> segments) {
     var group = new ArrayList<Segment>();
-    for (int values = 0; values < MAX_VALUES / 4 && !segments.isEmpty(); ) {
-      Segment segment = segments.removeFirst();
-      if (segment.liveValues() > 0) {
-        group.add(segment);
-        values += segment.liveValues();
-      }
+    Iterator<Segment> next = segments.limit(MAX_SEGMENTS).iterator();
+    for (int values = 0; values < mostValues(index) / 4 && next.hasNext(); ) {
+      group.add(next.next());
+      values += group.getLast().liveValues();
     }
     return group;
   }
 
   /**
    * Hands out the windows of each segment in turn, and then null. With more than {@link
-   * #MAX_VALUES}, the segments get several turns. It may complete within the call.
+   * #mostValues}, the segments get several turns. It may complete within the call.
    */
   void next(Consumer<@Nullable Window> done) {
+    while (windows.isEmpty() && !inTurn.isEmpty()) {
+      Target target = inTurn.remove();
+      target.windows.sort(Comparator.comparingInt(window -> window.stretchStart));
+      windows.addAll(target.windows);
+      target.windows.clear();
+      target.filling.clear();
+    }
     if (!windows.isEmpty() || cursor == Index.NO_STRETCH) {
       done.accept(windows.poll());
       return;
@@ -89,20 +112,22 @@ final class Survey {
         Cost.CPU_ONLY,
         () -> {
           walkSlice();
-          if (cursor == Index.NO_STRETCH || heldValues >= MAX_VALUES) {
+          if (cursor == Index.NO_STRETCH || heldValues >= mostValues) {
             heldValues = 0;
-            for (Target target : targets) {
-              target.stretches.forEach(windows::addAll);
-              target.stretches.clear();
-            }
+            inTurn.addAll(targets);
           }
           next(done);
         });
   }
 
   /** Whether the window that was just handed out ends its segment's turn. */
-  boolean endsTurn(Window window) {
-    return windows.isEmpty() || windows.getFirst().segment != window.segment;
+  boolean endsTurn() {
+    return windows.isEmpty();
+  }
+
+  /** Whether that was also the segment's last turn. */
+  boolean endsSegment() {
+    return endsTurn() && cursor == Index.NO_STRETCH;
   }
 
   private void walkSlice() {
@@ -130,22 +155,23 @@ final class Survey {
     System.arraycopy(found, 0, spare, 0, foundCount);
     index.entries.touchValues(spare, foundCount);
     for (int i = 0; i < foundCount; i++) {
-      add(StoredValue.of(index.entries.partition(found[i]), index.entries, found[i]));
+      add(found[i]);
     }
     heldValues += foundCount;
     foundCount = 0;
   }
 
-  private void add(StoredValue value) {
-    Target target = Objects.requireNonNull(byNumber.get(Location.segment(value.location())));
-    int stretch = value.offset() / windowBytes;
-    while (target.stretches.size() <= stretch) {
-      target.stretches.add(new ArrayList<>(1));
+  private void add(int ref) {
+    long location = index.entries.location(ref);
+    Target target = Objects.requireNonNull(byNumber.get(Location.segment(location)));
+    int offset = Location.offset(location);
+    int start = offset - offset % target.stretchBytes;
+    Window window = target.filling.get(start);
+    if (window == null || window.count() == ColdWriter.MAX_VALUES) {
+      window = new Window(index, target.segment, start);
+      target.filling.put(start, window);
+      target.windows.add(window);
     }
-    List<Window> here = target.stretches.get(stretch);
-    if (here.isEmpty() || here.getLast().count() == ColdWriter.MAX_VALUES) {
-      here.add(new Window(target.segment));
-    }
-    here.getLast().add(value);
+    window.add(index.entries.partition(ref), index.entries.tag(ref), offset);
   }
 }

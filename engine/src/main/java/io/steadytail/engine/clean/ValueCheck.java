@@ -5,7 +5,6 @@ import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.StoredValue;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +23,20 @@ record ValueCheck(
     Pace reading,
     Consumer<StoredValue> onDamage) {
 
-  void run(ArrayDeque<Segment> unchecked, Runnable done) {
-    List<Segment> group = Survey.takeGroup(unchecked);
-    if (group.isEmpty()) {
-      done.run();
-    } else {
-      readNext(new Survey(index, group, walking, sliceBytes), () -> run(unchecked, done));
-    }
+  /**
+   * @param group see {@link Survey#group}
+   * @param checked hears of each segment in turn, unless it has no live value
+   */
+  void run(List<Segment> group, Consumer<Segment> checked, Runnable done) {
+    readNext(new Survey(index, group, walking, sliceBytes), checked, done);
   }
 
-  private void readNext(Survey survey, Runnable done) {
-    survey.next(window -> read(survey, window, done));
+  private void readNext(Survey survey, Consumer<Segment> checked, Runnable done) {
+    survey.next(window -> read(survey, window, checked, done));
   }
 
-  private void read(Survey survey, @Nullable Window window, Runnable done) {
+  private void read(
+      Survey survey, @Nullable Window window, Consumer<Segment> checked, Runnable done) {
     if (window == null) {
       done.run();
       return;
@@ -47,7 +46,6 @@ record ValueCheck(
         window.cost(),
         () ->
             window.read(
-                index,
                 Pace.atOnce(reading.work()),
                 (value, stored) -> {
                   if (stored == null) {
@@ -56,8 +54,11 @@ record ValueCheck(
                 },
                 bytes -> {
                   device.counters.scrubbedBytes += bytes;
+                  if (survey.endsSegment()) {
+                    checked.accept(window.segment);
+                  }
                   // A window with nothing to read ends within this call.
-                  device.soon(() -> readNext(survey, done));
+                  device.soon(() -> readNext(survey, checked, done));
                 }));
   }
 }

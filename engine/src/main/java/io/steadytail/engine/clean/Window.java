@@ -2,7 +2,7 @@ package io.steadytail.engine.clean;
 
 import io.steadytail.core.pace.Cost;
 import io.steadytail.engine.Lookups;
-import io.steadytail.engine.format.ChangeCodec;
+import io.steadytail.engine.format.Location;
 import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.log.Segment;
@@ -22,75 +22,87 @@ import org.jspecify.annotations.Nullable;
  * what the collector has to trace, and it would take the loop's core for that long.
  */
 final class Window {
-  private static final int LONGS_PER_VALUE = 3;
-  private static final int SEQUENCE_BITS = 48;
+  // A value is packed as its partition, its tag, and its offset in the stretch.
+  private static final int OFFSET_BITS = 17;
+  private static final int TAG_BITS = 31;
+
+  static final int MAX_STRETCH_BYTES = 1 << OFFSET_BITS;
 
   final Segment segment;
-
-  private long[] packed = new long[8 * LONGS_PER_VALUE];
+  final int stretchStart;
+  private final Index index;
+  private long[] packed = new long[8];
   private int count;
   private @Nullable List<StoredValue> values;
 
-  Window(Segment segment) {
+  Window(Index index, Segment segment, int stretchStart) {
+    this.index = index;
     this.segment = segment;
+    this.stretchStart = stretchStart;
   }
 
   int count() {
     return count;
   }
 
-  void add(StoredValue value) {
-    int at = LONGS_PER_VALUE * count++;
-    if (at == packed.length) {
-      packed = Arrays.copyOf(packed, 2 * at);
+  void add(int partition, int tag, int offset) {
+    if (count == packed.length) {
+      packed = Arrays.copyOf(packed, 2 * count);
     }
-    packed[at] = (long) value.partition() << SEQUENCE_BITS | value.sequence();
-    packed[at + 1] = (long) value.tag() << Integer.SIZE | value.valueBytes();
-    packed[at + 2] = value.location();
+    packed[count++] = ((long) partition << TAG_BITS | tag) << OFFSET_BITS | (offset - stretchStart);
   }
 
   /** Those that are left to deal with. None is added after the first call. */
   List<StoredValue> values() {
-    if (values == null) {
-      values = new ArrayList<>(count);
-      for (int at = 0; at < LONGS_PER_VALUE * count; at += LONGS_PER_VALUE) {
-        values.add(
-            new StoredValue(
-                (int) (packed[at] >>> SEQUENCE_BITS),
-                (int) (packed[at + 1] >>> Integer.SIZE),
-                packed[at] & ChangeCodec.MAX_SEQUENCE,
-                packed[at + 2],
-                (int) packed[at + 1]));
-      }
-    }
-    return values;
+    return values == null ? unpack(null) : values;
   }
 
   Cost cost() {
     return new Cost(1, end() - start(), 0, 0);
   }
 
-  /** Takes out the values that the cache has, so that they need not be read. Gives their refs. */
-  void takeCached(Index index, ObjIntConsumer<StoredValue> each) {
+  /**
+   * Takes out the values that the cache has, so that they need not be read. Gives their refs. Call
+   * it before anything that needs the values.
+   */
+  void takeCached(ObjIntConsumer<StoredValue> each) {
+    unpack(each);
+  }
+
+  /** Looks up those that are still live. */
+  private List<StoredValue> unpack(@Nullable ObjIntConsumer<StoredValue> ifCached) {
+    var left = new ArrayList<StoredValue>();
     var lookups = new Lookups();
-    for (StoredValue value : values()) {
-      lookups.add(value.partition(), value.tag(), Lookups.Use.VALUE);
-      if (lookups.size() == Lookups.MAX) {
-        index.prefetch(lookups);
-        lookups.clear();
+    for (int first = 0; first < count; first += Lookups.MAX) {
+      lookups.clear();
+      for (int i = first; i < Math.min(count, first + Lookups.MAX); i++) {
+        int tag = (int) (packed[i] >>> OFFSET_BITS) & Integer.MAX_VALUE;
+        lookups.add((int) (packed[i] >>> (OFFSET_BITS + TAG_BITS)), tag, Lookups.Use.VALUE);
+      }
+      index.prefetch(lookups);
+      for (int i = 0; i < lookups.size(); i++) {
+        int offset = stretchStart + ((int) packed[first + i] & (MAX_STRETCH_BYTES - 1));
+        long location = Location.of(segment.number, offset);
+        int ref = index.findAt(lookups.partition(i), lookups.tag(i), location);
+        if (ref == Index.NONE) {
+          continue;
+        }
+        var value =
+            new StoredValue(
+                lookups.partition(i),
+                lookups.tag(i),
+                index.entries.sequence(ref),
+                location,
+                index.entries.valueBytes(ref));
+        if (ifCached != null && index.cached.holds(ref)) {
+          ifCached.accept(value, ref);
+        } else {
+          left.add(value);
+        }
       }
     }
-    index.prefetch(lookups);
-    values()
-        .removeIf(
-            value -> {
-              int ref = refIfLive(index, value);
-              boolean cached = ref != Index.NONE && index.cached.holds(ref);
-              if (cached) {
-                each.accept(value, ref);
-              }
-              return cached;
-            });
+    values = left;
+    return left;
   }
 
   /**
@@ -99,8 +111,7 @@ final class Window {
    * @param each gets a value's bytes, or null if they are damaged
    * @param done hears how many bytes were read
    */
-  void read(
-      Index index, Pace pace, BiConsumer<StoredValue, byte @Nullable []> each, IntConsumer done) {
+  void read(Pace pace, BiConsumer<StoredValue, byte @Nullable []> each, IntConsumer done) {
     values().removeIf(value -> refIfLive(index, value) == Index.NONE);
     if (values().isEmpty() || segment.file == null) {
       values().forEach(value -> each.accept(value, null));

@@ -4,7 +4,7 @@ import io.steadytail.core.Invariant;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.format.Manifest.Checkpoint;
 import io.steadytail.engine.format.Manifest.Run;
-import io.steadytail.engine.format.Manifest.SegmentInfo;
+import io.steadytail.engine.format.Manifest.ScrubPlace;
 import io.steadytail.engine.io.Device;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The store's shape as it is now. Change it, then {@link #save} before relying on the change. */
@@ -28,6 +27,7 @@ public final class Catalog {
   public final Map<Long, Integer> pulses = new TreeMap<>();
   public final Map<Long, Integer> pulsesHeard = new TreeMap<>();
   public Checkpoint checkpoint = Checkpoint.START;
+  public ScrubPlace scrub = ScrubPlace.START;
   public boolean lostKeys;
 
   private final List<Position> openings = new ArrayList<>();
@@ -35,7 +35,7 @@ public final class Catalog {
   /** The openings that no position names. The manifest has their ids, which are odd, less one. */
   private final Set<Long> unnamed = new HashSet<>();
 
-  private Supplier<List<SegmentInfo>> segments = List::of;
+  private Runnable beforeSave = () -> {};
   private IntSupplier keysPerPartition = () -> 0;
   private Label label;
   private int nextNumber = 1;
@@ -45,8 +45,9 @@ public final class Catalog {
     files = new ManifestFiles(device, this::describe);
   }
 
-  public void listSegmentsWith(Supplier<List<SegmentInfo>> lister) {
-    segments = lister;
+  /** Names who brings the segments' rows up to date, just before each save. */
+  public void listSegmentsWith(Runnable lister) {
+    beforeSave = lister;
   }
 
   public void countKeysWith(IntSupplier counter) {
@@ -62,6 +63,7 @@ public final class Catalog {
     nextNumber = manifest.nextNumber();
     lostKeys = manifest.lostKeys();
     checkpoint = manifest.checkpoint();
+    scrub = manifest.scrub();
     for (Position saved : manifest.openings()) {
       long id = saved.opening() | 1;
       openings.add(new Position(id, saved.sequence()));
@@ -168,6 +170,7 @@ public final class Catalog {
   }
 
   private Manifest describe(long generation) {
+    beforeSave.run();
     return new Manifest(
         label,
         generation,
@@ -176,10 +179,11 @@ public final class Catalog {
         checkpoint,
         openings.stream().map(this::asSaved).toList(),
         runs,
-        segments.get(),
+        List.of(),
         keysPerPartition.getAsInt(),
         lossMarks,
         pulses,
-        pulsesHeard);
+        pulsesHeard,
+        scrub);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,13 +40,15 @@ public record Manifest(
     int keysPerPartition,
     Map<Integer, Long> lossMarks,
     Map<Long, Integer> pulses,
-    Map<Long, Integer> pulsesHeard) {
+    Map<Long, Integer> pulsesHeard,
+    ScrubPlace scrub) {
   public static final int MAX_SEGMENT_BYTES = 64 << 20;
   public static final int MAX_BYTES = 64 << 20;
 
   private static final int MAX_BLOCK_SECTORS = 2048;
   private static final int MAX_RUN_SECTORS = 1 << 30;
   private static final int MAX_ROW_BYTES = 32;
+  private static final int END_OF_SEGMENTS = 0;
 
   /**
    * The runs hold everything before this point in the log.
@@ -76,13 +79,37 @@ public record Manifest(
    */
   public record SegmentInfo(
       int number, int fileId, long stamp, int sectors, boolean hot, int sealedAt) {
+    static final int BYTES = 25;
+
     public static String name(int fileId) {
       return "log-" + fileId;
     }
+
+    void encode(ByteBuffer out) {
+      out.putInt(number).putInt(fileId).putLong(stamp);
+      out.putInt(sectors).put((byte) (hot ? 1 : 0)).putInt(sealedAt);
+    }
+
+    private static SegmentInfo decode(int number, ByteBuffer in) throws MalformedException {
+      int fileId = intIn(in, 1, Integer.MAX_VALUE);
+      long stamp = in.getLong();
+      int sectors = intIn(in, Label.SECTORS + 1, MAX_SEGMENT_BYTES / Sectors.BYTES);
+      return new SegmentInfo(number, fileId, stamp, sectors, in.get() != 0, intIn(in, 0, sectors));
+    }
   }
 
-  public ByteBuffer encode() {
-    int rows = openings.size() + runs.size() + segments.size() + pulses.size() + pulsesHeard.size();
+  /**
+   * How far the scrub has come. It checks the runs and then the segments, each from the newest.
+   *
+   * @param runsBelow those with lower file numbers are left
+   */
+  public record ScrubPlace(int runsBelow, int segmentsBelow) {
+    public static final ScrubPlace START = new ScrubPlace(Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** What lies between the segments' rows and the checksum. {@link ManifestImage} has the rest. */
+  ByteBuffer encodeAfterSegments() {
+    int rows = openings.size() + runs.size() + pulses.size() + pulsesHeard.size();
     // One loss marks many partitions at once, and the file can't grow much on a full disk.
     Map<Long, BitSet> marked = new TreeMap<>();
     lossMarks.forEach((id, mark) -> marked.computeIfAbsent(mark, _ -> new BitSet()).set(id));
@@ -90,7 +117,7 @@ public record Manifest(
         marked.values().stream().mapToInt(ids -> MAX_ROW_BYTES + ids.length() / Byte.SIZE).sum();
     var out =
         ByteBuffer.allocate(128 + rows * MAX_ROW_BYTES + markBytes).order(ByteOrder.LITTLE_ENDIAN);
-    label.encode(out);
+    out.putInt(END_OF_SEGMENTS);
     out.putLong(generation).putInt(nextNumber).put((byte) (lostKeys ? 1 : 0));
     out.putInt(checkpoint.segment).putInt(checkpoint.sector);
     out.putLong(checkpoint.batch).putLong(checkpoint.sequence);
@@ -103,11 +130,6 @@ public record Manifest(
       out.putInt(run.fileId).putLong(run.stamp).putInt(run.blockSectors);
       out.putInt(run.endSector).putLong(run.sequence);
     }
-    out.putInt(segments.size());
-    for (SegmentInfo segment : segments) {
-      out.putInt(segment.number).putInt(segment.fileId).putLong(segment.stamp);
-      out.putInt(segment.sectors).put((byte) (segment.hot ? 1 : 0)).putInt(segment.sealedAt);
-    }
     out.putInt(keysPerPartition).putInt(marked.size());
     marked.forEach(
         (mark, ids) -> {
@@ -118,13 +140,14 @@ public record Manifest(
       out.putInt(counts.size());
       counts.forEach((opening, count) -> out.putLong(opening).putInt(count));
     }
-    return out.putInt(checksum(out)).flip();
+    return out.putInt(scrub.runsBelow).putInt(scrub.segmentsBelow).flip();
   }
 
   /** Reads a manifest from position 0. Whatever follows it is ignored. */
   public static Manifest decode(ByteBuffer in) throws MalformedException {
     try {
       Label label = Label.decode(in);
+      List<SegmentInfo> segments = label.format() < 5 ? new ArrayList<>() : decodeSegments(in);
       long generation = in.getLong();
       int nextNumber = intIn(in, 1, Integer.MAX_VALUE);
       boolean lostKeys = in.get() != 0;
@@ -149,11 +172,15 @@ public record Manifest(
                 sequence(in)));
         require(runs.getLast().sequence <= checkpoint.sequence, "a run is past the checkpoint");
       }
-      List<SegmentInfo> segments = decodeSegments(in, nextNumber);
+      for (int left = label.format() < 5 ? in.getInt() : 0; left > 0; left--) {
+        segments.add(SegmentInfo.decode(in.getInt(), in));
+      }
+      checkNumbers(segments, nextNumber);
       int keysPerPartition = label.format() < 3 ? 0 : intIn(in, 0, Integer.MAX_VALUE);
       Map<Integer, Long> lossMarks = label.format() < 5 ? Map.of() : decodeLossMarks(in);
       Map<Long, Integer> pulses = label.format() < 5 ? Map.of() : decodePulses(in);
       Map<Long, Integer> pulsesHeard = label.format() < 5 ? Map.of() : decodePulses(in);
+      var scrub = label.format() < 5 ? ScrubPlace.START : new ScrubPlace(in.getInt(), in.getInt());
       require(checksum(in) == in.getInt(), "torn manifest");
       return new Manifest(
           label,
@@ -167,25 +194,32 @@ public record Manifest(
           keysPerPartition,
           lossMarks,
           pulses,
-          pulsesHeard);
+          pulsesHeard,
+          scrub);
     } catch (BufferUnderflowException _) {
       throw new MalformedException("the manifest is cut short");
     }
   }
 
-  private static List<SegmentInfo> decodeSegments(ByteBuffer in, int nextNumber)
-      throws MalformedException {
+  /** They come first and in any order, so that a change to one moves no other. */
+  private static List<SegmentInfo> decodeSegments(ByteBuffer in) throws MalformedException {
     var segments = new ArrayList<SegmentInfo>();
-    int number = 0;
-    for (int left = in.getInt(); left > 0; left--) {
-      number = intIn(in, number + 1, nextNumber - 1);
-      int fileId = intIn(in, 1, nextNumber - 1);
-      long stamp = in.getLong();
-      int sectors = intIn(in, Label.SECTORS + 1, MAX_SEGMENT_BYTES / Sectors.BYTES);
-      boolean hot = in.get() != 0;
-      segments.add(new SegmentInfo(number, fileId, stamp, sectors, hot, intIn(in, 0, sectors)));
+    for (int number = in.getInt(); number != END_OF_SEGMENTS; number = in.getInt()) {
+      segments.add(SegmentInfo.decode(number, in));
     }
+    segments.sort(Comparator.comparingInt(SegmentInfo::number));
     return segments;
+  }
+
+  private static void checkNumbers(List<SegmentInfo> segments, int nextNumber)
+      throws MalformedException {
+    int last = 0;
+    for (SegmentInfo segment : segments) {
+      require(
+          segment.number > last && Math.max(segment.number, segment.fileId) < nextNumber,
+          "number out of range");
+      last = segment.number;
+    }
   }
 
   private static Map<Integer, Long> decodeLossMarks(ByteBuffer in) throws MalformedException {
@@ -219,7 +253,7 @@ public record Manifest(
     return number;
   }
 
-  private static int checksum(ByteBuffer upToPosition) {
+  static int checksum(ByteBuffer upToPosition) {
     var crc = new CRC32C();
     crc.update(upToPosition.slice(0, upToPosition.position()));
     return (int) crc.getValue();

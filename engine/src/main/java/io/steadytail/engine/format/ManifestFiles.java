@@ -2,6 +2,7 @@ package io.steadytail.engine.format;
 
 import io.steadytail.core.disk.DiskFile;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.format.Manifest.SegmentInfo;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
@@ -9,8 +10,8 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.io.Sectors.Verdict;
 import io.steadytail.engine.io.Span;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing relies on a change until both hold it. So either copy will do at opening, losing one
  * costs nothing, and saving needs no free space.
+ *
+ * <p>A save writes only the blocks that changed. One checksum covers them all, so a copy that got
+ * only some is not sound. A copy that may not hold the last save is written whole.
  */
 public final class ManifestFiles {
   public static final List<String> NAMES = List.of("manifest-a", "manifest-b");
@@ -31,24 +35,36 @@ public final class ManifestFiles {
   /** How many rows of runs or segments fit in half of that. */
   private static final int ROWS_PER_SLACK = 64;
 
+  /** So many unchanged blocks are written too, in turn, so that damage to one doesn't last. */
+  private static final int REFRESHED_BLOCKS = 4;
+
   private static final Pace PACE = Pace.atOnce(Work.COMPACTION);
 
   private final Device device;
   private final LongFunction<Manifest> contents;
   private List<Runnable> waiting = new ArrayList<>();
   private @Nullable Manifest loaded;
-  private long copyBytes;
+  private final ManifestImage image;
+  private final int blockSectors;
+
+  /** The length of each copy after its last save. */
+  private final long[] copyBytes = new long[NAMES.size()];
+
+  private boolean savesWhole = true;
+  private int nextRefreshed;
   private int slackSectors = SLACK_SECTORS;
   private int firstCopy;
   private long generation;
   private boolean saving;
 
   /**
-   * @param contents describes the store as it is now, under a generation number
+   * @param contents describes the store under a generation number. Its segments are ignored
    */
   public ManifestFiles(Device device, LongFunction<Manifest> contents) {
     this.device = device;
     this.contents = contents;
+    blockSectors = device.sectorsFor(1);
+    image = new ManifestImage(blockSectors * Sectors.PAYLOAD);
   }
 
   public static boolean isCopy(String name) {
@@ -56,7 +72,7 @@ public final class ManifestFiles {
   }
 
   public long sizeBytes() {
-    return NAMES.size() * copyBytes;
+    return copyBytes[0] + copyBytes[1];
   }
 
   /** Says how many more files may have to be listed on a full disk. */
@@ -78,6 +94,21 @@ public final class ManifestFiles {
       saving = true;
       device.soon(this::saveBoth);
     }
+  }
+
+  /** The same, but it trusts nothing that the files hold. */
+  public void saveWhole(Runnable done) {
+    savesWhole = true;
+    save(done);
+  }
+
+  /** Adds a segment to the next save, or replaces its row. */
+  public void list(SegmentInfo segment) {
+    image.edit(segment.number(), segment);
+  }
+
+  public void unlist(int segmentNumber) {
+    image.edit(segmentNumber, null);
   }
 
   private void loadCopy(
@@ -130,7 +161,11 @@ public final class ManifestFiles {
   private void saveBoth() {
     List<Runnable> served = waiting;
     waiting = new ArrayList<>();
-    ByteBuffer bytes = contents.apply(++generation).encode();
+    BitSet blocks = image.update(contents.apply(++generation));
+    int from = savesWhole || nextRefreshed >= image.blocks() ? 0 : nextRefreshed;
+    nextRefreshed = savesWhole ? image.blocks() : Math.min(from + REFRESHED_BLOCKS, image.blocks());
+    blocks.set(from, nextRefreshed);
+    savesWhole = false;
     Runnable finish =
         () -> {
           saving = !waiting.isEmpty();
@@ -143,19 +178,19 @@ public final class ManifestFiles {
             }
           }
         };
-    saveCopy(firstCopy, bytes, false, () -> saveCopy(1 - firstCopy, bytes, false, finish));
+    saveCopy(firstCopy, blocks, false, () -> saveCopy(1 - firstCopy, blocks, false, finish));
   }
 
   /** Opening by name each time brings back a copy that has gone missing. */
-  private void saveCopy(int copy, ByteBuffer bytes, boolean isRetry, Runnable done) {
-    Consumer<IOException> again = _ -> device.retry(() -> saveCopy(copy, bytes, true, done));
+  private void saveCopy(int copy, BitSet changed, boolean isRetry, Runnable done) {
+    Consumer<IOException> again = _ -> device.retry(() -> saveCopy(copy, changed, true, done));
     device.open(
         NAMES.get(copy),
         file -> {
           boolean nameMayBeUnsynced = isRetry || file.sizeBytes() == 0;
           Runnable written =
               () -> {
-                copyBytes = file.sizeBytes();
+                copyBytes[copy] = file.sizeBytes();
                 device.close(file);
                 if (nameMayBeUnsynced) {
                   device.disk.syncFolder(device.then(_ -> done.run(), again));
@@ -163,12 +198,27 @@ public final class ManifestFiles {
                   done.run();
                 }
               };
-          int needed = device.sectorsFor(bytes.limit());
+          int needed = image.blocks() * blockSectors;
           boolean isTight = file.sizeBytes() < (long) (needed + slackSectors / 2) * Sectors.BYTES;
           int end = needed + (isTight && !isRetry ? slackSectors : 0);
-          new SectorFile(device, file, Label.STAMP)
-              .write(0, end, bytes, true, PACE, written, again.andThen(_ -> device.close(file)));
+          // After a failed sync, nothing is known of what any earlier write left.
+          boolean whole = isRetry || file.sizeBytes() != copyBytes[copy];
+          var blocks = (BitSet) changed.clone();
+          blocks.set(whole ? 0 : image.blocks(), end / blockSectors);
+          var into = new SectorFile(device, file, Label.STAMP);
+          write(into, blocks, written, again.andThen(_ -> device.close(file)));
         },
         again);
+  }
+
+  /** Writes each stretch of the blocks, and syncs with the last. */
+  private void write(SectorFile file, BitSet blocks, Runnable done, Consumer<IOException> failed) {
+    int from = blocks.nextSetBit(0);
+    int to = blocks.nextClearBit(from);
+    blocks.clear(from, to);
+    boolean last = blocks.isEmpty();
+    Runnable next = last ? done : () -> write(file, blocks, done, failed);
+    file.write(
+        from * blockSectors, to * blockSectors, image.slice(from, to), last, PACE, next, failed);
   }
 }

@@ -116,6 +116,16 @@ public final class Index {
     return in == null ? NONE : in.find(tag, sequence);
   }
 
+  /** The entry whose value lies at a location, if there still is one. */
+  public int findAt(int partition, int tag, long location) {
+    PartitionIndex in = at(partition);
+    int ref = in == null ? NONE : in.table.first(tag);
+    while (in != null && ref != NONE && entries.location(ref) != location) {
+      ref = in.table.next();
+    }
+    return ref;
+  }
+
   /** An entry can be put only if its sequence number is above this. */
   public long lastSequence(int partition) {
     PartitionIndex in = at(partition);

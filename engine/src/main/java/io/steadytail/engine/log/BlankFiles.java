@@ -11,15 +11,17 @@ import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.IntUnaryOperator;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,15 @@ final class BlankFiles {
   /** So many that suit the present write rate are kept ready for the log. */
   private static final int READY_FILES = 2;
 
-  private final List<Blank> blanks = new ArrayList<>();
+  private static final int MOST_DELETED_PER_TICK = 32;
+
+  /** Oldest first. */
+  private final SequencedSet<Blank> blanks = new LinkedHashSet<>();
+
+  // There may be a thousand files, but only of few sizes.
+  private final NavigableSet<Integer> sizes = new TreeSet<>();
+  private final Int2IntCounterMap countBySize = new Int2IntCounterMap(0);
+
   private final Device device;
   private final Catalog catalog;
   private final Space space;
@@ -57,13 +67,13 @@ final class BlankFiles {
     return blanks.size();
   }
 
-  Set<String> names() {
-    return blanks.stream().map(Blank::name).collect(Collectors.toCollection(HashSet::new));
+  int[] fileIds() {
+    return blanks.stream().mapToInt(Blank::fileId).toArray();
   }
 
-  void drop(Set<String> names) {
+  void drop(int fileId) {
     for (Blank blank : List.copyOf(blanks)) {
-      if (names.contains(blank.name())) {
+      if (blank.fileId == fileId) {
         remove(blank);
         delete(blank);
       }
@@ -76,18 +86,20 @@ final class BlankFiles {
 
   void add(Blank blank) {
     blanks.add(blank);
+    sizes.add(blank.sizeBytes);
+    countBySize.incrementAndGet(blank.sizeBytes);
     space.blankBytes += blank.sizeBytes;
     noteLack();
   }
 
   /** What is spare beside an image and further runs. Free space counts towards those. */
   Reserve reserve(long furtherBytes) {
-    return reserve(space.unplacedBytes(furtherBytes), _ -> true);
+    return reserve(space.unplacedBytes(furtherBytes), countBySize::get);
   }
 
   /** Whether another should be made. */
   boolean areTooFew() {
-    return !holdReserve(_ -> true) || (!space.isTight() && readyFiles() < READY_FILES);
+    return !holdReserve(countBySize::get) || (!space.isTight() && readyFiles() < READY_FILES);
   }
 
   /** Takes one, if that leaves room for an image and so many spare files. */
@@ -119,14 +131,21 @@ final class BlankFiles {
     surplusTicks = space.blankBytes > space.keptBlankBytes(1) ? surplusTicks + 1 : 0;
     long keptBytes =
         space.keptBlankBytes(surplusTicks > SURPLUS_TICKS || space.isNearlyFull() ? 1 : 3);
+    var neededSizes = new HashSet<Integer>();
+    int fewest = blanks.size() - MOST_DELETED_PER_TICK;
     for (Blank blank : List.copyOf(blanks).reversed()) {
       boolean unwanted =
           space.isTight()
               ? space.blankBytes - blank.sizeBytes > keptBytes
               : space.blankBytes > keptBytes || !fits(blank.sizeBytes);
-      if (unwanted && isSurplus(blank)) {
+      if (!unwanted || blanks.size() == fewest || neededSizes.contains(blank.sizeBytes)) {
+        continue;
+      }
+      if (isSurplus(blank)) {
         remove(blank);
         delete(blank);
+      } else {
+        neededSizes.add(blank.sizeBytes);
       }
     }
   }
@@ -150,7 +169,7 @@ final class BlankFiles {
     // Those that an image needs are the largest, and stay as they are.
     blanks.stream()
         .sorted(Comparator.comparingInt(Blank::sizeBytes))
-        .limit(Math.max(0, reserve(space.imageFileBytes(), _ -> true).spareFiles()))
+        .limit(Math.max(0, reserve(space.imageFileBytes(), countBySize::get).spareFiles()))
         .max(Comparator.comparingInt(Blank::sizeBytes))
         .filter(blank -> blank.sizeBytes - cut >= space.leastBytes())
         .ifPresent(blank -> shorten(blank, Space.wholeBlocks((int) (blank.sizeBytes - cut)), then));
@@ -214,7 +233,7 @@ final class BlankFiles {
    * @param then hears its size, or zero if that could not be done
    */
   void lend(String name, long wantedBytes, IntConsumer then) {
-    int largest = blanks.stream().mapToInt(Blank::sizeBytes).max().orElse(0);
+    int largest = sizes.isEmpty() ? 0 : sizes.last();
     Blank blank = takeAny((int) Math.min(wantedBytes, largest));
     if (blank == null) {
       then.accept(0);
@@ -307,39 +326,44 @@ final class BlankFiles {
   private @Nullable Blank find(int minBytes, int keptFiles) {
     Blank blank = find(minBytes);
     return blank != null
-            && reserve(space.unplacedBytes(0), other -> !other.equals(blank)).spareFiles()
-                >= keptFiles
+            && reserve(space.unplacedBytes(0), countsWithout(blank)).spareFiles() >= keptFiles
         ? blank
         : null;
   }
 
   private boolean isSurplus(Blank blank) {
-    return holdReserve(other -> !other.equals(blank))
+    return holdReserve(countsWithout(blank))
         && (space.isTight() || !fits(blank.sizeBytes) || readyFiles() > READY_FILES);
   }
 
-  private boolean holdReserve(Predicate<Blank> counts) {
-    Predicate<Blank> suits = counts.and(blank -> space.suitsReserve(blank.sizeBytes));
-    return reserve(space.heldRunBytes(), suits).spareFiles() >= space.workingFiles();
+  private IntUnaryOperator countsWithout(Blank blank) {
+    return size -> countBySize.get(size) - (size == blank.sizeBytes ? 1 : 0);
+  }
+
+  private boolean holdReserve(IntUnaryOperator countOf) {
+    IntUnaryOperator suiting = size -> space.suitsReserve(size) ? countOf.applyAsInt(size) : 0;
+    return reserve(space.heldRunBytes(), suiting).spareFiles() >= space.workingFiles();
   }
 
   private long readyFiles() {
-    return blanks.stream().filter(blank -> fits(blank.sizeBytes)).count();
+    return sizes.stream().mapToInt(size -> fits(size) ? countBySize.get(size) : 0).sum();
   }
 
-  private Reserve reserve(long runBytes, Predicate<Blank> counts) {
-    return Reserve.of(
-        blanks.stream().filter(counts).mapToInt(Blank::sizeBytes), runBytes, space.leastBytes());
+  private Reserve reserve(long runBytes, IntUnaryOperator countOf) {
+    return Reserve.of(sizes.reversed(), countOf, runBytes, space.leastBytes());
   }
 
   private void noteLack() {
-    int spare = reserve(space.imageFileBytes(), _ -> true).spareFiles();
+    int spare = reserve(space.imageFileBytes(), countBySize::get).spareFiles();
     space.lackingBytes = (long) Math.max(0, space.workingFiles() - spare) * space.leastBytes();
   }
 
   private @Nullable Blank remove(@Nullable Blank blank) {
     if (blank != null) {
       blanks.remove(blank);
+      if (countBySize.decrementAndGet(blank.sizeBytes) == 0) {
+        sizes.remove(blank.sizeBytes);
+      }
       space.blankBytes -= blank.sizeBytes;
       noteLack();
     }

@@ -135,7 +135,7 @@ public final class ColdWriter {
             pace,
             () -> finish(into, count, bytes, done),
             _ -> {
-              into.suspect = true;
+              into.markSuspect();
               leaveSegment();
               failed.run();
             });
@@ -174,7 +174,7 @@ public final class ColdWriter {
 
   private void leaveSegment() {
     if (segment != null) {
-      if (!segment.suspect) {
+      if (!segment.isSuspect()) {
         // Every sector so far is framed, so the file can be recycled like a prewritten one.
         segment.listedSectors = segment.sectors;
       }

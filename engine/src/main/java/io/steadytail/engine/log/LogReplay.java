@@ -66,7 +66,7 @@ public final class LogReplay {
     this.apply = apply;
     hasMarks = format >= CommitMark.FIRST_FORMAT;
     nextBatch = checkpoint.batch();
-    segments.all().stream().filter(segments::isInTail).forEach(tail::add);
+    segments.tail().forEach(tail::add);
   }
 
   public long nextBatch() {
@@ -152,7 +152,9 @@ public final class LogReplay {
         : end < syncedEnd) {
       doubted = segment;
     }
-    segment.suspect |= span.worst().compareTo(Verdict.STALE) > 0;
+    if (span.worst().compareTo(Verdict.STALE) > 0) {
+      segment.markSuspect();
+    }
     segment.sealedAt = end;
     device.soon(() -> run(done));
   }
@@ -187,7 +189,7 @@ public final class LogReplay {
         && held.segment != next.segment
         && held.batch.number() == next.batch.number()) {
       held.segment.sealedAt = held.sector;
-      held.segment.suspect = true;
+      held.segment.markSuspect();
       held = next;
     } else if (next.batch.number() >= nextBatch) {
       if (next.batch.number() > nextBatch) {
@@ -225,7 +227,7 @@ public final class LogReplay {
   }
 
   private void markDamaged(Segment segment) {
-    segment.suspect = true;
+    segment.markSuspect();
     damagedFile = damagedFile == null ? segment.fileName() : damagedFile;
   }
 

@@ -302,7 +302,7 @@ public final class LogWriter {
   }
 
   private void abandon(Segment segment) {
-    segment.suspect = true;
+    segment.markSuspect();
     leaveSegment();
     write();
   }

@@ -2,7 +2,7 @@ package io.steadytail.engine.log;
 
 import io.steadytail.engine.format.Label;
 import io.steadytail.engine.io.Sectors;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What is left of some blank files once the largest are set aside for runs.
@@ -16,17 +16,27 @@ import java.util.stream.IntStream;
  */
 record Reserve(int spareFiles, long spareBytes) {
   /**
+   * @param sizes of the files, each once, largest first
+   * @param countOf says how many files have a size
    * @param newFileBytes the size of a file that is yet to be made
    */
-  static Reserve of(IntStream fileBytes, long runBytes, int newFileBytes) {
-    int[] sizes = fileBytes.sorted().toArray();
-    int spare = sizes.length;
+  static Reserve of(
+      Iterable<Integer> sizes, IntUnaryOperator countOf, long runBytes, int newFileBytes) {
     long lacking = runBytes;
-    while (lacking > 0 && spare > 0) {
-      lacking -= sizes[--spare] - Label.SECTORS * Sectors.BYTES;
+    int spareFiles = 0;
+    long spareBytes = 0;
+    int smallest = 0;
+    for (int size : sizes) {
+      int count = countOf.applyAsInt(size);
+      long room = Math.max(1, size - Label.SECTORS * Sectors.BYTES);
+      int taken = lacking <= 0 ? 0 : (int) Math.min(count, Math.ceilDiv(lacking, room));
+      lacking -= taken * room;
+      spareFiles += count - taken;
+      spareBytes += (long) (count - taken) * size;
+      smallest = count > taken ? size : smallest;
     }
     return lacking > 0
         ? new Reserve((int) -Math.ceilDiv(lacking, newFileBytes), 0)
-        : new Reserve(spare, IntStream.of(sizes).limit(spare).skip(1).asLongStream().sum());
+        : new Reserve(spareFiles, spareBytes - smallest);
   }
 }

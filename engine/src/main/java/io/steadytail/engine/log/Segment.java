@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One use of a log file. Its number and its stamp are never used again. */
 public final class Segment {
+  /** A write of tiny values ends in up to a block of padding. */
+  private static final int PADDING_PER_VALUE = 4096 / ColdWriter.MAX_VALUES;
+
   public final int number;
   public final int fileId;
 
@@ -27,7 +30,7 @@ public final class Segment {
   public boolean open;
 
   /** Its file has failed in some way, so it is emptied early and never recycled. */
-  public boolean suspect;
+  private boolean suspect;
 
   /** Reads and moves in progress, which keep it from being recycled. */
   public int pins;
@@ -53,6 +56,11 @@ public final class Segment {
   int liveValues;
   boolean retiring;
 
+  /** Its place among the {@link Settled}. */
+  int band = Settled.NO_BAND;
+
+  Runnable onSuspect = () -> {};
+
   public Segment(SegmentInfo info, @Nullable SectorFile file) {
     number = info.number();
     fileId = info.fileId();
@@ -63,6 +71,15 @@ public final class Segment {
     sealedAt = info.sealedAt();
     this.file = file;
     suspect = file == null;
+  }
+
+  public boolean isSuspect() {
+    return suspect;
+  }
+
+  public void markSuspect() {
+    suspect = true;
+    onSuspect.run();
   }
 
   public String fileName() {
@@ -76,6 +93,11 @@ public final class Segment {
   /** What cleaning judges its live bytes against. */
   public int usableBytes() {
     return sizeBytes() - slackBytes;
+  }
+
+  /** The share of it that cleaning would have to write again. */
+  public double utilisation() {
+    return (liveBytes + (double) PADDING_PER_VALUE * liveValues) / usableBytes();
   }
 
   /** Call it before the segment is counted. */
@@ -124,7 +146,7 @@ public final class Segment {
         verdict == Sectors.Verdict.INTACT
             && value.hasMark(withMark.view(value.offset(), Location.MARK_BYTES).getInt());
     if (!sound && verdict != Sectors.Verdict.UNREADABLE) {
-      suspect = true;
+      markSuspect();
       damagedOffsets.add(value.offset());
     }
     return sound;

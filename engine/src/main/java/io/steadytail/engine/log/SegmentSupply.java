@@ -10,7 +10,6 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.log.BlankFiles.Blank;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +35,12 @@ public final class SegmentSupply {
   /** A shortage that has lasted so long calls for an image, and one twice as long is starvation. */
   private static final int SHORT_TICKS = 2;
 
+  /** One task recycles all that a save has freed. */
+  private static final int MOST_RETIRING = 16;
+
+  /** So many segments show how large any is, since a store with more has them all alike. */
+  private static final int SAMPLE = 512;
+
   private final ArrayDeque<Segment> spares = new ArrayDeque<>();
   private final ArrayDeque<String> leftovers = new ArrayDeque<>();
   private final Device device;
@@ -45,6 +50,7 @@ public final class SegmentSupply {
   private final BlankFiles blanks;
   private boolean started;
   private int sparesComing;
+  private int retiring;
   private int hotNeedBytes;
   private int runsUnderWay;
   private int imagesUnderWay;
@@ -169,13 +175,25 @@ public final class SegmentSupply {
 
   /** Recycles the segments that nothing needs. */
   public void retireEmpty(LogWriter log) {
-    for (Segment segment : segments.all().stream().filter(this::isEmpty).toList()) {
-      segment.retiring = true;
+    List<Segment> empty =
+        segments.settled().empty().stream()
+            .filter(segment -> segment.pins == 0)
+            .limit(MOST_RETIRING - retiring)
+            .toList();
+    retiring += empty.size();
+    for (Segment segment : empty) {
+      segments.retire(segment);
       // A removal shows at once. Until it is durable, a crash would bring its values back.
       log.whenRemovalsDurable(
           () -> {
             segments.remove(segment);
-            catalog.save(() -> recycle(segment));
+            catalog.save(
+                () -> {
+                  recycle(segment);
+                  if (--retiring == 0) {
+                    retireEmpty(log);
+                  }
+                });
           });
     }
   }
@@ -242,14 +260,13 @@ public final class SegmentSupply {
     replenish();
   }
 
-  /** A set of the caller's own. */
-  public Set<String> blankNames() {
-    return blanks.names();
+  public int[] blankFileIds() {
+    return blanks.fileIds();
   }
 
-  /** Keeps these blank files from ever being used. */
-  public void dropBlanks(Set<String> names) {
-    blanks.drop(names);
+  /** Keeps a file from ever being used, if it is still blank. */
+  public void dropBlank(int fileId) {
+    blanks.drop(fileId);
   }
 
   /** How much the log can surely take, padding aside, before it has to wait for a flush. */
@@ -289,17 +306,19 @@ public final class SegmentSupply {
       addSpare(blanks.takeAny(hotNeedBytes));
     }
     if (space.isFull()) {
-      long largest = segments.all().stream().mapToLong(Segment::liveBytes).max().orElse(0);
+      long largest =
+          segments
+              .below(Integer.MAX_VALUE)
+              .limit(SAMPLE)
+              .mapToLong(Segment::liveBytes)
+              .max()
+              .orElse(0);
       blanks.shortenIfTooFew(largest, this::replenish);
     }
   }
 
   public boolean isUnfit(Segment segment) {
-    return segment.suspect || (space.isTooLarge(segment.sizeBytes()) && !space.isTight());
-  }
-
-  private boolean isEmpty(Segment segment) {
-    return segment.liveValues == 0 && segment.pins == 0 && segments.isSettled(segment);
+    return segment.isSuspect() || (space.isTooLarge(segment.sizeBytes()) && !space.isTight());
   }
 
   private void recycle(Segment segment) {
@@ -308,7 +327,7 @@ public final class SegmentSupply {
       return;
     }
     var blank = new Blank(segment.fileId, segment.file.file(), segment.sizeBytes());
-    if (segment.suspect || segment.isGrowing()) {
+    if (segment.isSuspect() || segment.isGrowing()) {
       blanks.delete(blank);
     } else {
       blanks.add(blank);

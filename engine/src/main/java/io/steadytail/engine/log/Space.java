@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 /** How large segments should be, and whether the disk has room to spare. */
 public final class Space {
   private static final int WORKING_FILES = 6;
+  private static final int MOST_SURPLUS_FILES = 128;
   private static final int BLOCK_BYTES = 4096;
   private static final int RUN_BYTES_PER_ENTRY = 36;
 
@@ -209,7 +210,9 @@ public final class Space {
   }
 
   private long maxBlankBytes() {
-    return Math.max(2L * segmentBytes() + 2 * recentBytes, live.liveBytes() / 10);
+    return Math.max(
+        2L * segmentBytes() + 2 * recentBytes,
+        Math.min(live.liveBytes() / 10, (long) MOST_SURPLUS_FILES * segmentBytes()));
   }
 
   /** Every state may be saved at once, which should not take many files. */

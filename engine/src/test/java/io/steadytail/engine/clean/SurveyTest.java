@@ -21,7 +21,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SurveyTest {
-  private static final int VALUES = 5 * Survey.MAX_VALUES / 2;
+  private static final int MOST_VALUES = 200_000;
+  private static final int VALUES = 5 * MOST_VALUES / 2;
 
   private final Index index = new Index(EngineSettings.tiny(), (_, _, _) -> {});
   private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
@@ -51,7 +52,7 @@ class SurveyTest {
     }
 
     assertThat(seen.cardinality()).isEqualTo(VALUES);
-    assertThat(mostHeld).isLessThan(Survey.MAX_VALUES * 11 / 10);
+    assertThat(mostHeld).isLessThan(MOST_VALUES * 11 / 10);
   }
 
   private void takeAll(Survey survey) {
