@@ -29,6 +29,7 @@ final class AcceptedLink extends Connection implements Link {
   private final Receiver receiver;
   private final Rights rights;
   private long reassuredNanos;
+  private boolean ofClient;
   private @Nullable SignIn awaitingAnswer;
 
   AcceptedLink(NettyNetwork network, Channel channel, Receiver receiver, Rights rights) {
@@ -47,6 +48,7 @@ final class AcceptedLink extends Connection implements Link {
       object(hello.mismatchWith(versions()));
     } else if (acceptCluster(hello.cluster())) {
       agreeOn(shared);
+      ofClient = !hello.staff();
       new Welcome(shared, tellCluster(), rights).write(output());
       channel.pipeline().addLast(this);
       if (signIn != null) {
@@ -113,6 +115,9 @@ final class AcceptedLink extends Connection implements Link {
 
   @Override
   void onMessage(Message message) {
+    if (ofClient) {
+      loop.countMessage();
+    }
     receiver.onMessage(this, message);
   }
 

@@ -298,7 +298,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
       settleAccount();
       place.leave();
     }
-    loop.countMessage();
     // This end may have learned its own cluster only after the handshake.
     if (!loop.isAbandoned() && (sameCluster || acceptCluster(peerCluster))) {
       try {

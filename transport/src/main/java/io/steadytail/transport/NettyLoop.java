@@ -162,6 +162,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     execute(() -> spacing = new TurnSpacing());
   }
 
+  /** Only those of clients. A Redis command that passes between nodes would wait at every hop. */
   void countMessage() {
     if (spacing != null) {
       spacing.onMessage();
@@ -401,7 +402,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private void awaitTurn(TurnSpacing rule) {
       long now = System.nanoTime();
       long waitNanos = rule.waitNanos(now - turnBeganNanos, wallMillis());
-      if (waitNanos > 0 && !hasTasks()) {
+      if (hasTasks()) {
+        return; // The last turn goes on.
+      }
+      if (waitNanos > 0) {
         drainedNanos = turnBeganNanos; // So short a turn met no backlog.
         LockSupport.parkNanos(waitNanos);
         now += waitNanos;
