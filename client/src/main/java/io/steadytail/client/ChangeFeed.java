@@ -146,6 +146,11 @@ public final class ChangeFeed implements AutoCloseable {
     }
   }
 
+  /** How many partitions it is waiting for, because too few of their nodes can answer. */
+  public int stalledPartitions() {
+    return readers.values().stream().mapToInt(FeedReader::stalledPartitions).sum();
+  }
+
   /** The partition that a key's events are in. It never changes. */
   public int partitionOf(byte[] key) {
     return lanes.map().partitionOf(key);

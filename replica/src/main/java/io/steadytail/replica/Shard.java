@@ -5,6 +5,7 @@ import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
+import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -16,6 +17,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.change.Rounds;
+import io.steadytail.replica.feed.FeedDesk;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.AddressCheck.Finding;
@@ -44,6 +46,7 @@ public final class Shard implements ShardReplicas, Receiver {
   private final ShardContext shard;
   private final Rounds rounds;
   private final Desk desk;
+  private final FeedDesk feed;
   private final Source source;
   private final Healer healer;
   private final OwnFitness fitness;
@@ -78,6 +81,7 @@ public final class Shard implements ShardReplicas, Receiver {
     this.shard = ShardContext.of(nodeId, disk, loop, store, pacer, settings, peers, moves);
     this.rounds = new Rounds(shard);
     this.desk = new Desk(shard, rounds);
+    this.feed = new FeedDesk(shard);
     this.source = new Source(shard);
     this.healer = new Healer(shard);
     this.fitness = new OwnFitness(shard);
@@ -144,12 +148,12 @@ public final class Shard implements ShardReplicas, Receiver {
 
   @Override
   public ShardStatus status() {
-    return statusOf(new StatusSweep(replicas()).finish());
+    return statusOf(new StatusSweep(replicas(), feed.holds).finish());
   }
 
   @Override
   public void statusGently(Consumer<ShardStatus> done) {
-    var sweep = new StatusSweep(replicas());
+    var sweep = new StatusSweep(replicas(), feed.holds);
     sweep.finishGently(
         shard.loop(),
         () -> done.accept(sweep.replicas.equals(replicas()) ? statusOf(sweep) : status()));
@@ -175,6 +179,7 @@ public final class Shard implements ShardReplicas, Receiver {
         sweep.values,
         sweep.tombstones,
         sweep.liveBytes,
+        sweep.feedLagMillis,
         shard.counters().snapshot(),
         shortage(sweep.values, sweep.tombstones),
         fitness.sickness());
@@ -218,6 +223,8 @@ public final class Shard implements ShardReplicas, Receiver {
   public void onMessage(Link link, Message message) {
     if (message instanceof Request request) {
       desk.onRequest(link, request);
+    } else if (message instanceof FeedMessage request) {
+      feed.onMessage(link, request, holdings);
     } else if (message instanceof PeerMessage fromPeer
         && partitionCount > 0
         && link.rights().include(Rights.NODE)) {

@@ -4,6 +4,8 @@ import io.steadytail.engine.Trouble;
 import io.steadytail.protocol.map.Placement;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param alone how many of the whole ones have no other member to vote with
  * @param contact which peers it is out of touch with
  * @param behind all the others, and copies that are kept until others are whole
+ * @param feedLagMillis by the name of each of the feed's consumers, its worst lag here
  * @param shortage null while there is room for any write
  * @param sickness why the shard steps aside, if it does (R12)
  */
@@ -29,6 +32,7 @@ public record ShardStatus(
     long values,
     long tombstones,
     long liveBytes,
+    Map<String, Long> feedLagMillis,
     ReplicaCounters counters,
     @Nullable Shortage shortage,
     Trouble sickness) {
@@ -44,6 +48,15 @@ public record ShardStatus(
         .filter(trouble -> trouble != Trouble.NONE)
         .min(Comparator.comparing(trouble -> !trouble.stopsLog()))
         .orElse(Trouble.NONE);
+  }
+
+  /** Each consumer's worst in some shards. */
+  public static Map<String, Long> feedLagMillis(List<ShardStatus> shards) {
+    Map<String, Long> worst = new TreeMap<>();
+    for (ShardStatus shard : shards) {
+      shard.feedLagMillis.forEach((name, lag) -> worst.merge(name, lag, Math::max));
+    }
+    return worst;
   }
 
   /** Whether it has stepped aside and can't catch up, and so is as good as dead. */

@@ -2,12 +2,15 @@ package io.steadytail.replica;
 
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Store;
+import io.steadytail.replica.feed.Holds;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.WatchedClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Adds up how a shard's replicas are doing.
@@ -26,6 +29,7 @@ final class StatusSweep {
   final List<Replica> replicas;
   final List<ShardStatus.Behind> behind = new ArrayList<>();
   final Contact contact = Contact.full();
+  final Map<String, Long> feedLagMillis = new TreeMap<>();
   long membersDigest;
   int whole;
   int sealed;
@@ -34,9 +38,11 @@ final class StatusSweep {
   long tombstones;
   long liveBytes;
 
+  private final Holds holds;
   private int visited;
 
-  StatusSweep(List<Replica> replicas) {
+  StatusSweep(List<Replica> replicas, Holds holds) {
+    this.holds = holds;
     this.replicas = List.copyOf(replicas);
   }
 
@@ -80,6 +86,7 @@ final class StatusSweep {
     }
     if (partition.isWhole() && partition.isVoter()) {
       noteContact(partition);
+      holds.addLags(partition, feedLagMillis);
     }
     Store.PartitionSize size = partition.shard.store().size(partition.id);
     values += size.values();

@@ -7,8 +7,10 @@ import io.steadytail.protocol.map.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +36,7 @@ final class StatusText {
     lines.addAll(table(status));
     status.nodes().stream().flatMap(StatusText::shedding).forEach(lines::add);
     hottestKey(status).ifPresent(lines::add);
+    lines.addAll(consumers(status));
     lines.addAll(unreadableKeys(status));
     return lines.stream().map(StatusText::plain).collect(Collectors.joining("\n"));
   }
@@ -123,6 +126,17 @@ final class StatusText {
                         figure(node, "hotKeys").path(0).path("key").asString(),
                         Math.round(100 * hottestShare(node)),
                         node.name()));
+  }
+
+  private static List<String> consumers(ClusterStatus status) {
+    Map<String, Long> lags = new TreeMap<>();
+    for (NodeStatus node : status.nodes()) {
+      figure(node, "feedLagMillis")
+          .forEachEntry((name, millis) -> lags.merge(name, millis.asLong(), Math::max));
+    }
+    return lags.entrySet().stream()
+        .map(lag -> "Consumer %s is %s behind".formatted(lag.getKey(), span(lag.getValue())))
+        .toList();
   }
 
   private static List<String> unreadableKeys(ClusterStatus status) {

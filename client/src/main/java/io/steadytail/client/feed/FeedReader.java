@@ -24,6 +24,7 @@ public final class FeedReader {
   private static final int IDLE_INTERVALS = 4;
   private static final int INTERVALS_PER_CALL = 20;
   private static final int MOST_CALLS_PER_READ = 30;
+  private static final int STALL_MISSES = 5;
 
   /** Hears from a reader, on its loop. */
   public interface Sink {
@@ -51,6 +52,8 @@ public final class FeedReader {
   private final Group stalled = new Group(null);
 
   private final Queue<Group> due = new ArrayDeque<>();
+  private final List<Track> all;
+  private volatile int stalledPartitions;
   private int rounds;
   private int unfinished;
   private boolean closed;
@@ -76,8 +79,9 @@ public final class FeedReader {
     intervalNanos = options.interval().toNanos();
     links = new ShardLinks(loop, network, INTERVALS_PER_CALL * intervalNanos);
     holds = new HoldSender(loop, links, maps, options, from);
-    from.partitions().forEach(each -> stalled.tracks.add(new Track(each, from.of(each))));
-    unfinished = stalled.tracks.size();
+    all = from.partitions().stream().map(each -> new Track(each, from.of(each))).toList();
+    stalled.tracks.addAll(all);
+    unfinished = all.size();
     maps.subscribe(links::keepOnlyThoseIn);
   }
 
@@ -86,6 +90,12 @@ public final class FeedReader {
       sink.onEnd();
     }
     stalled.wake(0);
+    countStalled();
+  }
+
+  /** How many partitions have lately failed again and again. Any thread may ask. */
+  public int stalledPartitions() {
+    return stalledPartitions;
   }
 
   /** Call it when the sink has room again. */
@@ -101,6 +111,13 @@ public final class FeedReader {
     links.close();
   }
 
+  private void countStalled() {
+    stalledPartitions = (int) all.stream().filter(track -> track.misses() >= STALL_MISSES).count();
+    if (!closed) {
+      loop.schedule(INTERVALS_PER_CALL * intervalNanos, this::countStalled);
+    }
+  }
+
   /** The partitions that have one shard for their source, and go through its log together. */
   private final class Group {
     private final ShardLinks.@Nullable Shard source;
@@ -113,6 +130,12 @@ public final class FeedReader {
     private boolean awake;
 
     private long pauseNanos;
+
+    /**
+     * How many partitions may be listed at once. All at once share their reads of the disk, but
+     * each then takes longer, and a listing that a purge overtakes starts again.
+     */
+    private int width = Integer.MAX_VALUE;
 
     Group(ShardLinks.@Nullable Shard source) {
       this.source = source;
@@ -135,13 +158,19 @@ public final class FeedReader {
       Map<Track, Pass> passes = new LinkedHashMap<>();
       List<Track> waiting = tracks;
       tracks = new ArrayList<>();
+      int listings = (int) waiting.stream().filter(Track::isBeingListed).count();
       for (Track track : waiting) {
+        if (track.awaitsListing() && listings >= width) {
+          tracks.add(track);
+          continue;
+        }
         Pass pass = track.begin(map, links, options.skipsExisting());
         if (pass == null) {
           maps.suspectStale();
           stalled.add(track, intervalNanos);
         } else if (track.shardOf(pass.source).equals(source)) {
           passes.put(track, pass);
+          listings += track.awaitsListing() ? 1 : 0;
         } else {
           groups.computeIfAbsent(track.shardOf(pass.source), Group::new).add(track, 0);
         }
@@ -149,6 +178,11 @@ public final class FeedReader {
       if (source == null || passes.isEmpty()) {
         rest(intervalNanos);
         return;
+      }
+      for (Track track : passes.keySet()) {
+        if (track.awaitsListing()) {
+          track.listedAmong = listings;
+        }
       }
       rounds++;
       stride.begin(passes.values(), source.isFar());
@@ -175,7 +209,11 @@ public final class FeedReader {
       List<Track> hungry = new ArrayList<>();
       passes.forEach(
           (track, pass) -> {
+            boolean wasBeingListed = track.isBeingListed();
             track.end(pass, step);
+            if (wasBeingListed && track.awaitsListing()) {
+              width = Math.clamp(track.listedAmong / 4, 1, width);
+            }
             if (pass.stage() == Pass.Stage.FAILED) {
               maps.suspectStale();
               stalled.add(track, intervalNanos);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Some events, and how far they take a {@link FeedCursor}. */
 public final class FeedStep {
@@ -12,11 +13,22 @@ public final class FeedStep {
 
   final List<FeedEvent> events = new ArrayList<>();
   final Map<Integer, Progress> progress = new HashMap<>();
+  final List<Integer> caughtUp = new ArrayList<>();
 
   FeedStep() {}
 
   public List<FeedEvent> events() {
     return events;
+  }
+
+  /** Those that it moves on. */
+  public Set<Integer> partitions() {
+    return progress.keySet();
+  }
+
+  /** Those in which it gives the last of the writes that were acknowledged before it was read. */
+  public List<Integer> caughtUp() {
+    return caughtUp;
   }
 
   /** About how much of the heap it keeps. */

@@ -18,6 +18,10 @@ final class Track {
   private record Voter(int node, ShardLinks.Shard shard) {}
 
   final int partition;
+
+  /** How many partitions of its source were being listed when its own listing began. */
+  int listedAmong = Integer.MAX_VALUE;
+
   private Progress progress;
   private @Nullable ClusterMap mapOfVoters;
   private List<Voter> voters = List.of();
@@ -69,6 +73,15 @@ final class Track {
     throw new IllegalArgumentException("not a voter: " + node);
   }
 
+  /** Whether all its keys are to be listed, and none has been. */
+  boolean awaitsListing() {
+    return progress.listing() && progress.places().isEmpty();
+  }
+
+  boolean isBeingListed() {
+    return progress.listing() && !progress.places().isEmpty();
+  }
+
   /** How many attempts in a row have come to nothing. */
   int misses() {
     return misses;
@@ -82,6 +95,9 @@ final class Track {
       return;
     }
     progress = pass.finish(step.events);
+    if (pass.catchesUp()) {
+      step.caughtUp.add(partition);
+    }
     step.progress.put(partition, progress);
     source = pass.catchesUp() ? Member.NONE : pass.source;
     behind = pass.staysBehind();

@@ -24,7 +24,8 @@ public record Figures(
     List<EngineStats> engine,
     SchedulerStats scheduler,
     List<Hot> hotKeys,
-    List<String> unreadableKeys) {
+    List<String> unreadableKeys,
+    Map<String, Long> feedLagMillis) {
   private static final int HOT_KEYS_SHOWN = 5;
 
   /**
@@ -58,7 +59,8 @@ public record Figures(
         report.shards().stream()
             .flatMap(shard -> shard.unreadableKeys().stream())
             .map(Figures::printable)
-            .toList());
+            .toList(),
+        ShardStatus.feedLagMillis(shards));
   }
 
   /** As `redis-cli` reads it between double quotes. */

@@ -57,6 +57,9 @@ final class NodeMetrics {
     all.gauge(
         "cannot_store", "1 while it steps aside", one(node.sickness() == Trouble.NONE ? 0 : 1));
     all.gauge("missing_keys", "Values that catch-up has yet to fetch", one(node.missingKeys()));
+    Map<Labels, Number> lags = new HashMap<>();
+    node.feedLagMillis().forEach((name, lag) -> lags.put(Labels.of("consumer", name), lag / 1e3));
+    all.gauge("feed_lag_seconds", "How far behind each named consumer is here", lags);
     all.counter("replica_events", "What the replicas have done", by("event", node.replica()));
   }
 

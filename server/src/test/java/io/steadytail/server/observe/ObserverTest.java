@@ -131,7 +131,9 @@ class ObserverTest {
     assertThat(send(to("/health")).statusCode()).isEqualTo(200);
     assertThat(send(to("/ready")).statusCode()).isEqualTo(503);
     assertThat(send(to("/ready")).body()).startsWith("no lease");
-    assertThat(send(to("/metrics")).body()).contains("steadytail_lease_seconds 0.0");
+    assertThat(send(to("/metrics")).body())
+        .contains(
+            "steadytail_lease_seconds 0.0", "steadytail_feed_lag_seconds{consumer=\"search\"} 1.5");
   }
 
   @Test
@@ -271,6 +273,7 @@ class ObserverTest {
             0,
             0,
             0,
+            Map.of("search", 1500L),
             new ReplicaCounters(),
             null,
             sickness);
