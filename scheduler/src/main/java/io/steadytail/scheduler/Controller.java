@@ -35,6 +35,7 @@ final class Controller {
   private volatile long holdNanos;
   private long windowStartNanos;
   private boolean isServing;
+  private volatile boolean hasServed;
 
   /** Of the last windows, the newest first. */
   private final Strain[] strains = new Strain[8];
@@ -59,6 +60,10 @@ final class Controller {
 
   Orders orders() {
     return orders;
+  }
+
+  boolean hasServed() {
+    return hasServed;
   }
 
   boolean isHoldingCompaction() {
@@ -93,6 +98,9 @@ final class Controller {
   synchronized void report(int shard, Demand demand, Tally measured, long nowNanos) {
     shards.get(shard).copyFrom(demand);
     isServing |= demand.isServing;
+    if (isServing) {
+      hasServed = true;
+    }
     window.add(measured);
     total.add(measured);
     budget.settle(measured, suffering != null || ladder.step() != Shedding.NOTHING);

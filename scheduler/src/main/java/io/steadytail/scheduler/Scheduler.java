@@ -55,6 +55,11 @@ public final class Scheduler {
     controller.holdCompaction(time.toNanos());
   }
 
+  /** Whether a client has waited for this process yet. None does during a rebuild. */
+  public boolean hasServed() {
+    return controller.hasServed();
+  }
+
   public Strain strain() {
     return controller.strain();
   }

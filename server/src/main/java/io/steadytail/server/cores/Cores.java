@@ -8,6 +8,7 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,29 +44,43 @@ public final class Cores {
 
   /** Call it once the process serves. */
   public void favourLoops() {
-    favourLoops(() -> {});
+    favourLoops(() -> true, () -> {});
   }
 
-  /** The same, and some thread runs {@code onWarm} after the {@link WarmUp}. */
   public void favourLoops(Runnable onWarm) {
+    favourLoops(() -> true, onWarm);
+  }
+
+  /**
+   * The same, and some thread runs {@code onWarm} after the {@link WarmUp}.
+   *
+   * @param hasClients until it holds, the compilers keep their priority. A rebuild fills the loops,
+   *     and would otherwise run on cold code for minutes
+   */
+  public void favourLoops(BooleanSupplier hasClients, Runnable onWarm) {
     if (Epoll.isAvailable()) {
-      Thread.ofPlatform().name("priorities").daemon().start(() -> keepPriorities(onWarm));
+      Thread.ofPlatform()
+          .name("priorities")
+          .daemon()
+          .start(() -> keepPriorities(hasClients, onWarm));
     } else {
       onWarm.run();
     }
   }
 
-  private void keepPriorities(Runnable onWarm) {
+  private void keepPriorities(BooleanSupplier hasClients, Runnable onWarm) {
     var priorities = new Priorities(numbers.length > 0);
     try {
       try {
-        priorities.lower(false);
-        awaitWarmCode(priorities);
+        awaitWarmCode(priorities, hasClients);
       } finally {
         onWarm.run();
       }
+      while (!hasClients.getAsBoolean()) {
+        Thread.sleep(WarmUp.STEP);
+      }
       while (true) {
-        priorities.lower(true);
+        priorities.lower(Priorities.Stage.WARM);
         Thread.sleep(NEW_THREADS_INTERVAL);
       }
     } catch (IOException | InterruptedException cause) {
@@ -73,10 +88,17 @@ public final class Cores {
     }
   }
 
-  private void awaitWarmCode(Priorities priorities) throws InterruptedException {
+  private void awaitWarmCode(Priorities priorities, BooleanSupplier hasClients)
+      throws IOException, InterruptedException {
     var warmUp = new WarmUp();
+    priorities.lower(Priorities.Stage.UNASKED);
+    boolean asked = false;
     double busyShare;
     do {
+      if (!asked && hasClients.getAsBoolean()) {
+        asked = true;
+        priorities.lower(Priorities.Stage.COLD);
+      }
       long began = System.nanoTime();
       double worked = meanWorkNanos();
       Thread.sleep(WarmUp.STEP);

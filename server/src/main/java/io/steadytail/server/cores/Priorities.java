@@ -39,36 +39,46 @@ final class Priorities {
   /** How much nicer. A priority can't be raised again, and a cold node has few gaps. */
   private record Rule(String nameStart, int whileCold, int onceWarm) {}
 
+  /** How far a process has come. */
+  enum Stage {
+    /** No client has waited for it yet, so the compilers keep their priority. */
+    UNASKED,
+    COLD,
+    WARM
+  }
+
   private final List<Rule> rules;
   private final int ownNiceness = Threads.ownNiceness();
   private Map<Path, String> names = Map.of();
-  private boolean wasWarm;
+  private Stage lastStage = Stage.UNASKED;
 
   Priorities(boolean ownCores) {
     rules = ownCores ? ON_OWN_CORES : ON_SHARED_CORES;
   }
 
   /** Call it now and then, since pools end their idle threads and start new ones. */
-  void lower(boolean warm) throws IOException {
+  void lower(Stage stage) throws IOException {
     Map<Path, String> present = new TreeMap<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         String name = names.get(thread);
-        if (name == null || warm != wasWarm) {
+        if (name == null || stage != lastStage) {
           name = read(thread, "comm");
-          lower(Integer.parseInt(thread.getFileName().toString()), name, warm);
+          lower(Integer.parseInt(thread.getFileName().toString()), name, stage);
         }
         present.put(thread, name);
       }
     }
     names = present;
-    wasWarm = warm;
+    lastStage = stage;
   }
 
-  private void lower(int thread, String name, boolean warm) {
+  private void lower(int thread, String name, Stage stage) {
     for (Rule rule : rules) {
-      if (name.startsWith(rule.nameStart())) {
-        Threads.setNiceness(thread, ownNiceness + (warm ? rule.onceWarm() : rule.whileCold()));
+      if (name.startsWith(rule.nameStart())
+          && !(stage == Stage.UNASKED && name.contains("Compiler"))) {
+        Threads.setNiceness(
+            thread, ownNiceness + (stage == Stage.WARM ? rule.onceWarm() : rule.whileCold()));
       }
     }
   }
