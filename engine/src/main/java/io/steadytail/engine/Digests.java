@@ -18,7 +18,7 @@ public final class Digests {
   /** A write in flight makes its bucket differ, and all of that bucket is then listed. */
   private static final int ENTRIES_PER_BUCKET = 8;
 
-  private static final int MOST_BUCKETS = 64;
+  private static final int MOST_BUCKETS = 128;
 
   /** What the maker of a digest may lack. */
   public record Difference(List<Entry> entries, List<Entry> records) {}
@@ -26,6 +26,8 @@ public final class Digests {
   private final Index index;
   private final Entries entries;
   private final IntArrayList refs = new IntArrayList();
+  private final IntArrayList bucketOfEach = new IntArrayList();
+  private final int[] partitions = new int[Lookups.MAX];
   private final ByteBuffer hashed = ByteBuffer.allocate(Limits.MAX_KEY_BYTES + 4 * Long.BYTES);
 
   Digests(Index index) {
@@ -66,7 +68,7 @@ public final class Digests {
     var difference = new Difference(new ArrayList<>(), new ArrayList<>());
     for (int i = 0; i < refs.size(); i++) {
       int ref = refs.getInt(i);
-      int bucket = entries.tag(ref) % sums.length;
+      int bucket = bucketOfEach.getInt(i);
       if (sums[bucket] != theirs.sums()[bucket]) {
         (entries.partition(ref) == partition ? difference.entries : difference.records)
             .add(entries.entry(ref, entries.key(ref)));
@@ -101,14 +103,27 @@ public final class Digests {
   private long[] sums(long salt, int buckets) {
     Hasher64 hasher = Hashing.polymurHash2_0(0, salt);
     long[] sums = new long[buckets];
-    for (int i = 0; i < refs.size(); i++) {
-      int ref = refs.getInt(i);
-      Version version = entries.version(ref);
-      hashed.clear().putLong(version.counter()).putLong(version.writer()).putLong(version.step());
-      hashed.putInt(entries.partition(ref)).put(entries.key(ref));
-      sums[entries.tag(ref) % buckets] +=
-          hasher.hashBytesToLong(hashed.array(), 0, hashed.position());
+    bucketOfEach.clear();
+    for (int first = 0; first < refs.size(); first += partitions.length) {
+      int count = Math.min(partitions.length, refs.size() - first);
+      // A short loop has the entries' cache misses in flight together.
+      for (int i = 0; i < count; i++) {
+        partitions[i] = entries.partition(refs.getInt(first + i));
+      }
+      for (int i = 0; i < count; i++) {
+        add(refs.getInt(first + i), partitions[i], hasher, sums);
+      }
     }
     return sums;
+  }
+
+  private void add(int ref, int partition, Hasher64 hasher, long[] sums) {
+    byte[] key = entries.key(ref);
+    Version version = entries.version(ref);
+    hashed.clear().putLong(version.counter()).putLong(version.writer()).putLong(version.step());
+    hashed.putInt(partition).put(key);
+    int bucket = Entries.tagOf(KeyOrder.hash(key)) % sums.length;
+    bucketOfEach.addInt(bucket);
+    sums[bucket] += hasher.hashBytesToLong(hashed.array(), 0, hashed.position());
   }
 }

@@ -52,23 +52,28 @@ final class PartitionIndex {
   }
 
   long placeAfter(long fromPlace, int count) {
-    int tag = table.nextTag((int) (fromPlace >>> PLACE_BITS_BELOW_TAG));
-    for (int passed = 0; tag != NONE && passed < count; passed++) {
-      tag = tagAfter(tag);
-    }
-    return placeOf(tag);
+    int[] passed = {0};
+    int[] tag = {NONE};
+    boolean ended =
+        table.walk(
+            (int) (fromPlace >>> PLACE_BITS_BELOW_TAG),
+            slot -> {
+              passed[0] += SlotArray.tag(slot) == tag[0] ? 0 : 1;
+              tag[0] = SlotArray.tag(slot);
+              return passed[0] <= count;
+            });
+    return placeOf(ended ? NONE : tag[0]);
   }
 
   boolean walkPlaces(long fromPlace, long toPlace, IntPredicate visitor) {
-    int tag = table.nextTag((int) (fromPlace >>> PLACE_BITS_BELOW_TAG));
-    for (; placeOf(tag) < toPlace; tag = tagAfter(tag)) {
-      for (int ref = table.first(tag); ref != NONE; ref = table.next()) {
-        if (!visitor.test(ref)) {
-          return false;
-        }
-      }
-    }
-    return true;
+    boolean[] isPast = {false};
+    return table.walk(
+            (int) (fromPlace >>> PLACE_BITS_BELOW_TAG),
+            slot -> {
+              isPast[0] = placeOf(SlotArray.tag(slot)) >= toPlace;
+              return !isPast[0] && visitor.test(SlotArray.ref(slot));
+            })
+        || isPast[0];
   }
 
   Store.Page scan(long fromPlace, int limit) {

@@ -1,6 +1,7 @@
 package io.steadytail.engine.index;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * A hash table of a fixed size, whose slots of (tag, ref) are in the order of their tags.
@@ -78,6 +79,16 @@ final class SlotArray {
       }
     }
     return Pages.NONE;
+  }
+
+  boolean walk(int fromTag, LongPredicate visitor) {
+    for (int at = seek(fromTag); at < end; at++) {
+      long slot = get(at);
+      if (slot != EMPTY && !visitor.test(slot)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   long get(int at) {

@@ -2,6 +2,8 @@ package io.steadytail.engine.index;
 
 import static io.steadytail.engine.index.Pages.NONE;
 
+import java.util.function.LongPredicate;
+
 /**
  * One partition's entries by tag: a flat table that is also in the order of a scan.
  *
@@ -72,6 +74,12 @@ final class TagTable {
       return SlotArray.tag(array.get(used));
     }
     return array == upper ? NONE : nextTag(watermark);
+  }
+
+  /** Visits the slots from a tag onward, in the order of tags. False if the visitor stopped it. */
+  boolean walk(int fromTag, LongPredicate visitor) {
+    return (fromTag >= watermark || lower.walk(fromTag, visitor))
+        && upper.walk(Math.max(fromTag, watermark), visitor);
   }
 
   /** Where the search for a tag starts. It usually ends within {@link #SEARCH_BYTES}. */
