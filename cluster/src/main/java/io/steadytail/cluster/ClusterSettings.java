@@ -19,7 +19,7 @@ public record ClusterSettings(
         ClusterName.NONE,
         ClusterMap.DEFAULT_PARTITIONS,
         Duration.ofMinutes(15),
-        64,
+        512,
         LeaseTerms.defaults());
   }
 

@@ -208,8 +208,13 @@ public record SectorFile(Device device, DiskFile file, long stamp, long originBy
         done.run();
         return;
       }
-      // Each step is a trip to another thread, and clients wait for the last.
-      int slices = pace.work() == Work.FOREGROUND ? 2 : 1;
+      // Each step is a trip to another thread. Clients wait for the last, and copies are many.
+      int slices =
+          switch (pace.work()) {
+            case FOREGROUND -> 2;
+            case REPAIR, REBALANCE -> 4;
+            case COMPACTION, SCRUB -> 1;
+          };
       int bytes = Math.min(end - sector, slices * device.sectorsPerSlice) * Sectors.BYTES;
       pace.step(new Cost(0, 0, bytes, 0), () -> start(bytes));
     }

@@ -212,7 +212,10 @@ public final class CatchUp {
 
   private void set(Progress next) {
     progress = next;
-    awaitsConvoy = next instanceof Fetching && state.isBad() && !partition.isNewcomer();
+    awaitsConvoy =
+        partition.isNewcomer()
+            ? next instanceof Copying
+            : next instanceof Fetching && state.isBad();
     partition.noteProgress(next.knowsEveryVersion(), next instanceof Whole);
     round.clear();
     salvage.clear();
@@ -226,12 +229,13 @@ public final class CatchUp {
       return;
     }
     switch (progress) {
+      case Copying _ when awaitsConvoy -> joinConvoyOfMoves();
       case Copying _ -> inTurn(shard.copyTurns(), this::copy);
       case Unfenced _ when awaitsRelief -> inTurn(shard.catchUpTurns(), this::relieve);
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
       case Sifting step -> inTurn(shard.listingTurns(), over -> sift(step.plan(), over));
       case Listing step -> inTurn(shard.listingTurns(), over -> pull(step, over));
-      case Fetching step when awaitsConvoy -> joinConvoy(step.plan());
+      case Fetching step when awaitsConvoy -> joinConvoy(course(step.plan()).needed(), Work.REPAIR);
       case Fetching step -> {
         if (!wasWhole || !shard.isWinningVotes(behindSinceNanos)) {
           inTurn(shard.catchUpTurns(), over -> pull(step, over));
@@ -345,16 +349,21 @@ public final class CatchUp {
   }
 
   private void copy(Runnable over) {
+    Round.Order order = copyOrder();
+    if (state.eras().missedPurge()) {
+      siftBeforeCopying(order.sources(), over);
+    } else {
+      pullNext(order, () -> enter(new Copied()), over);
+    }
+  }
+
+  private Round.Order copyOrder() {
     List<Integer> sources =
         partition.sources().stream().filter(node -> !shard.peers().isRemoved(node)).toList();
     // One that is sealed out may be in no state to list. The swap's fence brings it in.
     List<Integer> voting = sources.stream().filter(node -> node != state.fence().out()).toList();
-    if (state.eras().missedPurge()) {
-      siftBeforeCopying(voting, over);
-    } else {
-      Work work = sources.size() < partition.sources().size() ? Work.REPAIR : Work.REBALANCE;
-      pullNext(new Round.Order(voting, work, null, 0), () -> enter(new Copied()), over);
-    }
+    Work work = Convoys.workOf(state.placement(), shard.self(), shard.peers());
+    return new Round.Order(voting, work, null, 0);
   }
 
   /** On less than two good disks' word it would keep failed writes, and pass for clean (R1). */
@@ -380,9 +389,15 @@ public final class CatchUp {
         .start();
   }
 
+  /** A few moves are too few for their values to be neighbours, or else each one's own are. */
+  private void joinConvoyOfMoves() {
+    boolean gains = shard.copyTurns().isFull() && !state.eras().missedPurge();
+    Round.Order order = copyOrder();
+    joinConvoy(gains ? order.sources() : List.of(), order.work());
+  }
+
   /** It takes no turn, since the more partitions go together, the less each costs. */
-  private void joinConvoy(Plan plan) {
-    List<Integer> sources = course(plan).needed();
+  private void joinConvoy(List<Integer> sources, Work work) {
     awaitsConvoy = false;
     if (!Convoys.suits(partition, sources)) {
       advance();
@@ -399,7 +414,7 @@ public final class CatchUp {
           }
           advance();
         };
-    shard.convoys().join(partition, sources, wanted, over);
+    shard.convoys().join(partition, work, sources, wanted, over);
   }
 
   private void pull(UnderFence step, Runnable over) {

@@ -1,5 +1,6 @@
 package io.steadytail.replica.catchup;
 
+import io.steadytail.core.pace.Work;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,17 +21,35 @@ final class Convoy {
   static final int LEG_ENTRIES = 65_536;
 
   private static final int MAX_RIDERS = 2048;
+
+  /** A start's partitions fence within moments of each other. */
   private static final int MAX_WAITS_FOR_COMPANY = 10;
 
+  /** Moves begin at the leader's pace. Meanwhile those that have a turn are pulled. */
+  private static final int MAX_WAITS_FOR_MOVES = 20;
+
+  private static final int FIRST_PAGE_ENTRIES = 8;
+
+  /** Values are taken under their listing's era, so a leg must be much shorter than one. */
+  private static final int RETRIES_A_LEG_LASTS = 5;
+
   private final ShardContext shard;
+  private final Work work;
+  private final boolean isOfMoves;
 
   /** Those who come once it has left take the next trip. */
   private final List<Rider> waiting = new ArrayList<>();
 
   private boolean busy;
+  private int pageEntries;
 
-  Convoy(ShardContext shard) {
+  /** How many more of this trip's values were shipped than were left to be fetched. */
+  private long shippedLead;
+
+  Convoy(ShardContext shard, Work work, boolean isOfMoves) {
     this.shard = shard;
+    this.work = work;
+    this.isOfMoves = isOfMoves;
   }
 
   void join(Rider rider) {
@@ -41,11 +60,11 @@ final class Convoy {
     }
   }
 
-  /** A start's partitions fence within moments of each other. */
   private void gather(int waits, int seen) {
-    if (waiting.size() > seen && waits < MAX_WAITS_FOR_COMPANY) {
+    if (waiting.size() > seen
+        && waits < (isOfMoves ? MAX_WAITS_FOR_MOVES : MAX_WAITS_FOR_COMPANY)) {
       int now = waiting.size();
-      long pauseNanos = shard.settings().retryInterval().toNanos() / 4;
+      long pauseNanos = shard.settings().retryInterval().toNanos() / (isOfMoves ? 2 : 4);
       shard.loop().schedule(pauseNanos, () -> gather(waits + 1, now));
       return;
     }
@@ -55,32 +74,50 @@ final class Convoy {
     if (riders.size() == 1) {
       riders.getFirst().leave(false);
     }
+    pageEntries = FIRST_PAGE_ENTRIES;
+    shippedLead = 0;
     step(riders, null, null);
   }
 
   private void step(List<Rider> riders, @Nullable Leg listed, @Nullable Leg shipped) {
     waiting.removeIf(rider -> !rider.isAboard());
+    // Values that lie far apart gain nothing here, and their moves are better finished one by one.
     List<Rider> going =
-        riders.stream().filter(rider -> rider.isAboard() && !rider.isListedToHead).toList();
+        isOfMoves && shippedLead < 0
+            ? List.of()
+            : riders.stream().filter(rider -> rider.isAboard() && !rider.isListedToHead).toList();
     if (going.isEmpty() && listed == null && shipped == null) {
+      riders.forEach(rider -> rider.leave(false));
       busy = !waiting.isEmpty();
       if (busy) {
         gather(0, 0);
       }
       return;
     }
-    Leg next = going.isEmpty() ? null : new Leg(shard);
+    Leg next = going.isEmpty() ? null : new Leg(shard, work, isOfMoves, pageEntries);
     int stages = (next == null ? 0 : 1) + (listed == null ? 0 : 1) + (shipped == null ? 0 : 1);
-    Countdown all = new Countdown(stages, () -> step(going, next, listed));
+    Countdown all = new Countdown(stages, () -> step(riders, next, listed));
     if (next != null) {
       next.list(going, all::tick);
     }
     if (listed != null) {
-      listed.ship(all::tick);
+      ship(listed, all::tick);
     }
     if (shipped != null) {
       shipped.finish(all::tick);
     }
     all.tick();
+  }
+
+  private void ship(Leg leg, Runnable done) {
+    long startNanos = shard.now();
+    leg.ship(
+        () -> {
+          long aimNanos = RETRIES_A_LEG_LASTS * shard.settings().retryInterval().toNanos();
+          long fitting = leg.pageEntries() * aimNanos / Math.max(1, shard.now() - startNanos);
+          pageEntries = Math.clamp(fitting, 1, LEG_ENTRIES);
+          shippedLead += leg.shippedLead();
+          done.run();
+        });
   }
 }

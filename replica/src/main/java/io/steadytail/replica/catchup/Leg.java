@@ -4,20 +4,19 @@ import io.steadytail.core.Item;
 import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
+import io.steadytail.engine.Lookups;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Ingest;
 import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.IntArrayList;
 
 /**
  * One page of each partition in a {@link Convoy}, all ending at one point in the source's history.
@@ -26,96 +25,100 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A value comes with the ticket of its entry, and is taken under the standing of its listing.
  * Shipments may be lost or incomplete: an entry stays in its page until it is stored.
+ *
+ * <p>Large values are stored as they come. Small ones wait until their page is finished, since
+ * neighbours in a shipment are of different partitions, and each of those is a dozen cache misses.
  */
 final class Leg {
-  private static final int LISTINGS_AT_ONCE = 8;
-  private static final int SHIPMENTS_AT_ONCE = 8;
-  private static final int FINISHES_AT_ONCE = 16;
-
   /**
-   * Neighbours in a shipment are of different partitions, and each partition's objects are a dozen
-   * cache misses. So values are held until several of one page can be stored together.
+   * How many listings, shipments and finishes are under way at once. A node that is rebuilt has no
+   * clients yet. On one that takes moves, their writes share the commits.
    */
-  private static final int HELD_BYTES_PER_PAGE = 8 << 10;
+  private record Width(int listings, int shipments, int finishes) {
+    static final Width REBUILD = new Width(16, 16, 32);
+    static final Width MOVES = new Width(8, 8, 8);
+  }
 
-  private static final int MAX_HELD_BYTES = 4 << 20;
-
-  /** Below this, a value's location would take the log about as much room as the value does. */
-  private static final int WORTH_WRITING_AHEAD_BYTES = 128;
-
-  /** A listing, with null in the place of each entry that has been stored. */
-  private static final class Page {
-    final Rider rider;
-    final ItemSource.Copy from;
-    final long firstTicket;
-    final boolean atHead;
-    final @Nullable Entry[] entries;
-    final Body.Listing withoutEntries;
-
-    Page(Rider rider, ItemSource.Copy from, Body.Ticketed answer) {
-      this.rider = rider;
-      this.from = from;
-      firstTicket = answer.firstTicket();
-      atHead = answer.listing().last();
-      entries = answer.listing().entries().toArray(Entry[]::new);
-      withoutEntries = answer.listing().asPageOf(List.of());
+  private record Page(
+      Rider rider,
+      ItemSource.Copy from,
+      long firstTicket,
+      boolean atHead,
+      PackedPage entries,
+      Body.Listing withoutEntries) {
+    Page(Rider rider, ItemSource.Copy from, long firstTicket, Body.Listing listing) {
+      this(
+          rider,
+          from,
+          firstTicket,
+          listing.last(),
+          new PackedPage(listing.entries()),
+          listing.asPageOf(List.of()));
     }
   }
 
   /** The items that one slice stores, and where the entry of each is. */
   private static final class Cargo {
-    static final int MAX_ITEMS = 256;
-    static final int FULL_BYTES = 120_000;
-
-    final List<Item> items = new ArrayList<>(MAX_ITEMS);
-    final Page[] pages = new Page[MAX_ITEMS];
-    final int[] places = new int[MAX_ITEMS];
+    final List<Item> items = new ArrayList<>();
+    final List<Page> pages = new ArrayList<>();
+    final IntArrayList places = new IntArrayList();
     long bytes;
     int stored;
 
-    boolean isFull() {
-      return items.size() == MAX_ITEMS || bytes >= FULL_BYTES;
-    }
-
     void add(Page page, int place, Item item) {
-      pages[items.size()] = page;
-      places[items.size()] = place;
+      pages.add(page);
+      places.addInt(place);
       items.add(item);
       bytes += Source.bytesOf(item);
     }
   }
 
   private final ShardContext shard;
+  private final Work work;
+  private final Width width;
   private final long id;
   private final List<Page> pages = new ArrayList<>();
+  private final Lookups lookups = new Lookups();
   private long[] firstTickets = {};
+  private int pageEntries;
+  private int valuesListed;
+  private int valuesShipped;
 
-  /** The values that wait to be stored, by page and place. */
-  private byte[][] @Nullable [] held = {};
-
-  private long heldBytes;
-  private int nextToUnload;
-
-  Leg(ShardContext shard) {
+  Leg(ShardContext shard, Work work, boolean isOfMoves, int pageEntries) {
     this.shard = shard;
+    this.work = work;
+    this.pageEntries = pageEntries;
+    width = isOfMoves ? Width.MOVES : Width.REBUILD;
     id = shard.loop().random().nextLong();
+  }
+
+  int pageEntries() {
+    return pageEntries;
+  }
+
+  /** How many more of its values were shipped than were not. */
+  int shippedLead() {
+    return 2 * valuesShipped - valuesListed;
   }
 
   /** The page of the one who is furthest says where all end. Others may be longer, to keep up. */
   void list(List<Rider> riders, Runnable done) {
-    int most = shard.settings().pageEntries();
-    int usual = Math.clamp(Convoy.LEG_ENTRIES / riders.size(), 1, Math.max(1, most / 2));
+    int most = Math.clamp(shard.settings().pageEntries() / 2, 1, pageEntries);
+    pageEntries = Math.clamp(Convoy.LEG_ENTRIES / riders.size(), 1, most);
     Rider first =
         Collections.max(riders, Comparator.comparingLong(rider -> rider.listedTo.sequence()));
     List<Rider> others = riders.stream().filter(rider -> !rider.equals(first)).toList();
     list(
         first,
         Long.MAX_VALUE,
-        usual,
+        pageEntries,
         () -> {
           long upTo = first.listedTo.sequence();
           inParallel(
-              others, LISTINGS_AT_ONCE, (rider, then) -> list(rider, upTo, 2 * usual, then), done);
+              others,
+              width.listings,
+              (rider, then) -> list(rider, upTo, 2 * pageEntries, then),
+              done);
         });
   }
 
@@ -123,10 +126,11 @@ final class Leg {
     rider.call(
         new Body.ListToShip(id, rider.listedTo, upTo, limit),
         answer -> {
-          if (answer != null && answer.body() instanceof Body.Ticketed ticketed) {
-            pages.add(new Page(rider, new ItemSource.Copy(answer.standing()), ticketed));
-            rider.listedTo = ticketed.listing().next();
-            rider.isListedToHead = ticketed.listing().last();
+          if (answer != null && answer.body() instanceof Body.Ticketed(var listing, long first)) {
+            pages.add(new Page(rider, new ItemSource.Copy(answer.standing()), first, listing));
+            valuesListed += pages.getLast().entries.values();
+            rider.listedTo = listing.next();
+            rider.isListedToHead = listing.last();
           } else {
             rider.fail();
           }
@@ -137,132 +141,139 @@ final class Leg {
   void ship(Runnable done) {
     // An empty page has the same first ticket as the next.
     pages.sort(
-        Comparator.<Page>comparingLong(page -> page.firstTicket)
-            .thenComparingInt(page -> page.entries.length));
-    firstTickets = pages.stream().mapToLong(page -> page.firstTicket).toArray();
-    held = pages.stream().map(page -> new byte[page.entries.length][]).toArray(byte[][][]::new);
-    Countdown all = new Countdown(SHIPMENTS_AT_ONCE, done);
-    for (int i = 0; i < SHIPMENTS_AT_ONCE; i++) {
+        Comparator.comparingLong(Page::firstTicket).thenComparingInt(page -> page.entries.size));
+    firstTickets = pages.stream().mapToLong(Page::firstTicket).toArray();
+    // Pages are short if the pace is slow, and calls must not time out in the source's queue.
+    int lines = Math.clamp(pageEntries / 2, 2, width.shipments);
+    Countdown all = new Countdown(lines, done);
+    for (int i = 0; i < lines; i++) {
       askForMore(all::tick);
     }
     all.tick();
   }
 
   void finish(Runnable done) {
-    inParallel(
-        pages,
-        FINISHES_AT_ONCE,
-        (page, then) -> {
-          List<Entry> left = Arrays.stream(page.entries).filter(Objects::nonNull).toList();
-          shard.counters().add(Event.REPAIR_KEYS_LISTED, page.entries.length - left.size());
-          page.rider.finishPage(
-              page.from.standing(), page.withoutEntries.asPageOf(left), page.atHead, then);
-        },
-        done);
+    inParallel(pages, width.finishes, (page, then) -> storeKept(page, () -> end(page, then)), done);
   }
 
   /** Any partition can make the call. */
   private void askForMore(Runnable done) {
-    Rider caller =
-        pages.stream().map(page -> page.rider).filter(Rider::isAboard).findFirst().orElse(null);
+    Rider caller = pages.stream().map(Page::rider).filter(Rider::isAboard).findFirst().orElse(null);
     if (caller == null || !shard.store().replication().hasRoomForCopy(true)) {
-      unload(0, done);
+      done.run();
       return;
     }
     caller.call(
         new Body.Ship(id),
         answer -> {
           if (answer != null && answer.body() instanceof Body.Shipment sent && !sent.isEnd()) {
-            hold(sent);
-            long keptBytes = Math.min(MAX_HELD_BYTES, (long) HELD_BYTES_PER_PAGE * pages.size());
-            unload(keptBytes, () -> askForMore(done));
+            unload(sent, () -> askForMore(done));
           } else {
-            unload(0, done);
+            done.run();
           }
         });
   }
 
-  private void hold(Body.Shipment sent) {
+  private void unload(Body.Shipment sent, Runnable then) {
+    valuesShipped += sent.values().size();
+    Cargo large = new Cargo();
     for (int i = 0; i < sent.values().size(); i++) {
-      int page = pageOf(sent.tickets()[i]);
-      long place = sent.tickets()[i] - firstTickets[page];
-      if (place >= 0 && place < held[page].length && held[page][(int) place] == null) {
-        held[page][(int) place] = sent.values().get(i);
-        heldBytes += heapBytes(sent.values().get(i));
+      byte[] value = sent.values().get(i);
+      Page page = pageOf(sent.tickets()[i]);
+      long place = sent.tickets()[i] - page.firstTicket;
+      if (!page.entries.awaits(place, value)) {
+        continue;
+      }
+      if (value.length < PackedPage.SMALL_VALUE_BYTES) {
+        page.entries.keep((int) place, value);
+      } else {
+        large.add(page, (int) place, page.entries.entry((int) place).with(value));
       }
     }
-  }
-
-  private void unload(long keptBytes, Runnable then) {
-    if (heldBytes <= keptBytes) {
+    if (large.items.isEmpty()) {
       then.run();
-      return;
+    } else {
+      paced(large.bytes, () -> writeAhead(large, then));
     }
-    Cargo cargo = new Cargo();
-    while (heldBytes > 0 && !cargo.isFull()) {
-      takeHeld(pages.get(nextToUnload), held[nextToUnload], cargo);
-      nextToUnload = cargo.isFull() ? nextToUnload : (nextToUnload + 1) % pages.size();
-    }
-    shard.counters().add(Event.REPAIR_KEYS_FETCHED, cargo.items.size());
-    shard.counters().add(Event.REPAIR_BYTES_FETCHED, cargo.bytes);
-    shard.debt().noteFetch(Work.REPAIR, false);
-    Cost cost = new Cost(0, 0, cargo.bytes, cargo.bytes);
-    shard.pacer().submit(Work.REPAIR, cost, () -> write(cargo, () -> unload(keptBytes, then)));
-  }
-
-  private void takeHeld(Page page, byte[] @Nullable [] values, Cargo cargo) {
-    for (int place = 0; place < values.length && !cargo.isFull(); place++) {
-      byte[] value = values[place];
-      if (value != null) {
-        values[place] = null;
-        heldBytes -= heapBytes(value);
-        Entry entry = page.entries[place];
-        if (entry != null && entry.valueBytes() == value.length) {
-          cargo.add(page, place, entry.with(value));
-        }
-      }
-    }
-  }
-
-  private static int heapBytes(byte[] value) {
-    return 2 * Long.BYTES + value.length;
   }
 
   /** The last that starts at or before a ticket, or else the first. */
-  private int pageOf(long ticket) {
+  private Page pageOf(long ticket) {
     int low = 0;
     for (int span = firstTickets.length; span > 1; span -= span / 2) {
       low += firstTickets[low + span / 2] <= ticket ? span / 2 : 0;
     }
-    return low;
+    return pages.get(low);
   }
 
-  private void write(Cargo cargo, Runnable then) {
-    if (cargo.bytes < (long) WORTH_WRITING_AHEAD_BYTES * cargo.items.size()) {
-      store(cargo, then);
-    } else if (!shard.store().writeAhead(cargo.items, Work.REPAIR, () -> store(cargo, then))) {
-      shard.loop().schedule(Pull.BUSY_RETRY_NANOS, () -> write(cargo, then));
+  private void storeKept(Page page, Runnable then) {
+    if (page.entries.keptBytes() == 0) {
+      then.run();
+      return;
+    }
+    paced(
+        page.entries.keptBytes(),
+        () -> {
+          Cargo small = new Cargo();
+          for (int place = 0; place < page.entries.size; place++) {
+            if (page.entries.isKept(place)) {
+              small.add(page, place, page.entries.keptItem(place));
+            }
+          }
+          store(small, then);
+        });
+  }
+
+  private void end(Page page, Runnable then) {
+    List<Entry> left = page.entries.notStored();
+    shard.counters().add(Event.REPAIR_KEYS_LISTED, page.entries.size - left.size());
+    page.rider.finishPage(
+        page.from.standing(), page.withoutEntries.asPageOf(left), page.atHead, then);
+  }
+
+  private void paced(long bytes, Runnable slice) {
+    shard.debt().noteFetch(work, false);
+    shard.pacer().submit(work, new Cost(0, 0, bytes, bytes), slice);
+  }
+
+  private void writeAhead(Cargo cargo, Runnable then) {
+    if (!shard.store().writeAhead(cargo.items, work, () -> store(cargo, then))) {
+      shard.loop().schedule(Pull.BUSY_RETRY_NANOS, () -> writeAhead(cargo, then));
     }
   }
 
   private void store(Cargo cargo, Runnable then) {
     for (; cargo.stored < cargo.items.size(); cargo.stored++) {
-      Page page = cargo.pages[cargo.stored];
+      if (cargo.stored % Lookups.MAX == 0) {
+        prefetch(cargo);
+      }
+      Page page = cargo.pages.get(cargo.stored);
       if (!page.rider.isAboard()) {
         continue;
       }
       Ingest.Result result =
-          page.rider.partition.ingest.take(cargo.items.get(cargo.stored), page.from, Work.REPAIR);
+          page.rider.partition.ingest.take(cargo.items.get(cargo.stored), page.from, work);
       if (result == Ingest.Result.BUSY) {
         shard.loop().schedule(Pull.BUSY_RETRY_NANOS, () -> store(cargo, then));
         return;
       } else if (result == Ingest.Result.STORED) {
-        page.entries[cargo.places[cargo.stored]] = null;
+        page.entries.markStored(cargo.places.getInt(cargo.stored));
       } else {
         page.rider.fail();
       }
     }
+    shard.counters().add(Event.REPAIR_KEYS_FETCHED, cargo.items.size());
+    shard.counters().add(Pull.bytesFetchedBy(pages.getFirst().rider.partition), cargo.bytes);
     then.run();
+  }
+
+  private void prefetch(Cargo cargo) {
+    lookups.clear();
+    for (int i = cargo.stored; i < cargo.items.size() && lookups.size() < Lookups.MAX; i++) {
+      lookups.add(
+          cargo.pages.get(i).rider.partition.id, cargo.items.get(i).key(), Lookups.Use.VERSION);
+    }
+    shard.store().prefetch(lookups);
   }
 
   private <T> void inParallel(

@@ -54,6 +54,7 @@ final class Pull {
   private final BooleanSupplier wanted;
   private final Consumer<@Nullable Standing> done;
 
+  private boolean keepsCursor;
   private boolean rescanning;
   private boolean onlyDeletes;
   private boolean onePage;
@@ -135,6 +136,12 @@ final class Pull {
    */
   void rescan(@Nullable Digest held) {
     rescanning = true;
+    takeRange(held);
+  }
+
+  /** Takes all that is lacking in a digest's range, and leaves the cursor alone. */
+  void takeRange(@Nullable Digest held) {
+    keepsCursor = true;
     list(Position.START, held);
   }
 
@@ -498,7 +505,7 @@ final class Pull {
             return;
           }
           Position next = page.listing().next();
-          if (listOnly == null && !rescanning && salvageable == null && !skipped) {
+          if (listOnly == null && !keepsCursor && salvageable == null && !skipped) {
             partition.state.advanceCursor(source, next, page.standing());
             if (page.listing().last()) {
               partition.reservations.narrowTo(page.listing().stranded(), page.standing());
@@ -521,8 +528,10 @@ final class Pull {
   private void count(List<Item> items) {
     long bytes = items.stream().mapToLong(Source::bytesOf).sum();
     shard.counters().add(Event.REPAIR_KEYS_FETCHED, items.size());
-    shard
-        .counters()
-        .add(partition.isNewcomer() ? Event.MOVE_BYTES_FETCHED : Event.REPAIR_BYTES_FETCHED, bytes);
+    shard.counters().add(bytesFetchedBy(partition), bytes);
+  }
+
+  static Event bytesFetchedBy(Partition partition) {
+    return partition.isNewcomer() ? Event.MOVE_BYTES_FETCHED : Event.REPAIR_BYTES_FETCHED;
   }
 }

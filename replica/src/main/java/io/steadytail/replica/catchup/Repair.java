@@ -5,13 +5,16 @@ import io.steadytail.engine.Digest;
 import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Standing;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Repair {
   private static final int ROUNDS_BETWEEN_SAVES = 4;
+  private static final int ROUNDS_BETWEEN_HELLOS = 4;
   private static final int MOST_ROUNDS_SKIPPED = 15;
 
   private final Partition partition;
@@ -32,12 +36,18 @@ public final class Repair {
   /** By peer, the head of our own log at the start of the last pull that ended well. */
   private final Map<Integer, Long> comparedUpTo = new TreeMap<>();
 
+  /** The peers that were not pulled from while they were rebuilt. */
+  private final Set<Integer> leftAlone = new TreeSet<>();
+
   private long dueNanos;
   private long rescanDueNanos;
   private int life;
   private boolean busy;
   private boolean rescanning;
   private boolean hurried;
+
+  /** Whether someone waits for the round that is under way. */
+  private boolean isAwaited;
 
   /** A round that waits for its turn in the ordinary line. */
   private @Nullable Consumer<Runnable> inLine;
@@ -81,6 +91,7 @@ public final class Repair {
     inLine =
         release -> {
           inLine = null;
+          isAwaited = hurried;
           hurried = false;
           pullFrom(partition.sources(), mine, release);
         };
@@ -124,7 +135,33 @@ public final class Repair {
     BooleanSupplier wanted = () -> mine == life;
     Runnable next = () -> pullFrom(sources.subList(1, sources.size()), mine, release);
     if (rescanning) {
-      new Rescan(partition, source, wanted, next).start();
+      new Comparison(partition, source, Work.REPAIR, wanted).rescan(next);
+    } else if (Comparison.isWorthwhile(partition)) {
+      pullSparingly(source, wanted, next);
+    } else {
+      pullChanges(source, wanted, next);
+    }
+  }
+
+  /**
+   * All of a new copy's history is past our cursor, though we hold nearly all of it. So unless a
+   * proof waits, it is left alone while it is filled, and then compared.
+   */
+  private void pullSparingly(int source, BooleanSupplier wanted, Runnable next) {
+    Standing shown = lastShown.get(source);
+    if (shown != null && shown.bad() && !isAwaited && !partition.barrier.awaitsPull()) {
+      leftAlone.add(source);
+      if (rounds % ROUNDS_BETWEEN_HELLOS == 0) {
+        // The news that it is whole may be lost.
+        partition.call(source, new Body.Hello(), _ -> next.run());
+      } else {
+        next.run();
+      }
+    } else if (shown != null
+        && !shown.bad()
+        && (leftAlone.remove(source) || Comparison.lacksCursor(partition, source))) {
+      new Comparison(partition, source, Work.REPAIR, wanted)
+          .skipHistory(() -> pullChanges(source, wanted, next));
     } else {
       pullChanges(source, wanted, next);
     }

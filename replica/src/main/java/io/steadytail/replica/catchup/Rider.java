@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rider {
   final Partition partition;
+  final Work work;
 
   /** Where its next page starts, which is up to two pages past its cursor. */
   Position listedTo;
@@ -34,11 +35,13 @@ final class Rider {
 
   Rider(
       Partition partition,
+      Work work,
       int source,
       List<Integer> lenders,
       BooleanSupplier wanted,
       Consumer<Boolean> done) {
     this.partition = partition;
+    this.work = work;
     this.source = source;
     this.lenders = lenders;
     this.wanted = wanted;
@@ -70,7 +73,7 @@ final class Rider {
           }
           then.run();
         };
-    new Pull(partition, source, Work.REPAIR, null, false, this::isAboard, ended)
+    new Pull(partition, source, work, null, false, this::isAboard, ended)
         .takeOnePage(shown, rest, lenders);
   }
 

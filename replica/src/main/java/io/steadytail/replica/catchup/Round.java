@@ -95,7 +95,15 @@ final class Round {
               listener.ended(source, counts);
             });
     pulls.put(source, pull);
-    pull.startBorrowingFrom(left.stream().filter(node -> node != source).toList());
+    List<Integer> lenders = left.stream().filter(node -> node != source).toList();
+    if (order.listOnly() == null
+        && Comparison.lacksCursor(partition, source)
+        && Comparison.isWorthwhile(partition)) {
+      new Comparison(partition, source, order.work(), wanted)
+          .skipHistory(() -> pull.startBorrowingFrom(lenders));
+    } else {
+      pull.startBorrowingFrom(lenders);
+    }
   }
 
   private int choose(List<Integer> left) {

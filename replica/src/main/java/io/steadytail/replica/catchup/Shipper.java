@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Shipper {
   private static final int MAX_LEGS = 16;
 
-  /** Each takes the loops at both ends about a tenth of a millisecond. */
-  private static final int SHIPMENT_BYTES = 64 << 10;
+  /** Each takes the loops at both ends about a fifth of a millisecond. */
+  private static final int SHIPMENT_BYTES = 128 << 10;
 
-  private static final int MAX_READ_BYTES = 4 * SHIPMENT_BYTES;
+  private static final int MAX_READ_BYTES = 2 * SHIPMENT_BYTES;
   private static final int MAX_READS = 16;
   private static final int RETRIES_AN_UNUSED_LEG_LASTS = 120;
 
@@ -61,7 +61,7 @@ final class Shipper {
   }
 
   /** Reads the leg's next values, at the scheduler's pace. */
-  void ship(long id, Consumer<Body.Shipment> done) {
+  void ship(long id, Work work, Consumer<Body.Shipment> done) {
     usedNanos = shard.now();
     Listed leg = legs.get(id);
     List<BulkRead.Read> reads = new ArrayList<>();
@@ -81,8 +81,8 @@ final class Shipper {
       done.accept(new Body.Shipment(new long[0], List.of(), true));
     } else {
       long[] tickets = new long[values];
-      shard.debt().noteFetch(Work.REPAIR, false);
-      shard.pacer().submit(Work.REPAIR, cost, () -> read(reads, leg.ticketBase, tickets, done));
+      shard.debt().noteFetch(work, false);
+      shard.pacer().submit(work, cost, () -> read(reads, work, leg.ticketBase, tickets, done));
     }
   }
 
@@ -102,7 +102,11 @@ final class Shipper {
   }
 
   private void read(
-      List<BulkRead.Read> reads, long ticketBase, long[] tickets, Consumer<Body.Shipment> done) {
+      List<BulkRead.Read> reads,
+      Work work,
+      long ticketBase,
+      long[] tickets,
+      Consumer<Body.Shipment> done) {
     List<byte[]> values = new ArrayList<>(tickets.length);
     Countdown all =
         new Countdown(
@@ -114,7 +118,7 @@ final class Shipper {
             });
     for (BulkRead.Read read : reads) {
       read.start(
-          Work.REPAIR,
+          work,
           (value, number) -> {
             tickets[values.size()] = ticketBase + number;
             values.add(value);

@@ -147,8 +147,8 @@ public final class Source {
 
   private void list(Link link, Copy copy, Exchange call, Body.ListChanges list) {
     int limit = shard.settings().pageEntries();
-    // A routine listing is short, and charging it a full page would starve real repairs.
-    long bytes = isRoutine(call) ? 0 : (long) limit * LISTED_BYTES_PER_KEY;
+    // These listings are short, and charging each a full page would starve real repairs.
+    long bytes = isRoutine(call) || list.held() != null ? 0 : (long) limit * LISTED_BYTES_PER_KEY;
     paced(
         copy,
         call,
@@ -163,7 +163,7 @@ public final class Source {
     paced(
         copy,
         copy.call(),
-        Work.REPAIR,
+        workOfConvoy(copy.call()),
         cost,
         () -> answer(link, copy, copy.call(), ticketed(copy, list, limit)));
   }
@@ -186,9 +186,14 @@ public final class Source {
     Exchange call = copy.call();
     shipper.ship(
         leg,
+        workOfConvoy(call),
         sent ->
             paced(
                 copy, call, Work.FOREGROUND, Cost.CPU_ONLY, () -> answer(link, copy, call, sent)));
+  }
+
+  private Work workOfConvoy(Exchange call) {
+    return Convoys.workOf(call.standing().placement(), call.from(), shard.peers());
   }
 
   private long startOf(Body.PageRequest list) {

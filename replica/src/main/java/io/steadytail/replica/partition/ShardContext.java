@@ -62,7 +62,8 @@ public record ShardContext(
         new Turns(loop, 32),
         new Turns(loop, 8),
         new Turns(loop, 12),
-        new Turns(loop, 12),
+        // Tests have small pages and few partitions, and must reach convoys too.
+        new Turns(loop, Math.min(12, settings.pageEntries())),
         new Turns(loop, 64),
         new Turns(loop, 8));
   }

@@ -24,6 +24,10 @@ public final class Turns {
     return free < atOnce;
   }
 
+  public boolean isFull() {
+    return free == 0;
+  }
+
   /** Runs a job later. It is handed a task that it must run, once, when it is over. */
   public void take(Consumer<Runnable> job) {
     waiting.addLast(job);
