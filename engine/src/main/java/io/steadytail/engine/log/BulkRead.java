@@ -5,6 +5,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.RawSectors;
+import io.steadytail.engine.io.Sectors;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -46,13 +47,16 @@ public final class BulkRead {
   /** A read of its own costs about as much as this many more bytes of another. */
   private final int gapBytes;
 
+  private final int maxValueBytes;
+
   private int size;
 
   public BulkRead(Device device, Segments segments, int sliceBytes) {
     this.device = device;
     this.segments = segments;
-    gapBytes = sliceBytes / 8;
-    stretchBytes = sliceBytes - gapBytes;
+    gapBytes = Math.max(sliceBytes / 16, Sectors.BYTES);
+    maxValueBytes = sliceBytes / 8;
+    stretchBytes = sliceBytes - maxValueBytes;
   }
 
   /** How many have been added, which is the number that the next one gets. */
@@ -63,7 +67,7 @@ public final class BulkRead {
   /** A tombstone only takes a number. */
   public void add(StoredValue value) {
     int number = size++;
-    if (value.valueBytes() < 0 || value.valueBytes() > gapBytes) {
+    if (value.valueBytes() < 0 || value.valueBytes() > maxValueBytes) {
       return;
     }
     int segment = Location.segment(value.location());
