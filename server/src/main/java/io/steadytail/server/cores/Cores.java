@@ -47,10 +47,6 @@ public final class Cores {
     favourLoops(() -> true, () -> {});
   }
 
-  public void favourLoops(Runnable onWarm) {
-    favourLoops(() -> true, onWarm);
-  }
-
   /**
    * The same, and some thread runs {@code onWarm} after the {@link WarmUp}.
    *

@@ -297,7 +297,8 @@ public final class NodeProcess {
       Thread.ofPlatform().daemon().start(() -> folder.rememberShards(joinedWith));
       Thread.ofPlatform().daemon().start(folder::markAsOriginal);
       LOG.info("serving on {}:{} with {} shards", addresses.listen(), addresses.port(), joinedWith);
-      cores.favourLoops(() -> loops.forEach(loop -> loop.setCold(false)));
+      cores.favourLoops(
+          node.scheduler()::hasServed, () -> loops.forEach(loop -> loop.setCold(false)));
     }
 
     @Override
