@@ -26,9 +26,13 @@ public final class Planner {
   /** Enough that a node's failure adds a few percent to each peer, and few enough to stay cheap. */
   public static final int PEERS = 20;
 
-  /** For starting in the middle of a run. Even shards outweigh it only where runs are short. */
-  private static final double SPLIT_COST = 0.2;
+  /** For each partition by which a shard is above its node's mean. */
+  private static final double SHARD_COST = 4;
 
+  /** For starting in the middle of a run. */
+  private static final double SPLIT_COST = 8;
+
+  private static final double EXTRA_PEER_COST = 2;
   private static final double SAME_HOST_COST = 50;
   private static final double VACANCY_BONUS = 1000;
   private static final int SCANS_PER_STEP = 16;
@@ -166,13 +170,23 @@ public final class Planner {
     double bestCost = Double.MAX_VALUE;
     int first = VACANT;
     int bestCopy = 0;
-    for (int partition = 0; partition < layout.partitions; partition++) {
-      double split = partition > 0 && sameHolders(partition - 1, partition) ? SPLIT_COST : 0;
+    int bestLength = 0;
+    for (int partition = 0, end = 0; partition < layout.partitions; partition++) {
+      double split = partition < end ? SPLIT_COST : 0;
+      while (end < layout.partitions && sameHolders(partition, end)) {
+        end++;
+      }
       for (int copy = 0; copy < COPIES; copy++) {
-        double cost =
-            canTake(taker, partition, copy) ? cost(taker, partition, copy) + split : bestCost;
+        if (!canTake(taker, partition, copy)) {
+          continue;
+        }
+        int giver = layout.holder(partition, copy);
+        int most = Math.min(-surplus(taker), giver == VACANT ? run : Math.min(run, surplus(giver)));
+        int length = Math.min(most, end - partition);
+        double cost = cost(taker, partition, length, copy) + split;
         if (cost < bestCost) {
           bestCost = cost;
+          bestLength = length;
           first = partition;
           bestCopy = copy;
         }
@@ -181,11 +195,7 @@ public final class Planner {
     if (first == VACANT) {
       return false;
     }
-    int end = first + 1;
-    while (end < Math.min(first + run, layout.partitions) && sameHolders(first, end)) {
-      end++;
-    }
-    for (int p = first; p < end && surplus(taker) < 0 && canTake(taker, p, bestCopy); p++) {
+    for (int p = first; p < first + bestLength; p++) {
       layout.assign(p, bestCopy, taker);
     }
     return true;
@@ -200,15 +210,21 @@ public final class Planner {
     return true;
   }
 
-  private double cost(int taker, int partition, int copy) {
-    int giver = layout.holder(partition, copy);
-    double cost = giver == VACANT ? -VACANCY_BONUS : -costOfHolding(giver, partition, copy, 1);
-    return cost + costOfHolding(taker, partition, copy, 0);
+  /** For each partition of a run that has the same holders. */
+  private double cost(int taker, int first, int length, int copy) {
+    int giver = layout.holder(first, copy);
+    double excess = 0;
+    for (int partition = first; partition < first + length; partition++) {
+      excess += layout.shardExcess(taker, partition);
+      excess -= giver == VACANT ? 0 : layout.shardExcess(giver, partition);
+    }
+    double cost = giver == VACANT ? -VACANCY_BONUS : -costOfHolding(giver, first, copy, 1);
+    return cost + costOfHolding(taker, first, copy, 0) + SHARD_COST * excess / length;
   }
 
   /** What one copy costs its holder, whose counts include it {@code counted} times. */
   private double costOfHolding(int node, int partition, int copy, int counted) {
-    double cost = layout.shardExcess(node, partition) / (2 * run);
+    double cost = 0;
     for (int i = 1; i < COPIES; i++) {
       int peer = layout.holder(partition, copy + i);
       if (peer != VACANT) {
@@ -222,7 +238,8 @@ public final class Planner {
   /** Filling a run is cheapest. A new peer beats a double run until either node has enough. */
   private double costOfSharing(int node, int peer, int already) {
     if (already == 0) {
-      return 1 + Math.max(0, Math.max(layout.peers[node], layout.peers[peer]) + 1 - PEERS);
+      int most = Math.max(layout.peers[node], layout.peers[peer]) + 1;
+      return 1 + EXTRA_PEER_COST * Math.max(0, most - PEERS);
     }
     double runs = (double) already / run;
     return runs < 1 ? 1 - runs : 1 + runs;
@@ -246,7 +263,7 @@ public final class Planner {
     double bestCost = Double.MAX_VALUE;
     for (int node = 0; node < quota.length; node++) {
       if (!frozen[node] && layout.allows(partition, copy, node)) {
-        double cost = cost(node, partition, copy) + 4.0 * surplus(node) / run;
+        double cost = cost(node, partition, 1, copy) + 4.0 * surplus(node) / run;
         if (cost < bestCost) {
           best = node;
           bestCost = cost;

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 /** Members and their placement, changed by carrying out each plan at once. */
 final class Fleet {
   private static final int PARTITIONS = ClusterMap.DEFAULT_PARTITIONS;
-  private static final int SHARDS = 4;
 
   final NavigableMap<Integer, Member> members = new TreeMap<>();
   List<List<Integer>> holders = Collections.nCopies(PARTITIONS, List.of(0, 0, 0));
@@ -25,9 +24,15 @@ final class Fleet {
   double movesOverLeast;
 
   private final int zones;
+  private final int shards;
   private int lastId;
 
   Fleet(int zones) {
+    this(zones, 4);
+  }
+
+  Fleet(int zones, int shards) {
+    this.shards = shards;
     this.zones = zones;
   }
 
@@ -36,7 +41,7 @@ final class Fleet {
       int id = ++lastId;
       members.put(
           id,
-          new Member(id, "n" + id, "z" + id % zones, "h" + id, 1, SHARDS, Member.Status.ACTIVE));
+          new Member(id, "n" + id, "z" + id % zones, "h" + id, 1, shards, Member.Status.ACTIVE));
     }
     return replan();
   }
@@ -91,10 +96,10 @@ final class Fleet {
   double worstShardExcess() {
     double worst = 0;
     for (List<Integer> held : partitionsByNode().values()) {
-      int[] counts = new int[SHARDS];
-      held.forEach(partition -> counts[partition % SHARDS]++);
+      int[] counts = new int[shards];
+      held.forEach(partition -> counts[partition % shards]++);
       worst =
-          Math.max(worst, IntStream.of(counts).max().orElseThrow() - (double) held.size() / SHARDS);
+          Math.max(worst, IntStream.of(counts).max().orElseThrow() - (double) held.size() / shards);
     }
     return worst;
   }

@@ -15,7 +15,7 @@ class PlannerTest {
     Fleet fleet = new Fleet(zones).growTo(nodes);
     check("new", fleet, tolerance);
     assertThat(fleet.fewestZones()).isEqualTo(Math.min(zones, 3));
-    assertThat(fleet.worstShardExcess()).isLessThanOrEqualTo(4);
+    assertThat(fleet.worstShardExcess()).isLessThanOrEqualTo(2);
     assertThat(fleet.replan().movesOverLeast).as("moves in a second plan").isZero();
   }
 
@@ -44,6 +44,15 @@ class PlannerTest {
     check("12 to 6", new Fleet(zones).growTo(3).growTo(12).remove(1, 2, 3, 4, 5, 6), .1);
     check("60 to 59", new Fleet(zones).growTo(60).remove(7), .1);
     check("1000 to 999", new Fleet(zones).growTo(1000).remove(7), .2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60,2", "300,1"})
+  void sixteenShardsGetNearlyEvenShares(int nodes, double excess) {
+    Fleet fleet = new Fleet(3, 16).growTo(nodes);
+    check("16 shards", fleet, .1);
+    assertThat(fleet.worstShardExcess()).isLessThan(excess);
+    assertThat(fleet.remove(7).worstShardExcess()).isLessThan(2);
   }
 
   @Test
