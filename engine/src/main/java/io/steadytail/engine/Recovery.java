@@ -19,10 +19,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,9 +40,12 @@ final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final Pattern DATA_FILE = Pattern.compile("(?:log|run)-([0-9]{1,10})");
 
+  /** A dense store has tens of thousands of files. */
+  private static final int OPENED_AT_ONCE = 16;
+
   private record Found(DiskFile file, @Nullable Label label) {}
 
-  private final Map<String, Found> unclaimed = new LinkedHashMap<>();
+  private final Map<String, Found> unclaimed = new TreeMap<>();
   private final Set<Label> labels = new HashSet<>();
   private final Set<Label> sharedLabels = new HashSet<>();
   private final Parts parts;
@@ -50,6 +53,7 @@ final class Recovery {
   private final Catalog catalog;
   private final Runnable done;
   private final Consumer<IOException> failed;
+  private int endedLines;
   private @Nullable String damagedFile;
 
   Recovery(Parts parts, Runnable done, Consumer<IOException> failed) {
@@ -67,7 +71,15 @@ final class Recovery {
 
   private void checkLabels(ArrayDeque<String> left, List<String> names) {
     left.removeIf(name -> !ManifestFiles.isCopy(name) && !DATA_FILE.matcher(name).matches());
-    checkNextLabel(left, () -> catalog.files.load(names, this::claimFiles, failed));
+    Runnable endLine =
+        () -> {
+          if (++endedLines == OPENED_AT_ONCE) {
+            catalog.files.load(names, this::claimFiles, failed);
+          }
+        };
+    for (int line = 0; line < OPENED_AT_ONCE; line++) {
+      checkNextLabel(left, endLine);
+    }
   }
 
   private void checkNextLabel(ArrayDeque<String> left, Runnable then) {

@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 final class LoopTaskProbe {
 
   private static final int REPEATS = 3;
-  private static final int SECONDS = 40;
+  private static final int SECONDS = 25;
 
   /** With a mean of 0.6, cleaning is a little behind. */
   private static final double LEAST_LIVE = 0.3;

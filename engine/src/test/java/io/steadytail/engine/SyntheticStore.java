@@ -37,6 +37,9 @@ final class SyntheticStore implements Loop {
   private static final int PARTITIONS = 8;
   private static final int FIRST_OFFSET = Label.SECTORS * Sectors.PAYLOAD;
 
+  /** Lets cleaning move some 30 MB a second. */
+  private static final long SLICE_GAP_NANOS = 1_000_000;
+
   final SimWorld world = new SimWorld(1);
   final SparseDisk disk = new SparseDisk(world, this);
   final List<String> segmentNames = new ArrayList<>();
@@ -89,7 +92,7 @@ final class SyntheticStore implements Loop {
     LsmStore.open(
         this,
         disk,
-        new UnlimitedPacer(this),
+        new UnlimitedPacer(this, work -> work == Work.COMPACTION ? SLICE_GAP_NANOS : 0),
         settings,
         StoreRig.CLUSTER,
         new Completion<>() {

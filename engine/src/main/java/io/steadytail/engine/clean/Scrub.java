@@ -118,7 +118,7 @@ public final class Scrub {
               }
               pass(run);
             })
-        .start(_ -> pass(run));
+        .start(1, _ -> pass(run));
   }
 
   private void judge(Run run, boolean sound) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the index from the runs, oldest first. A damaged block costs only what it held. */
 public final class RunLoader {
+  /** A block takes half a millisecond to load, and a network disk longer to read. */
+  private static final int BLOCKS_IN_FLIGHT = 8;
+
   private final Device device;
   private final Memtable memtable;
   private final ArrayDeque<Run> runs;
@@ -47,7 +50,7 @@ public final class RunLoader {
               }
               run(done, failed);
             })
-        .start(failed);
+        .start(BLOCKS_IN_FLIGHT, failed);
   }
 
   private void load(Run run, @Nullable List<Change> changes) {

@@ -12,7 +12,10 @@ import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.io.Span;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,12 @@ public final class RunReader {
   private final Consumer<Block> each;
   private final Consumer<Boolean> done;
 
+  /** By sector, the blocks that wait for an earlier one. */
+  private final Map<Integer, Block> arrived = new HashMap<>();
+
+  private int nextToRead = Label.SECTORS;
+  private int nextToTake = Label.SECTORS;
+
   /**
    * @param done hears whether the file had its full length
    */
@@ -57,35 +66,36 @@ public final class RunReader {
     this.done = done;
   }
 
-  public void start(Consumer<IOException> failed) {
+  /**
+   * @param inFlight how many blocks it reads at once
+   */
+  public void start(int inFlight, Consumer<IOException> failed) {
     device.open(
-        run.name(), file -> read(new SectorFile(device, file, run.stamp()), Label.SECTORS), failed);
+        run.name(), file -> readMore(new SectorFile(device, file, run.stamp()), inFlight), failed);
   }
 
-  private void read(SectorFile file, int sector) {
-    if (!hasBlockAt(file, sector)) {
+  private void readMore(SectorFile file, int count) {
+    for (int i = 0; i < count && hasBlockAt(file, nextToRead); i++) {
+      int sector = nextToRead;
+      nextToRead += run.blockSectors();
+      int length = Math.min(run.blockSectors(), run.endSector() - sector) * Sectors.PAYLOAD;
+      file.from(sector).read(0, length, pace, span -> take(file, sector, new Block(span, length)));
+    }
+    if (nextToTake == nextToRead) {
       device.close(file.file());
-      device.soon(() -> done.accept(sector >= run.endSector()));
-      return;
+      device.soon(() -> done.accept(nextToRead >= run.endSector()));
     }
-    int length = Math.min(run.blockSectors(), run.endSector() - sector) * Sectors.PAYLOAD;
-    file.from(sector).read(0, length, pace, span -> take(file, sector, new Block(span, length)));
   }
 
-  /** A read leaves for the disk only once its task has ended, so the block gets a later one. */
+  /** A read leaves for the disk only once its task has ended, so a block gets a later one. */
   private void take(SectorFile file, int sector, Block block) {
-    int next = sector + run.blockSectors();
-    boolean more = hasBlockAt(file, next);
-    if (more) {
-      read(file, next);
+    arrived.put(sector, block);
+    int taken = 0;
+    for (; arrived.containsKey(nextToTake); nextToTake += run.blockSectors(), taken++) {
+      Block next = Objects.requireNonNull(arrived.remove(nextToTake));
+      device.soon(() -> each.accept(next));
     }
-    device.soon(
-        () -> {
-          each.accept(block);
-          if (!more) {
-            read(file, next);
-          }
-        });
+    readMore(file, taken);
   }
 
   private boolean hasBlockAt(SectorFile file, int sector) {
