@@ -5,6 +5,7 @@ import io.steadytail.core.ClusterVersion;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Table;
+import io.steadytail.protocol.map.Slots;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -12,6 +13,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -31,49 +35,199 @@ import org.jspecify.annotations.Nullable;
  * A backup's bytes, big-endian.
  *
  * <pre>
- * header  "STDYBKUP", format:4, cluster id:16, check:4
- * entry   key length:2, type:1, value length:3, expiry in Unix ms or zero:8, key, value, check:4
- * end     -1:2, check:4
+ * header      "STDYBKUP", format:4, cluster id:16, check:4, base:16, partitions:4, check:4
+ * entry       key length:2, type:1, value length:3, expiry in Unix ms or zero:8, key, value, check:4
+ * deletion    -2:2, key length:2, key, check:4
+ * relisting   -3:2, partition:2, check:4
+ * checkpoint  -4:2, length:4, the feed's cursor, length:4, check:4
+ * end         -1:2, check:4
  * </pre>
  *
- * Each check is the CRC32C of every byte before it, so entries that were dropped or reordered show
- * as well as flipped bits. Format 1 is the same, with only strings, whose type is zero.
+ * Each check is the CRC32C of every byte before it, so parts that were dropped or reordered show as
+ * well as flipped bits. After a checkpoint, it starts again from that one's check. The end follows
+ * a checkpoint.
+ *
+ * <p>Format 2 has only entries, one for each key, and its header ends at the first check. Format 1
+ * is the same, with only strings, whose type is zero.
  */
 final class BackupFile {
   private static final long MAGIC = 0x5354_4459_424b_5550L;
-  private static final int FORMAT = 2;
+  private static final int FORMAT_OF_FEED = 3;
   private static final int END = -1;
+  private static final int DELETION = -2;
+  private static final int RELISTING = -3;
+  private static final int CHECKPOINT = -4;
+  private static final int MAX_CURSOR_BYTES = 4 << 20;
+  private static final int BYTES_AFTER_LAST_CURSOR = 14;
   private static final int BUFFER_BYTES = 1 << 20;
 
   private BackupFile() {}
 
-  /** One key. */
-  record Entry(byte[] key, byte[] value, long expiresAtMillis, ValueType type) {}
+  /**
+   * What a backup is of.
+   *
+   * @param base names the last cursor of the backup that it follows, or is {@link #FULL}
+   */
+  record Header(int format, UUID cluster, UUID base, int partitions) {
+    static final UUID FULL = new UUID(0, 0);
 
-  /** Writes under another name, so that a file with the backup's name is always whole. */
+    static Header ofFeed(UUID cluster, byte @Nullable [] startCursor, int partitions) {
+      return new Header(FORMAT_OF_FEED, cluster, baseOf(startCursor), partitions);
+    }
+
+    static UUID baseOf(byte @Nullable [] cursor) {
+      return cursor == null ? FULL : UUID.nameUUIDFromBytes(cursor);
+    }
+
+    boolean isOfFeed() {
+      return format == FORMAT_OF_FEED;
+    }
+  }
+
+  /** A later part counts over an earlier one. */
+  sealed interface Part {}
+
+  /** One key. */
+  record Entry(byte[] key, byte[] value, long expiresAtMillis, ValueType type) implements Part {}
+
+  record Deletion(byte[] key) implements Part {}
+
+  /** None of the partition's earlier entries counts. */
+  record Relisting(int partition) implements Part {}
+
+  record Checkpoint(byte[] cursor) implements Part {}
+
+  /** Null if the file is no backup. It reads only the two ends. */
+  static byte @Nullable [] lastCursorOf(Path file) throws IOException {
+    long size = Files.size(file);
+    try (var in = new RandomAccessFile(file.toFile(), "r")) {
+      if (size < BYTES_AFTER_LAST_CURSOR || in.readLong() != MAGIC) {
+        return null;
+      } else if (in.readInt() != FORMAT_OF_FEED) {
+        throw new CommandFailure(file + " has another format, so make a full backup first");
+      }
+      in.seek(size - BYTES_AFTER_LAST_CURSOR);
+      int length = in.readInt();
+      in.seek(in.getFilePointer() + Integer.BYTES);
+      long start = size - BYTES_AFTER_LAST_CURSOR - length;
+      if (in.readShort() != END || length < 0 || length > MAX_CURSOR_BYTES || start < 0) {
+        throw new CommandFailure(file + " is unfinished or damaged");
+      }
+      byte[] cursor = new byte[length];
+      in.seek(start);
+      in.readFully(cursor);
+      return cursor;
+    }
+  }
+
+  /** A link fails if the name is taken, where a move could replace a file that has just come. */
+  static void publish(Path partial, Path target) throws IOException {
+    try {
+      Files.createLink(target, partial);
+      Files.delete(partial);
+    } catch (FileSystemException _) {
+      // Some file systems have no links. If the name is taken, this fails too.
+      Files.move(partial, target);
+    }
+    try (var folder = FileChannel.open(target.resolveSibling("."))) {
+      folder.force(true);
+    }
+  }
+
+  /** Writes parts to a stream. */
+  static final class Encoder {
+    private final CRC32C crc = new CRC32C();
+    private final DataOutputStream out;
+
+    Encoder(OutputStream to) {
+      var buffered = new BufferedOutputStream(to, BUFFER_BYTES);
+      out = new DataOutputStream(new CheckedOutputStream(buffered, crc));
+    }
+
+    void begin(Header header) throws IOException {
+      out.writeLong(MAGIC);
+      out.writeInt(header.format);
+      writeId(header.cluster);
+      writeCheck();
+      if (header.isOfFeed()) {
+        writeId(header.base);
+        out.writeInt(header.partitions);
+        writeCheck();
+      }
+      out.flush();
+    }
+
+    /** In place of {@link #begin}, for a stream that stands just before a checkpoint's check. */
+    void resume(int check) throws IOException {
+      crc.reset();
+      out.writeInt(check);
+      out.flush();
+    }
+
+    void add(Part part) throws IOException {
+      switch (part) {
+        case Entry entry -> {
+          out.writeShort(entry.key.length);
+          out.writeInt(entry.type.pack(entry.value.length));
+          out.writeLong(entry.expiresAtMillis);
+          out.write(entry.key);
+          out.write(entry.value);
+        }
+        case Deletion(byte[] key) -> {
+          out.writeShort(DELETION);
+          out.writeShort(key.length);
+          out.write(key);
+        }
+        case Relisting(int partition) -> {
+          out.writeShort(RELISTING);
+          out.writeShort(partition);
+        }
+        case Checkpoint(byte[] cursor) -> {
+          out.writeShort(CHECKPOINT);
+          out.writeInt(cursor.length);
+          out.write(cursor);
+          out.writeInt(cursor.length);
+          resume((int) crc.getValue());
+          return;
+        }
+      }
+      writeCheck();
+    }
+
+    void end() throws IOException {
+      out.writeShort(END);
+      writeCheck();
+      out.flush();
+    }
+
+    private void writeId(UUID id) throws IOException {
+      out.writeLong(id.getMostSignificantBits());
+      out.writeLong(id.getLeastSignificantBits());
+    }
+
+    private void writeCheck() throws IOException {
+      out.writeInt((int) crc.getValue());
+    }
+  }
+
+  /** Writes a scan's entries under another name, so that a file with its own is always whole. */
   static final class Writer implements Closeable {
     private final Path target;
     private final Path partial;
     private final FileChannel channel;
-    private final CRC32C crc = new CRC32C();
-    private final DataOutputStream out;
+    private final Encoder out;
     private final int format;
 
-    /** While a cluster can still go back to a release without types, so can its backups. */
+    /** While a cluster can still go back to an older release, so can its backups. */
     Writer(Path file, UUID clusterId, int clusterVersion) throws IOException {
-      format = clusterVersion < ClusterVersion.TYPES ? 1 : FORMAT;
+      format = clusterVersion < ClusterVersion.TYPES ? 1 : 2;
       target = file.toAbsolutePath();
       // A temporary file is readable by its owner alone.
       partial = Files.createTempFile(target.getParent(), target.getFileName() + ".", ".partial");
       partial.toFile().deleteOnExit();
       channel = FileChannel.open(partial, StandardOpenOption.WRITE);
-      var buffered = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
-      out = new DataOutputStream(new CheckedOutputStream(buffered, crc));
-      out.writeLong(MAGIC);
-      out.writeInt(format);
-      out.writeLong(clusterId.getMostSignificantBits());
-      out.writeLong(clusterId.getLeastSignificantBits());
-      writeCheck();
+      out = new Encoder(Channels.newOutputStream(channel));
+      out.begin(new Header(format, clusterId, Header.FULL, 0));
     }
 
     void add(Entry entry) {
@@ -82,26 +236,16 @@ final class BackupFile {
             "the upgrade was finished during the backup: start the backup again");
       }
       try {
-        out.writeShort(entry.key.length);
-        out.writeInt(entry.type.pack(entry.value.length));
-        out.writeLong(entry.expiresAtMillis);
-        out.write(entry.key);
-        out.write(entry.value);
-        writeCheck();
+        out.add(entry);
       } catch (IOException unwritable) {
         throw new UncheckedIOException(unwritable);
       }
     }
 
     void finish() throws IOException {
-      out.writeShort(END);
-      writeCheck();
-      out.flush();
+      out.end();
       channel.force(true);
-      takeName();
-      try (var folder = FileChannel.open(Objects.requireNonNull(target.getParent()))) {
-        folder.force(true);
-      }
+      publish(partial, target);
     }
 
     @Override
@@ -109,54 +253,69 @@ final class BackupFile {
       channel.close();
       Files.deleteIfExists(partial);
     }
-
-    /** A link fails if the name is taken, where a move could replace a file that has just come. */
-    private void takeName() throws IOException {
-      try {
-        Files.createLink(target, partial);
-        Files.delete(partial);
-      } catch (FileSystemException _) {
-        // Some file systems have no links. If the name is taken, this fails too.
-        Files.move(partial, target);
-      }
-    }
-
-    private void writeCheck() throws IOException {
-      out.writeInt((int) crc.getValue());
-    }
   }
 
-  /** Hands out only entries that passed their check, and fails on anything else. */
+  /** Hands out only parts that passed their check, and fails on anything else. */
   static final class Reader implements Closeable {
     private final Path file;
     private final CRC32C crc = new CRC32C();
+    private final ReadAhead ahead;
     private final DataInputStream in;
-    private @Nullable UUID clusterId;
+    private @Nullable Header header;
+    private byte @Nullable [] cursor;
+    private int lastCheck;
     private long entries;
 
     Reader(Path file) throws IOException {
-      this(file, file);
+      this(file, Files.newInputStream(file));
     }
 
-    /** Errors name {@code file}, whose bytes are in {@code copy}. */
-    Reader(Path file, Path copy) throws IOException {
+    /** Errors name {@code file}, whose bytes these are. */
+    Reader(Path file, InputStream bytes) {
       this.file = file;
-      var buffered = new BufferedInputStream(Files.newInputStream(copy), BUFFER_BYTES);
-      in = new DataInputStream(new CheckedInputStream(buffered, crc));
+      ahead = new ReadAhead(bytes);
+      in = new DataInputStream(new CheckedInputStream(ahead, crc));
+    }
+
+    Header header() {
+      if (header == null) {
+        try {
+          header = readHeader();
+        } catch (IOException cause) {
+          throw failure(cause);
+        }
+      }
+      return header;
     }
 
     Stream<Entry> entries() {
-      return Stream.iterate(next(), Objects::nonNull, _ -> next()).map(Objects::requireNonNull);
+      return Stream.iterate(next(), Objects::nonNull, _ -> next())
+          .filter(Entry.class::isInstance)
+          .map(Entry.class::cast);
     }
 
-    /** Reads the whole file, and says what it holds. */
+    /** Reads the rest of the file, and says what it holds. */
     String verify() {
       entries().forEach(_ -> {});
-      return "%,d keys from cluster %s".formatted(entries, clusterId);
+      return summary();
     }
 
-    long entriesRead() {
-      return entries;
+    String summary() {
+      return "%,d values from cluster %s".formatted(entries, header().cluster);
+    }
+
+    /** That of the last checkpoint so far. */
+    byte @Nullable [] cursor() {
+      return cursor;
+    }
+
+    int lastCheck() {
+      return lastCheck;
+    }
+
+    /** How many it has taken from its stream beyond the last part. */
+    int bytesAhead() {
+      return ahead.bytes();
     }
 
     @Override
@@ -164,54 +323,92 @@ final class BackupFile {
       in.close();
     }
 
-    private @Nullable Entry next() {
+    /** Null at the end. */
+    @Nullable Part next() {
       try {
-        if (clusterId == null) {
-          readHeader();
-        }
-        return readEntry();
-      } catch (EOFException _) {
-        throw new CommandFailure(file + " is unfinished: it ends after " + entries + " keys");
-      } catch (IOException unreadable) {
-        throw new UncheckedIOException(unreadable);
+        return readPart(header());
+      } catch (IOException cause) {
+        throw failure(cause);
       }
     }
 
-    private void readHeader() throws IOException {
+    private RuntimeException failure(IOException cause) {
+      return cause instanceof EOFException
+          ? new CommandFailure(file + " is unfinished: it ends after " + entries + " keys")
+          : new UncheckedIOException(cause);
+    }
+
+    private Header readHeader() throws IOException {
       if (in.readLong() != MAGIC) {
         throw new CommandFailure(file + " is not a Steadytail backup");
       }
       int format = in.readInt();
-      clusterId = new UUID(in.readLong(), in.readLong());
+      var cluster = new UUID(in.readLong(), in.readLong());
       readCheck();
-      if (format < 1 || format > FORMAT) {
+      if (format < 1 || format > FORMAT_OF_FEED) {
         throw new CommandFailure(file + " has format " + format + ", which needs a newer release");
+      } else if (format < FORMAT_OF_FEED) {
+        return new Header(format, cluster, Header.FULL, 0);
       }
+      var read = new Header(format, cluster, new UUID(in.readLong(), in.readLong()), in.readInt());
+      readCheck();
+      requireIntact(read.partitions > 0 && read.partitions <= Slots.COUNT);
+      return read;
     }
 
-    private @Nullable Entry readEntry() throws IOException {
-      int keyBytes = in.readShort();
-      if (keyBytes == END) {
+    private @Nullable Part readPart(Header of) throws IOException {
+      int kind = in.readShort();
+      requireIntact(kind >= (of.isOfFeed() ? CHECKPOINT : END));
+      if (kind == END) {
         readCheck();
         requireIntact(in.read() < 0);
         return null;
+      } else if (kind == CHECKPOINT) {
+        return readCheckpoint();
       }
+      Part part =
+          switch (kind) {
+            case DELETION -> new Deletion(readBytes(in.readShort(), Limits.MAX_KEY_BYTES));
+            case RELISTING -> new Relisting(in.readUnsignedShort());
+            default -> readEntry(kind);
+          };
+      readCheck();
+      if (part instanceof Entry entry) {
+        requireIntact(Table.isValue(entry.type, entry.value));
+        entries++;
+      } else if (part instanceof Relisting(int partition)) {
+        requireIntact(partition < of.partitions);
+      }
+      return part;
+    }
+
+    private Entry readEntry(int keyBytes) throws IOException {
       int packed = in.readInt();
       long expiresAtMillis = in.readLong();
-      requireIntact(keyBytes >= 0 && keyBytes <= Limits.MAX_KEY_BYTES);
       requireIntact(packed >= 0 && ValueType.isPacked(packed));
-      var entry =
-          new Entry(
-              new byte[keyBytes],
-              new byte[ValueType.lengthOf(packed)],
-              expiresAtMillis,
-              ValueType.of(packed));
-      in.readFully(entry.key);
-      in.readFully(entry.value);
-      readCheck();
-      requireIntact(Table.isValue(entry.type, entry.value));
-      entries++;
-      return entry;
+      return new Entry(
+          readBytes(keyBytes, Limits.MAX_KEY_BYTES),
+          readBytes(ValueType.lengthOf(packed), Limits.MAX_VALUE_BYTES),
+          expiresAtMillis,
+          ValueType.of(packed));
+    }
+
+    private Checkpoint readCheckpoint() throws IOException {
+      byte[] bytes = readBytes(in.readInt(), MAX_CURSOR_BYTES);
+      requireIntact(in.readInt() == bytes.length);
+      int check = (int) crc.getValue();
+      crc.reset();
+      requireIntact(in.readInt() == check);
+      lastCheck = check;
+      cursor = bytes;
+      return new Checkpoint(bytes);
+    }
+
+    private byte[] readBytes(int length, int most) throws IOException {
+      requireIntact(length >= 0 && length <= most);
+      byte[] bytes = new byte[length];
+      in.readFully(bytes);
+      return bytes;
     }
 
     private void readCheck() throws IOException {
@@ -223,6 +420,16 @@ final class BackupFile {
       if (!intact) {
         throw new CommandFailure(file + " is damaged after " + entries + " keys");
       }
+    }
+  }
+
+  private static final class ReadAhead extends BufferedInputStream {
+    ReadAhead(InputStream from) {
+      super(from, BUFFER_BYTES);
+    }
+
+    int bytes() {
+      return count - pos;
     }
   }
 }

@@ -6,6 +6,8 @@ import io.steadytail.client.Operations.ScanPage;
 import io.steadytail.client.SteadytailClient;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command.Restore;
+import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Member;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +30,14 @@ final class Loader {
 
   Loader(SteadytailClient client) {
     patience = new Patience(client);
+  }
+
+  /** How many loops a client needs to move a cluster's data as fast as its shards can. */
+  static int loopsFor(ClusterMap map) {
+    int shards = map.present().stream().mapToInt(Member::shards).sum();
+    // Each then talks to few shards, since a node's count of them is nearly always even.
+    return Integer.highestOneBit(
+        Math.clamp(shards / 3, 1, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
   }
 
   void requireEmpty(String remedy) {

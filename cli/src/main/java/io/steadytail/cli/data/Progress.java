@@ -20,11 +20,27 @@ final class Progress {
     bytes += key.length + value.length;
   }
 
+  long bytes() {
+    return bytes;
+  }
+
+  void show() {
+    if (isDue()) {
+      System.err.println(summary());
+    }
+  }
+
   void show(double fractionDone) {
-    if (System.nanoTime() - printedNanos >= INTERVAL_NANOS) {
-      printedNanos = System.nanoTime();
+    if (isDue()) {
       System.err.printf("%3d%%  %s%n", (int) (100 * fractionDone), summary());
     }
+  }
+
+  private boolean isDue() {
+    long now = System.nanoTime();
+    boolean due = now - printedNanos >= INTERVAL_NANOS;
+    printedNanos = due ? now : printedNanos;
+    return due;
   }
 
   String summary() {

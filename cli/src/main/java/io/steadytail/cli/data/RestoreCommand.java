@@ -8,48 +8,52 @@ import io.steadytail.core.Item;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Checks a whole backup, and only then writes its keys, as ordinary background writes. */
+/**
+ * Checks a whole chain of backups, and only then writes its keys, as ordinary background writes.
+ */
 @Command(name = "restore", description = "Check a backup, and write its keys into a cluster.")
 public final class RestoreCommand implements Subcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Parameters(paramLabel = "FILE", description = "A file that 'backup' wrote.")
-  private Path file = Path.of("");
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "A full backup, and then any of those that follow it. - is standard input.")
+  private List<Path> files = List.of();
 
   @Option(names = "--overwrite", description = "Allow a cluster that already holds keys.")
   private boolean overwrite;
 
-  @Option(names = "--check", description = "Only check the file. It needs no cluster.")
+  @Option(names = "--check", description = "Only check the files. It needs no cluster.")
   private boolean checkOnly;
 
   @Override
   public Integer call() throws IOException {
-    Path copy = checkOnly || Files.isRegularFile(file) ? file : spool();
-    long total;
-    try (var reader = new BackupFile.Reader(file, copy)) {
-      System.out.println(file + " is whole: " + reader.verify());
-      total = reader.entriesRead();
+    List<Chain.Link> links = new ArrayList<>();
+    for (Path named : files) {
+      Path file = named.toString().equals("-") ? Path.of("/dev/stdin") : named;
+      boolean rereadable = Files.isRegularFile(file) && file.equals(named);
+      links.add(new Chain.Link(file, checkOnly || rereadable ? file : spool(file)));
     }
-    if (!checkOnly) {
-      try (var client = Clients.background(cluster)) {
-        var loader = new Loader(client);
-        if (!overwrite) {
-          loader.requireEmpty(
-              "--overwrite replaces those that the backup has too, and repeats an interrupted restore");
-        }
-        restore(loader, copy, total);
-      }
+    var chain = new Chain(links);
+    if (checkOnly) {
+      chain.check(System.out::println);
+    } else {
+      chain.prepare(System.out::println);
+      restore(chain);
     }
     return 0;
   }
 
   /** A pipe can be read only once. The copy is readable by its owner alone. */
-  private Path spool() throws IOException {
+  private static Path spool(Path file) throws IOException {
     Path copy = Files.createTempFile("steadytail-restore", "");
     copy.toFile().deleteOnExit();
     try (var in = Files.newInputStream(file);
@@ -59,20 +63,24 @@ public final class RestoreCommand implements Subcommand {
     return copy;
   }
 
-  private void restore(Loader loader, Path copy, long total) throws IOException {
-    var progress = new Progress();
-    try (var reader = new BackupFile.Reader(file, copy)) {
-      reader
-          .entries()
-          .forEach(
-              entry -> {
-                loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry));
-                progress.add(entry.key(), entry.value());
-                progress.show((double) progress.keys() / total);
-              });
+  private void restore(Chain chain) throws IOException {
+    int loops;
+    try (var first = Clients.background(cluster)) {
+      loops = Loader.loopsFor(Clients.mapOf(first));
     }
-    loader.finish();
-    System.out.println("Restored " + progress.summary());
+    try (var client = Clients.connect(cluster, cluster.access(), loops).background()) {
+      var loader = new Loader(client);
+      if (!overwrite) {
+        loader.requireEmpty(
+            "--overwrite replaces those that the backup has too, and repeats an interrupted restore");
+      }
+      var progress = new Progress();
+      chain.forEachKey(
+          entry -> loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry)),
+          progress);
+      loader.finish();
+      System.out.println("Restored " + progress.summary());
+    }
   }
 
   /** The replicas' clocks decide whether the key has expired since, not this machine's. */

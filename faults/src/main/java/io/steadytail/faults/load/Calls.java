@@ -239,12 +239,11 @@ final class Calls {
     return List.copyOf(keys.keySet());
   }
 
-  /** Records what a backup that began at {@code start}, and has just ended, holds for a key. */
-  void recordSaved(String key, byte @Nullable [] value, long start) {
+  /** Records what a backup or the feed shows of a key, as a read from {@code start} to now. */
+  void recordSaved(String key, byte @Nullable [] value, long start, String via) {
     List<String> replies = List.of(Texts.of(key).text(value));
     long id = ids.incrementAndGet();
     recorder.add(
-        new Call(
-            id, 0, key, List.of(Step.GET), Outcome.OK, replies, start, recorder.now(), "backup"));
+        new Call(id, 0, key, List.of(Step.GET), Outcome.OK, replies, start, recorder.now(), via));
   }
 }

@@ -7,9 +7,11 @@ import io.steadytail.client.SteadytailClient;
 import io.steadytail.core.ValueType;
 import io.steadytail.faults.history.Op;
 import io.steadytail.faults.history.Recorder;
+import io.steadytail.protocol.map.Slots;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -19,10 +21,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Records scans and backups as reads that last from the listing's start to its end. */
 record Listings(Recorder recorder, Workload workload, Calls calls, Ledgers ledgers) {
   private static final int BACKUP_HEADER_BYTES = 32;
+  private static final int END = -1;
+  private static final int DELETION = -2;
+  private static final int RELISTING = -3;
+  private static final int CHECKPOINT = -4;
 
   /**
    * A key that exists throughout is listed once. So one that is left out counts as read absent, and
@@ -58,26 +65,47 @@ record Listings(Recorder recorder, Workload workload, Calls calls, Ledgers ledge
   /** Each key in a backup has a value that it held at some time during the run. */
   void backup(Path file, long start) throws IOException {
     Map<String, Long> saved = new HashMap<>();
-    Set<String> unsaved = new HashSet<>(calls.allKeys());
+    Map<String, byte[]> called = new HashMap<>();
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      in.skipNBytes(BACKUP_HEADER_BYTES);
-      for (int keyBytes = in.readShort(); keyBytes >= 0; keyBytes = in.readShort()) {
-        int valueBytes = ValueType.lengthOf(in.readInt());
-        in.skipNBytes(Long.BYTES); // The expiry.
-        String key = new String(in.readNBytes(keyBytes), UTF_8);
-        byte[] value = in.readNBytes(valueBytes);
-        if (calls.owns(key)) {
-          unsaved.remove(key);
-          calls.recordSaved(key, value, start);
-        } else if (!ledgers.owns(key)) {
-          saved.put(key, Values.numberOf(key, value));
+      int partitions = readHeader(in);
+      for (int kind = in.readShort(); kind != END; kind = in.readShort()) {
+        if (kind == CHECKPOINT) {
+          in.skipNBytes((long) in.readInt() + Integer.BYTES);
+        } else if (kind == RELISTING) {
+          int partition = in.readShort();
+          Predicate<String> isIn =
+              key -> Slots.of(key.getBytes(UTF_8)) * partitions / Slots.COUNT == partition;
+          saved.keySet().removeIf(isIn);
+          called.keySet().removeIf(isIn);
+        } else if (kind == DELETION) {
+          String key = new String(in.readNBytes(in.readShort()), UTF_8);
+          saved.remove(key);
+          called.remove(key);
+        } else {
+          int valueBytes = ValueType.lengthOf(in.readInt());
+          in.skipNBytes(Long.BYTES); // The expiry.
+          String key = new String(in.readNBytes(kind), UTF_8);
+          byte[] value = in.readNBytes(valueBytes);
+          if (calls.owns(key)) {
+            called.put(key, value);
+          } else if (!ledgers.owns(key)) {
+            saved.put(key, Values.numberOf(key, value));
+          }
         }
         in.skipNBytes(Integer.BYTES); // The check.
       }
     }
-    unsaved.forEach(key -> calls.recordSaved(key, null, start));
+    Set<String> keys = new HashSet<>(calls.allKeys());
+    keys.addAll(called.keySet());
+    keys.forEach(key -> calls.recordSaved(key, called.get(key), start, "backup"));
     workload.allKeys().forEach(key -> saved.putIfAbsent(key, Op.ABSENT));
     saved.forEach((key, value) -> read(key, value, start, "backup"));
+  }
+
+  /** Returns the count of partitions, which formats before the third don't have. */
+  private static int readHeader(DataInputStream in) throws IOException {
+    int format = ByteBuffer.wrap(in.readNBytes(BACKUP_HEADER_BYTES)).getInt(Long.BYTES);
+    return format < 3 ? 0 : ByteBuffer.wrap(in.readNBytes(24)).getInt(16);
   }
 
   private void read(String key, long value, long start, String via) {

@@ -1,0 +1,82 @@
+package io.steadytail.cli.data;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.steadytail.cli.CommandFailure;
+import io.steadytail.cli.data.BackupFile.Checkpoint;
+import io.steadytail.cli.data.BackupFile.Encoder;
+import io.steadytail.cli.data.BackupFile.Header;
+import io.steadytail.cli.data.BackupFile.Part;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** {@code FILE.partial}, which a later run takes up from its last checkpoint. */
+final class PartialBackup implements Closeable {
+  final Encoder out;
+
+  private final Path target;
+  private final Path path;
+  private final FileChannel channel;
+
+  PartialBackup(Path target) throws IOException {
+    this.target = target;
+    path = target.resolveSibling(target.getFileName() + ".partial");
+    channel =
+        FileChannel.open(
+            path,
+            Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    out = new Encoder(Channels.newOutputStream(channel));
+  }
+
+  /** Returns the cursor that an earlier run got to, if any. */
+  byte @Nullable [] begin(Header header) throws IOException {
+    if (channel.tryLock() == null) {
+      throw new CommandFailure("another backup is writing " + path);
+    }
+    var earlier = new BackupFile.Reader(path, Channels.newInputStream(channel));
+    if (channel.size() > 0 && !earlier.header().equals(header)) {
+      throw new CommandFailure(path + " is from another cluster or another --after: delete it");
+    }
+    long kept = channel.size() == 0 ? 0 : findLastCheckpoint(earlier);
+    channel.truncate(kept).position(Math.max(0, kept - Integer.BYTES));
+    if (kept == 0) {
+      out.begin(header);
+    } else {
+      out.resume(earlier.lastCheck());
+    }
+    return earlier.cursor();
+  }
+
+  void publish() throws IOException {
+    channel.force(true);
+    BackupFile.publish(path, target);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private long findLastCheckpoint(BackupFile.Reader earlier) throws IOException {
+    long end = 0;
+    try {
+      for (Part part = earlier.next(); part != null; part = earlier.next()) {
+        end = part instanceof Checkpoint ? channel.position() - earlier.bytesAhead() : end;
+      }
+    } catch (CommandFailure _) {
+      return end;
+    }
+    // It may be a second name of a backup that was published.
+    throw new CommandFailure(path + " is a whole backup: rename or delete it");
+  }
+}
