@@ -31,7 +31,7 @@ Two expected failures now pass: a burst that only the logs can't take, and a cro
 **The real flood is not cured.** Three runs on a busy machine, with the write in two steps too, left 1, 23 and 55 uncertain and saved 110,000, 35,000 and 30,000.
 They were made before admission let one write through when nothing is in progress. Three more after that, at a load average above 200, left 724, 8 and 86, so the gain on real nodes is within the noise. On a starved core a store can take 600 ms just after others took 200, and no forecast sees that coming.
 
-After a stall of two replicas for 400 ms at half load, 829 of 2,400 writes are refused. The old rules refused 136 of 1,500. The stall's backlog passes for a queue, and is remembered.
+After a stall of two replicas for 400 ms at half load, 829 of 2,400 writes are refused. The old rules refused 136 of 1,500. The stall's backlog passes for a queue, and is remembered. That is [since cured](stall-backlog.md).
 
 Next we would count a stall's backlog apart from a queue, and have a node answer a write's first step only while its log could take the value promptly.
 `Entrance` still has its own limits on waiting in line, and `HandOver` one for rounds that queue.

@@ -20,9 +20,9 @@ can hear its error after 1.5 s and not 0.4, or after up to 1.9 s if it had only 
 A new connection needs five rounds of writes to reach 512 at a time, and without a quorum all but its first 16 errors come a timeout later. A gateway whose writes take over 0.55 s for distance alone keeps 16 or 8 at a time for each connection.
 Of 18,000 `SET`s on the cold nodes, on two connections and on eight, 78 were refused, against 9,592.
 
-**Still open.** A stall of two replicas for 400 ms at half load still refuses 136 writes from 12 clients, and 723 from 256. A pause and a kill of one node once got 5,000 `SET`s refused, which four runs did not repeat.
+**Still open.** A stall of two replicas for 400 ms at half load refused 136 writes from 12 clients, which is [since cured](../stall-backlog.md), and 723 from 256. A pause and a kill of one node once got 5,000 `SET`s refused, which four runs did not repeat.
 
-Two tests in `CrowdTest` are expected to fail. `aShortStallAtHalfLoadRefusesNothing` shows that stall. In `aNewClientsDeepPipelineIsServedIfItFitsItsTime`, a client with a timeout of a second refuses some of 1,200 writes,
+One test is expected to fail. In `CrowdTest.aNewClientsDeepPipelineIsServedIfItFitsItsTime`, a client with a timeout of a second refuses some of 1,200 writes,
 though with a longer timeout all are saved within that second: a write gives up its place in line well before its deadline. Neither has the Redis port or cold nodes in it.
 
 A slow client with a hot key [once failed 20,380 requests](../fleet-crowd.md), and has no such test. A scripted client that put one key 10,000 times a second, and ran for only 5 ms between pauses of 20 to 300 ms, failed none.

@@ -356,9 +356,8 @@ class CrowdTest {
         "refused writes", () -> assertThat(refused).as("refused writes").isZero());
   }
 
-  /** An open bug: see journal/bugs/refused-though-there-was-time.md. */
   @Test
-  void aShortStallAtHalfLoadRefusesNothing() throws Exception {
+  void aShortStallAtHalfLoadRefusesNothing() {
     Crowd crowd = new Crowd(12);
     crowd.offer(WRITES_A_SECOND / 2, 1, () -> crowd.put(_ -> {}));
     assertThat(crowd.refused).isZero();
@@ -366,9 +365,7 @@ class CrowdTest {
     crowd.stall(400);
     crowd.offer(WRITES_A_SECOND / 2, 2, () -> crowd.put(_ -> {}));
     assertThat(crowd.uncertain).isZero();
-    assertThat(crowd.refused).isLessThan(WRITES_A_SECOND * 2 / 5);
-    KnownBug.expectFailure(
-        "refused writes", () -> assertThat(crowd.refused).as("refused writes").isZero());
+    assertThat(crowd.refused).as("refused writes").isZero();
   }
 
   @Test

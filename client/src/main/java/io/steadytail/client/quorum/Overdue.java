@@ -176,7 +176,7 @@ final class Overdue {
     int voted = seats.operation.votes().voted();
     int idle = seats.responsive(now) & ~(value ? seats.operation.answered() : voted);
     int willing =
-        (idle != 0 || value ? idle : late.bit())
+        (idle != 0 || value || late.peer.condition.isDead(now) ? idle : late.bit())
             & seats.where(
                 seat -> seat.declined == null && isWilling(seats, seat, value, diskNanos, now));
     int best = (willing & ~voted) != 0 ? willing & ~voted : willing;

@@ -25,6 +25,8 @@ final class Seat implements Call.Caller {
   /** Requests since its last reply. Only silence makes the wait for the next one longer. */
   int unanswered;
 
+  private long askedNanos;
+
   /** Its slowest answer so far, and what that was to. */
   long longestNanos;
 
@@ -49,7 +51,10 @@ final class Seat implements Call.Caller {
   }
 
   boolean isFree(long now) {
-    return call == null && now - restUntilNanos >= 0 && peer.isUp();
+    return call == null
+        && now - restUntilNanos >= 0
+        && peer.isUp()
+        && (unanswered == 0 || peer.condition.mayHaveLost(askedNanos, now));
   }
 
   /** Whether asking again can't help within a deadline. */
@@ -66,6 +71,7 @@ final class Seat implements Call.Caller {
   void asked(Call made, Kind kind) {
     asks++;
     unanswered++;
+    askedNanos = made.sentNanos();
     if (call == null) {
       call = made;
       forValue = kind == Kind.VALUE;

@@ -36,6 +36,9 @@ public final class Condition {
   /** When the newest request that it has answered was sent. */
   private long reachedNanos;
 
+  /** When it was last sent a request that it should answer promptly. */
+  private long askedNanos;
+
   private int unheard;
   private long busyNanos;
 
@@ -47,6 +50,7 @@ public final class Condition {
     this.patience = patience;
     heardNanos = now;
     reachedNanos = now;
+    askedNanos = now - FRESH_NANOS;
     timedNanos = now;
     busyNanos = now - FRESH_NANOS;
   }
@@ -100,12 +104,21 @@ public final class Condition {
         : patience.lostNanos();
   }
 
+  /**
+   * Whether a request that has had no answer is worth repeating: a later one was answered, or none
+   * is about to show whether the shard is there. Copies would only lengthen a stall's backlog.
+   */
+  public boolean mayHaveLost(long sentNanos, long now) {
+    return reachedNanos - sentNanos >= 0 || now - askedNanos >= patience.lostNanos();
+  }
+
   boolean isChallenged() {
     return challengedNanos != NEVER;
   }
 
   void sent(Call call) {
     if (call.kind != Kind.UNTIMED) {
+      askedNanos = call.sentNanos;
       owe(call.sentNanos + (++unheard > EXCUSED_CALLS ? 0 : call.graceNanos));
     }
     if (call.kind == Kind.VERSION && !isChallenged()) {

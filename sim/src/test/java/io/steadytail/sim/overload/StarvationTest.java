@@ -68,6 +68,40 @@ class StarvationTest {
     assertThat(uncertain).as("uncertain writes").isZero();
   }
 
+  @Test
+  void aWriteThatCannotEndInTimeIsRefusedAndNotLeftUncertain() {
+    StarvedCluster idle = new StarvedCluster(1);
+    SimClient client = idle.newClient();
+    List<Operation> puts = new ArrayList<>();
+    idle.delayRequests(600, 610);
+    idle.offer(50, 4, () -> puts.add(idle.put(client, NOTHING)));
+    idle.pass(2);
+
+    assertThat(puts)
+        .extracting(Operation::result)
+        .contains(Result.REFUSED)
+        .doesNotContain(Result.UNCERTAIN);
+  }
+
+  @Test
+  void stalledReplicasAreNotSentCopiesOfWhatWaitsForThem() {
+    StarvedCluster stalled = new StarvedCluster(1);
+    SimClient client = stalled.newClient();
+    stalled.offer(200, 1, () -> stalled.put(client, NOTHING));
+    List<Message> requests = new ArrayList<>();
+    stalled
+        .cluster
+        .network()
+        .addFilter(
+            (_, _, message, _) -> !(message instanceof Request.Read) || requests.add(message));
+
+    stalled.cluster.members().stream().skip(1).forEach(SimNode::pause);
+    stalled.offer(50, 1, () -> stalled.put(client, NOTHING));
+
+    int probes = 2 * 15;
+    assertThat(requests.size()).isBetween(2 * 50, 3 * 50 + probes);
+  }
+
   /** See journal/bugs/long-link-saves-no-write.md. */
   @Test
   void idleNodesServeAClientWhoseLinkWavers() {

@@ -1,0 +1,27 @@
+# The backlog that a stall leaves
+
+## The problem
+
+After two replicas stalled for 400 ms at half load, 829 of the next 2,400 writes were [refused](too-late.md). We blamed the forecast, which took the backlog for a standing queue.
+
+A trace showed that the forecast was right. Replies took about 400 ms for half a second after the stall, because each node had 1,700 first steps waiting, for 480 writes.
+Each had been hedged to the replica that already had it, and then repeated at 50, 150 and 350 ms.
+
+## Options
+
+| Tried, in `CrowdTest` | Refused |
+|---|---|
+| Nothing | 829 |
+| Windows ignore the replies that sat through a stall | The queue grew to 560 ms, and 147 writes ended uncertain. In another test 1,022 reads timed out |
+| No hedge to the same replica, if it answers nothing | 441 |
+| A repeat only once a later request is answered, or none has been sent for a while | 410 |
+| **The last two** | 0 |
+
+That is TCP's rule: a loss is shown by a later acknowledgement, and a quiet link gets one probe. A client with a single request repeats it as before, so a crowd of quiet clients gains only the first half.
+
+## What to beware of
+
+The quiet spell is the time after which a request counts as lost. With shorter ones, the known issue of a link that wavers around 270 ms refused 765 to 983 writes of 1,000. It now refuses 733, and its bound is 750. That figure jumps with any change of timing.
+Holding repeats back only from a replica that seems dead failed two other tests.
+
+The real flood is not cured by this. Three runs on two cores left 29, 59 and 0 writes uncertain, and two before it 1 and 58.
