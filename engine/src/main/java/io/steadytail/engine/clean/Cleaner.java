@@ -168,6 +168,14 @@ public final class Cleaner {
           device.soon(() -> clean(victims, survey));
         };
     window.takeCached(cold::addCached);
+    window.takeInPlace(
+        device.paced(Work.COMPACTION),
+        cold::addFrom,
+        () -> readTheRest(window, () -> cold.drain(endsSegment, next)));
+  }
+
+  /** These are large, or damaged. */
+  private void readTheRest(Window window, Runnable done) {
     window.read(
         device.paced(Work.COMPACTION),
         (value, stored) -> {
@@ -177,7 +185,7 @@ public final class Cleaner {
             cold.add(value, stored);
           }
         },
-        _ -> cold.drain(endsSegment, next));
+        _ -> done.run());
   }
 
   private void finish(List<Segment> victims) {

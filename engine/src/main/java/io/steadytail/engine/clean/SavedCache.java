@@ -15,6 +15,7 @@ import io.steadytail.engine.log.Space;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -68,7 +69,7 @@ public final class SavedCache {
     device.disk.list(
         device.then(
             names -> {
-              if (names.contains(NAME)) {
+              if (Collections.binarySearch(names, NAME) >= 0) {
                 device.open(NAME, file -> new Load(file, pace, done).next(), _ -> cold.run());
               } else {
                 cold.run();

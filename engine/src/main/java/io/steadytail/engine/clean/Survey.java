@@ -9,11 +9,9 @@ import io.steadytail.engine.log.ColdWriter;
 import io.steadytail.engine.log.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -40,7 +38,7 @@ final class Survey {
 
   private static final int WORK_PER_STRETCH = 40;
   private static final int WORK_PER_VALUE = 16;
-  private static final int FILTER_MASK = 65_535;
+  private static final int FILTER_MASK = 16_383;
 
   /** A segment's windows, by the stretch of it in which their values start. */
   private record Target(
@@ -48,7 +46,7 @@ final class Survey {
 
   private final List<Target> targets = new ArrayList<>();
   private final Int2ObjectHashMap<Target> byNumber = new Int2ObjectHashMap<>();
-  private final BitSet filter = new BitSet();
+  private final byte[] filter = new byte[FILTER_MASK + 1];
   private final Index index;
   private final Pace pace;
   private final int[] found = new int[Lookups.MAX];
@@ -72,7 +70,7 @@ final class Survey {
       int stretchBytes = Math.clamp(spacing * ColdWriter.MAX_VALUES * 7 / 8, 1, windowBytes);
       targets.add(new Target(segment, stretchBytes, new Int2ObjectHashMap<>(), new ArrayList<>()));
       byNumber.put(segment.number, targets.getLast());
-      filter.set(segment.number & FILTER_MASK);
+      filter[segment.number & FILTER_MASK] = 1;
     }
   }
 
@@ -139,14 +137,12 @@ final class Survey {
     addFound();
   }
 
+  /** It has no branch that can't be predicted, so the loads of many entries overlap. */
   private void visit(int ref) {
-    int number = index.entries.segment(ref);
-    if (filter.get(number & FILTER_MASK) && byNumber.containsKey(number)) {
-      workLeft -= WORK_PER_VALUE;
-      found[foundCount++] = ref;
-      if (foundCount == found.length) {
-        addFound();
-      }
+    found[foundCount] = ref;
+    foundCount += filter[index.entries.segment(ref) & FILTER_MASK];
+    if (foundCount == found.length) {
+      addFound();
     }
   }
 
@@ -157,14 +153,17 @@ final class Survey {
     for (int i = 0; i < foundCount; i++) {
       add(found[i]);
     }
-    heldValues += foundCount;
+    workLeft -= foundCount * WORK_PER_VALUE;
     foundCount = 0;
   }
 
   private void add(int ref) {
-    long location = index.entries.location(ref);
-    Target target = Objects.requireNonNull(byNumber.get(Location.segment(location)));
-    int offset = Location.offset(location);
+    Target target = byNumber.get(index.entries.segment(ref));
+    if (target == null) {
+      return;
+    }
+    heldValues++;
+    int offset = Location.offset(index.entries.location(ref));
     int start = offset - offset % target.stretchBytes;
     Window window = target.filling.get(start);
     if (window == null || window.count() == ColdWriter.MAX_VALUES) {

@@ -5,12 +5,16 @@ import io.steadytail.engine.Lookups;
 import io.steadytail.engine.format.Location;
 import io.steadytail.engine.index.Index;
 import io.steadytail.engine.io.Pace;
+import io.steadytail.engine.io.RawSectors;
+import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.log.Segment;
 import io.steadytail.engine.log.StoredValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +107,28 @@ final class Window {
     }
     values = left;
     return left;
+  }
+
+  /**
+   * Offers the values in the buffer that the disk filled, and takes out those that are accepted.
+   * That spares two copies, and the checksums of dead sectors. Only {@link #read} judges damage.
+   */
+  void takeInPlace(Pace pace, BiPredicate<RawSectors, StoredValue> accepts, Runnable done) {
+    SectorFile file = segment.file;
+    int start = start();
+    int length = end() - start;
+    if (length == 0 || length > MAX_STRETCH_BYTES || file == null) {
+      done.run();
+      return;
+    }
+    segment.pins++;
+    Consumer<RawSectors> offer =
+        sectors -> {
+          segment.pins--;
+          values().removeIf(value -> accepts.test(sectors, value));
+          done.run();
+        };
+    pace.step(new Cost(1, length, 0, 0), () -> file.readInPlace(start, length, pace.work(), offer));
   }
 
   /**

@@ -22,14 +22,19 @@ public final class RawSectors {
 
   /** Fills an array with payload. False if any of it was not read, or is not intact. */
   public boolean copy(int offset, byte[] into) {
-    for (int done = 0; done < into.length; ) {
+    return copy(offset, into, 0, into.length);
+  }
+
+  /** The same for a part of an array. */
+  public boolean copy(int offset, byte[] into, int start, int count) {
+    for (int done = 0; done < count; ) {
       int sector = (offset + done) / Sectors.PAYLOAD;
       if (!isIntact(sector)) {
         return false;
       }
       int within = offset + done - sector * Sectors.PAYLOAD;
-      int length = Math.min(into.length - done, Sectors.PAYLOAD - within);
-      bytes.get(placeOf(sector) + within, into, done, length);
+      int length = Math.min(count - done, Sectors.PAYLOAD - within);
+      bytes.get(placeOf(sector) + within, into, start + done, length);
       done += length;
     }
     return true;

@@ -18,7 +18,7 @@ public record StoredValue(int partition, int tag, long sequence, long location, 
     return Location.offset(location);
   }
 
-  boolean hasMark(int mark) {
+  public boolean hasMark(int mark) {
     return isMark(mark, (int) sequence, tag);
   }
 
