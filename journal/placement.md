@@ -1,5 +1,7 @@
 # Planning the placement
 
+The weights for even shards are superseded by [one budget for a node](shared-memory.md).
+
 ## The problem
 
 Five aims pull against each other: three zones, even load, few moves, about 20 peers a node, and even
