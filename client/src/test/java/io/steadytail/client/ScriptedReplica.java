@@ -249,7 +249,8 @@ final class ScriptedReplica implements Receiver {
 
   private Commands.Applied run(Request.Change change) {
     Content found = Content.of(item(change.key()));
-    return Answers.fitting(change.commands(), Commands.apply(change.commands(), found, nowMillis));
+    return Answers.fitting(
+        change.commands(), found, Commands.apply(change.commands(), found, nowMillis));
   }
 
   private void storeThen(Item item, Runnable then) {

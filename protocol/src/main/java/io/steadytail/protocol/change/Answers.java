@@ -38,14 +38,14 @@ public final class Answers {
    * If the answers would fit in no message, or a script's not in its caller's room, nothing is
    * applied, and each says "too large".
    */
-  public static Applied fitting(List<Command> commands, Applied applied) {
+  public static Applied fitting(List<Command> commands, Content base, Applied applied) {
     if (!overflowACaller(commands, applied.answers())
         && encode(commands, applied.answers()).length <= MAX_BYTES) {
       return applied;
     }
-    Answer first = applied.answers().getFirst();
-    var refusal = new Answer(Status.TOO_LARGE, first.before(), first.before(), first.nowMillis());
-    return new Applied(Collections.nCopies(commands.size(), refusal), first.before());
+    long nowMillis = applied.answers().getFirst().nowMillis();
+    var refusal = new Answer(Status.TOO_LARGE, base, base, nowMillis);
+    return new Applied(Collections.nCopies(commands.size(), refusal), base);
   }
 
   /** Whether a script's reply found no room. */

@@ -54,7 +54,7 @@ public final class JobWire {
   }
 
   public static void writeOutcome(OutputStream pipe, Job job, Applied outcome) throws IOException {
-    Applied applied = Answers.fitting(job.commands(), outcome);
+    Applied applied = Answers.fitting(job.commands(), job.base(), outcome);
     ByteBuf out = newFrame();
     Wire.writeValue(out, Answers.encode(job.commands(), applied.answers()));
     if (applied.changes()) {

@@ -338,7 +338,7 @@ final class Planner {
 
     private void take(int place, Request.Change request, Applied outcome, Permit permit) {
       List<Command> commands = request.commands();
-      Applied applied = Answers.fitting(commands, outcome);
+      Applied applied = Answers.fitting(commands, content, outcome);
       if (request.isUnread() && !applied.changes()) {
         // A read answers it without giving the key a new version, which would abort its watchers.
         sendBack(place);
@@ -351,6 +351,9 @@ final class Planner {
         return;
       }
       Invariant.check(!isTooLarge(applied.result()), "commands keep a value within the limit");
+      Invariant.check(
+          applied.result().exists() == (applied.result().value() != null),
+          "a result has its value");
       receipts.add(request.coordinator(), new Receipt(request.number(), result, kept));
       questions.put(place, new Plan.Question(place, needed));
       answers.put(place, Optional.of(kept));

@@ -20,7 +20,6 @@ import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.quorum.Time;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -31,6 +30,9 @@ import java.util.random.RandomGenerator;
 public enum SimScripts implements Interpreter {
   INTERPRETER;
 
+  /** Some values are longer, and a script that shows one is then refused. */
+  public static final int REPLY_BYTES = 600;
+
   private static final long USUAL_NANOS = 2_000_000;
   private static final long SLOW_NANOS = 300_000_000;
   private static final long FAILING_NANOS = 200_000_000;
@@ -38,7 +40,7 @@ public enum SimScripts implements Interpreter {
   public static Script of(List<Command> commands) {
     ByteBuf call = Unpooled.buffer();
     ChangeWire.writeCommands(call, commands);
-    return new Script(ByteBufUtil.getBytes(call), Script.MAX_REPLY_BYTES, 0);
+    return new Script(ByteBufUtil.getBytes(call), REPLY_BYTES, 0);
   }
 
   /** Gives {@code caller} the answers of a script's commands. */
@@ -46,8 +48,10 @@ public enum SimScripts implements Interpreter {
     return new Outcome<>() {
       @Override
       public void succeeded(List<Answer> answers) {
-        byte[] reply = Objects.requireNonNull(answers.getFirst().reply());
-        if (answers.getFirst().status() == Answer.Status.ABORTED) {
+        byte[] reply = answers.getFirst().reply();
+        if (reply == null) {
+          caller.failed(Failure.REFUSED, "its reply found no room");
+        } else if (answers.getFirst().status() == Answer.Status.ABORTED) {
           caller.failed(Failure.REFUSED, new String(reply, UTF_8));
         } else {
           caller.succeeded(Answers.decode(Arrays.copyOfRange(reply, 1, reply.length)));
@@ -88,6 +92,9 @@ public enum SimScripts implements Interpreter {
     Applied applied = Commands.apply(commands, before, nowMillis);
     ByteBuf reply = Unpooled.buffer().writeByte(whim);
     reply.writeBytes(Answers.encode(commands, applied.answers()));
+    if (reply.readableBytes() > script.replyBytes()) {
+      return new Answer(Answer.Status.TOO_LARGE, before, before, nowMillis);
+    }
     Answer.Status status = applied.changes() ? Answer.Status.DONE : Answer.Status.SKIPPED;
     return new Answer(status, before, applied.result(), nowMillis, ByteBufUtil.getBytes(reply));
   }

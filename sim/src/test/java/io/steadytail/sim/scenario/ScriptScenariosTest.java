@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.SimClient;
+import io.steadytail.sim.cluster.SimScripts;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.util.ArrayList;
@@ -56,6 +57,26 @@ class ScriptScenariosTest extends RoundScene {
         .isNotEmpty()
         .allMatch(look -> look.found().valueBytes() == bytes);
     assertThat(prepares).hasValue(0);
+  }
+
+  @RepeatedTest(3)
+  void aReplyThatOutgrowsItsRoomAfterItsTrialLeavesTheKeyAsItWas() {
+    SimClient client = newClient();
+    Gate tried = stop(Request.Change.class).from(client);
+    Operation take =
+        client.script(
+            KEY,
+            List.of(new Command.Append(client.newValue(KEY, 20)), new Command.Look(true)),
+            PATIENT,
+            NOTHING);
+    tried.awaitCatch();
+    Write grown =
+        hold(a, writer -> new Command.Append(writer.newValue(KEY, SimScripts.REPLY_BYTES)))
+            .release();
+    saved(grown.operation());
+    tried.deliver();
+    assertRefused(finish(take));
+    assertEveryPairReads(grown.bytes());
   }
 
   private void appendAtOnce(List<SimClient> clients) {
