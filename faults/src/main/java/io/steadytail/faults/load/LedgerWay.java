@@ -183,6 +183,58 @@ interface LedgerWay extends AutoCloseable {
     }
   }
 
+  /** Adds by a script, whose own check of the size stands in for a watch. */
+  final class Scripted implements LedgerWay {
+    private static final String ADD =
+        """
+        local key, name = KEYS[1], ARGV[2]
+        local count, add = unpack(({
+          hash = {'hlen', {'hincrby', key, name, 1}},
+          set = {'scard', {'sadd', key, name}},
+          zset = {'zcard', {'zincrby', key, 1, name}},
+        })[ARGV[1]])
+        if ARGV[3] ~= '' and redis.call(count, key) ~= tonumber(ARGV[3]) then return 0 end
+        redis.call(unpack(add))
+        return redis.call(count, key)
+        """;
+
+    private final Redis plain;
+    private int lastSize;
+
+    Scripted(RedisRoute route) {
+      plain = new Redis(route);
+    }
+
+    @Override
+    public Optional<Map<String, Integer>> read(String key, ValueType type, boolean watch) {
+      Optional<Map<String, Integer>> found = plain.read(key, type, false);
+      lastSize = found.map(Map::size).orElse(0);
+      return found;
+    }
+
+    @Override
+    public int add(String key, ValueType type, String name, boolean watched) {
+      try {
+        Connection open = plain.route().connect();
+        open.sendCommand(
+            Command.EVAL, ADD, "1", key, type.redisName(), name, watched ? "" + lastSize : "");
+        List<Object> replies = open.getMany(1);
+        if (replies.getFirst() instanceof Long size) {
+          return Math.toIntExact(size);
+        }
+        return Redis.firstError(replies).startsWith("UNCERTAIN") ? UNKNOWN : NOT_APPLIED;
+      } catch (JedisConnectionException _) {
+        close();
+        return UNKNOWN;
+      }
+    }
+
+    @Override
+    public void close() {
+      plain.close();
+    }
+  }
+
   private static String text(Object bytes) {
     return new String((byte[]) bytes, UTF_8);
   }

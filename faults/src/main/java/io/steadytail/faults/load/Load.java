@@ -21,6 +21,7 @@ public final class Load implements AutoCloseable {
   private static final int SHARD_CLIENTS = 12;
   private static final int CALLERS = 12;
   private static final int TURNS_PER_CALL = 4;
+  private static final int SCRIPT_CALLERS = 2;
   private static final int COLLECTORS = 6;
   private static final int TURNS_PER_COLLECTION_TURN = 16;
   static final int LARGE_CLIENTS = 6;
@@ -76,6 +77,16 @@ public final class Load implements AutoCloseable {
       LedgerWay way = routes.forLedgers(i);
       SplittableRandom random = seeds.split();
       start(() -> collect(way, random, SECOND * COLLECTORS * TURNS_PER_COLLECTION_TURN / rate));
+    }
+    for (int i = 0; i < SCRIPT_CALLERS && routes.hasJavaClients(); i++) {
+      if (routes.redis(i) instanceof RedisRoute port) {
+        SplittableRandom forCalls = seeds.split();
+        SplittableRandom forLedgers = seeds.split();
+        var way = new LedgerWay.Scripted(port.withScripts());
+        start(() -> call(port.withScripts(), forCalls, SECOND * CALLERS * TURNS_PER_CALL / rate));
+        start(
+            () -> collect(way, forLedgers, SECOND * COLLECTORS * TURNS_PER_COLLECTION_TURN / rate));
+      }
     }
     start(this::scan);
   }

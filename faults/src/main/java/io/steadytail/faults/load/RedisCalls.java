@@ -10,8 +10,19 @@ import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.Protocol.Command;
 
-/** A call's steps as Redis commands. Several make a transaction. */
+/** A call's steps as Redis commands. Several make a transaction, or a script runs them. */
 final class RedisCalls {
+  /** Each command comes after the count of its words. */
+  private static final String SCRIPT =
+      """
+      local replies, at = {}, 1
+      while ARGV[at] do
+        replies[#replies + 1] = redis.call(unpack(ARGV, at + 1, at + ARGV[at]))
+        at = at + ARGV[at] + 1
+      end
+      return replies
+      """;
+
   private RedisCalls() {}
 
   static int replyCount(Request request) {
@@ -28,7 +39,32 @@ final class RedisCalls {
     }
   }
 
+  /** A plain write is promised more than a script is: it always settles its key. */
+  static boolean suitsAScript(Request request) {
+    List<Step> steps = request.steps();
+    return steps.size() > 1
+        || steps.stream().anyMatch(step -> step.equals(Step.GET) || !step.verb().isPlain());
+  }
+
+  static void writeAsScript(Connection connection, Request request) {
+    List<byte[]> words =
+        new ArrayList<>(List.of(SCRIPT.getBytes(UTF_8), new byte[] {'1'}, request.key(0)));
+    for (Step step : request.steps()) {
+      List<byte[]> its = wordsOf(request.keys().getFirst(), step);
+      words.add(Integer.toString(its.size()).getBytes(UTF_8));
+      words.addAll(its);
+    }
+    boolean reads = request.steps().equals(List.of(Step.GET));
+    connection.sendCommand(reads ? Command.EVAL_RO : Command.EVAL, words.toArray(byte[][]::new));
+  }
+
   private static void write(Connection connection, String key, Step step) {
+    List<byte[]> words = wordsOf(key, step);
+    byte[] name = words.removeFirst();
+    connection.sendCommand(() -> name, words.toArray(byte[][]::new));
+  }
+
+  private static List<byte[]> wordsOf(String key, Step step) {
     String life = step.ttlMillis() == 0 ? "" : " PX life";
     String form =
         switch (step.verb()) {
@@ -56,8 +92,7 @@ final class RedisCalls {
             default -> word.getBytes(UTF_8);
           });
     }
-    byte[] name = words.removeFirst();
-    connection.sendCommand(() -> name, words.toArray(byte[][]::new));
+    return words;
   }
 
   static List<String> replies(Request request, @Nullable Object last) {

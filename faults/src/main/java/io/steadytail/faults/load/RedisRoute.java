@@ -34,6 +34,7 @@ final class RedisRoute implements Route {
   private final Supplier<List<String>> addresses;
   private final SignIn signIn;
   private boolean mayBeRedirected;
+  private boolean usesScripts;
   private String address = "";
   private @Nullable Connection connection;
   private @Nullable Credentials signedInAs;
@@ -50,6 +51,13 @@ final class RedisRoute implements Route {
     return route;
   }
 
+  /** The same way, on which calls go as scripts. */
+  RedisRoute withScripts() {
+    var route = new RedisRoute("script", addresses, signIn);
+    route.usesScripts = true;
+    return route;
+  }
+
   @Override
   public String name() {
     return name;
@@ -63,7 +71,7 @@ final class RedisRoute implements Route {
       ifBroken = Outcome.UNANSWERED;
       requests.forEach(request -> write(open, request));
       return requests.stream()
-          .map(request -> answer(request, verdict(open.getMany(RedisCalls.replyCount(request)))))
+          .map(request -> answer(request, verdict(open.getMany(replyCount(request)))))
           .toList();
     } catch (JedisConnectionException e) {
       close();
@@ -137,8 +145,19 @@ final class RedisRoute implements Route {
     }
   }
 
-  private static void write(Connection connection, Request request) {
-    if (request.isCall()) {
+  private boolean isScript(Request request) {
+    return usesScripts && RedisCalls.suitsAScript(request);
+  }
+
+  private int replyCount(Request request) {
+    return isScript(request) ? 1 : RedisCalls.replyCount(request);
+  }
+
+  private void write(Connection connection, Request request) {
+    if (isScript(request)) {
+      RedisCalls.writeAsScript(connection, request);
+      return;
+    } else if (request.isCall()) {
       RedisCalls.write(connection, request);
       return;
     }
