@@ -60,6 +60,16 @@ public final class Replication {
     return parts.catalog.positionAt(parts.memtable.sequence());
   }
 
+  /** A sum of hashes of a partition's durable versions. It has no salt, so it proves nothing. */
+  public long versionSum(int partition) {
+    return index.versionSum(partition);
+  }
+
+  /** Rises with each durable put. It starts again if the partition empties. */
+  public long puts(int partition) {
+    return index.puts(partition);
+  }
+
   /** Whether this store's history passed through a position. */
   public boolean hasReached(Position position) {
     return parts.catalog.hasReached(position, parts.memtable.sequence());

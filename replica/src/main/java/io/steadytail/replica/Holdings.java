@@ -81,6 +81,11 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     return id >= 0 && id < partitions.length ? partitions[id] : null;
   }
 
+  long sumOf(int id) {
+    Partition partition = partitionAt(id);
+    return partition == null || !partition.isWhole() ? PeerMessage.Sums.NONE : partition.sum();
+  }
+
   int shardCount() {
     return shardCount;
   }

@@ -247,6 +247,8 @@ public final class Shard implements ShardReplicas, Receiver {
   private void onHoldersMessage(Link link, Holdings held, PeerMessage message) {
     if (message instanceof PeerMessage.Claim claim) {
       link.send(shard.peers().judge(claim));
+    } else if (message instanceof PeerMessage.AskSums(long call, List<Integer> partitions)) {
+      link.send(new PeerMessage.Sums(call, partitions.stream().map(held::sumOf).toList()));
     } else if (message instanceof Exchange call && held.isOfThisShard(call.partition())) {
       if (!mayHear(link, held.of(call.partition()), call)) {
         return;

@@ -38,17 +38,31 @@ class RepairTest {
   @Test
   void anIdleShardSkipsMostListings() {
     rig.idle();
-    rig.network.addFilter(
-        (from, to, message, release) -> {
-          listings +=
-              message instanceof Exchange call && call.body() instanceof Body.ListChanges ? 1 : 0;
-          return true;
-        });
-
+    countListings();
     rig.world.runFor(Rig.FAST.repairInterval().multipliedBy(30));
 
     int withNoneSkipped = 30 * PARTITIONS * 3 * 2;
     assertThat(listings).isBetween(1, withNoneSkipped / 3);
+  }
+
+  @Test
+  void soDoesABusyOneWhoseWritesReachEveryReplica() {
+    rig.idle();
+    countListings();
+    writeEverywhereFor(30);
+    int withNoneSkipped = 30 * PARTITIONS * 3 * 2;
+    assertThat(listings).isBetween(withNoneSkipped / 8, withNoneSkipped / 3);
+  }
+
+  @Test
+  void anOverwriteThatABusyShardMissedIsPulledInTheNextRound() {
+    rig.idle();
+    for (int i = 1; i <= 10; i++) {
+      rig.a.write(item("key", i, "v" + i));
+      rig.b.write(item("key", i, "v" + i));
+      writeEverywhereFor(2.2);
+      assertThat(rig.c.value("key")).isEqualTo("v" + i);
+    }
   }
 
   @Test
@@ -149,6 +163,25 @@ class RepairTest {
 
       assertThat(rig.c.value("key" + i)).isEqualTo("v");
     }
+  }
+
+  private void writeEverywhereFor(double intervals) {
+    for (int step = 0; step < 10 * intervals; step++) {
+      Item item = item("busy", rig.world.nowNanos(), "v");
+      for (Rig.Host host : List.of(rig.a, rig.b, rig.c)) {
+        host.store.put(0, item, Work.FOREGROUND);
+      }
+      rig.world.runFor(Rig.FAST.repairInterval().dividedBy(10));
+    }
+  }
+
+  private void countListings() {
+    rig.network.addFilter(
+        (from, to, message, release) -> {
+          listings +=
+              message instanceof Exchange call && call.body() instanceof Body.ListChanges ? 1 : 0;
+          return true;
+        });
   }
 
   private void countListedKeys(Rig of) {

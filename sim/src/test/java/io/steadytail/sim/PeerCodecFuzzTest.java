@@ -136,6 +136,8 @@ class PeerCodecFuzzTest {
             new PeerMessage.Pong(2, 5, List.of(3, 4), Fitness.FULL, 6, new Pulse(7, 8)),
             new PeerMessage.Claim(1, 7, 8, 6, 2),
             new PeerMessage.Verdict(8, true),
+            new PeerMessage.AskSums(8, List.of(7, 9)),
+            new PeerMessage.Sums(8, List.of(-3L, 0L)),
             new PeerMessage.Displaced(6, "host:7000"),
             new PeerMessage.Inquire(1, 7, 8, true),
             new PeerMessage.Moved(

@@ -1,5 +1,6 @@
 package io.steadytail.engine.index;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.steadytail.core.Item;
 import io.steadytail.core.Limits;
 import io.steadytail.core.ValueType;
@@ -187,6 +188,11 @@ public final class Entries {
 
   public Version version(int ref) {
     return new Version(counter(ref), longAt(ref, WRITER), step(ref));
+  }
+
+  long versionHash(int ref) {
+    return Hashing.komihash5_0()
+        .hashLongLongLongToLong(counter(ref), longAt(ref, WRITER), step(ref));
   }
 
   public byte[] key(int ref) {

@@ -137,6 +137,7 @@ public final class Index {
     PartitionIndex in = atOrNew(entry.partition());
     Invariant.check(entry.sequence() > in.lastSequence, "sequence numbers rise");
     in.lastSequence = entry.sequence();
+    in.puts++;
     int tag = Entries.tagOf(hash);
     int shape = Entries.shapeOf(entry);
     int ref = in.find(tag, entry.key());
@@ -309,6 +310,16 @@ public final class Index {
     }
   }
 
+  public long versionSum(int partition) {
+    PartitionIndex in = at(partition);
+    return in == null ? 0 : in.versionSum;
+  }
+
+  public long puts(int partition) {
+    PartitionIndex in = at(partition);
+    return in == null ? 0 : in.puts;
+  }
+
   public int damagedValues(int partition) {
     PartitionIndex in = at(partition);
     return in == null ? 0 : in.damagedValues;
@@ -374,6 +385,7 @@ public final class Index {
     if (Records.isRecords(in.partition)) {
       hidden.count(sign, keyBytes, valueBytes, expires);
     }
+    in.versionSum += sign * entries.versionHash(ref);
     in.damagedValues += entries.isDamaged(ref) ? sign : 0;
     countUsage(sign, ref);
   }

@@ -19,6 +19,8 @@ final class PartitionIndex {
   final TagTable table;
   final SequenceOrder order;
   long lastSequence;
+  long versionSum;
+  long puts;
   long highestTombstoneCounter;
   int damagedValues;
 

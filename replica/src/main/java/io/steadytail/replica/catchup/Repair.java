@@ -2,6 +2,7 @@ package io.steadytail.replica.catchup;
 
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
+import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
@@ -9,6 +10,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Standing;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a whole replica up to date, by pulling from each peer every few seconds. It sends a {@link
  * Digest} of its own changes, so that writes which reached both are not listed.
+ *
+ * <p>Most rounds pass over a peer whose {@link Partition#sum} is the same as ours. That moves no
+ * cursor, so a sum that misleads only delays the pull.
  */
 public final class Repair {
   private static final int ROUNDS_BETWEEN_SAVES = 4;
   private static final int ROUNDS_BETWEEN_HELLOS = 4;
   private static final int MOST_ROUNDS_SKIPPED = 15;
+  private static final int MOST_ROUNDS_BY_SUMS = 3;
 
   private final Partition partition;
   private final ShardContext shard;
@@ -54,6 +60,10 @@ public final class Repair {
 
   private int rounds;
   private int skipped;
+
+  private long putsAtFullRound;
+  private @Nullable SumRound comparing;
+  private long saveDueNanos;
   private Map<Integer, Cursor> savedCursors = Map.of();
 
   public Repair(Partition partition, Map<Integer, Standing> lastShown) {
@@ -61,11 +71,12 @@ public final class Repair {
     this.partition = partition;
     this.shard = partition.shard;
     this.dueNanos = shard.now() + jittered(shard.settings().repairInterval().toNanos());
+    this.saveDueNanos = shard.now();
     this.rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
   }
 
   public void tick() {
-    if (!busy && (hurried || shard.now() - dueNanos >= 0)) {
+    if (!busy && (hurried || (comparing == null && shard.now() - dueNanos >= 0))) {
       beginRound();
     }
     if (hurried && inLine != null) {
@@ -76,26 +87,51 @@ public final class Repair {
 
   private void beginRound() {
     rescanning = shard.now() - rescanDueNanos >= 0;
-    if (!rescanning && !hurried && skipped < MOST_ROUNDS_SKIPPED && hasNothingToLearn()) {
+    boolean isRoutine = !rescanning && !hurried && !awaitsStandings();
+    if (isRoutine && skipped < MOST_ROUNDS_SKIPPED && hasNothingToLearn()) {
       skipped++;
       endRound();
-      return;
+    } else if (isRoutine && skipped < MOST_ROUNDS_BY_SUMS && hasFewChanges()) {
+      skipped++;
+      comparing = new SumRound();
+      comparing.start();
+    } else {
+      if (rescanning) {
+        // Comparing every version again finds whatever a bug may have hidden behind a cursor.
+        rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
+      }
+      saveDueNanos = skipped >= MOST_ROUNDS_BY_SUMS ? shard.now() : saveDueNanos;
+      skipped = 0;
+      putsAtFullRound = shard.store().replication().puts(partition.id);
+      pullInTurn(List.of());
     }
-    skipped = 0;
+  }
+
+  /** Whether another round's changes will still fit in one digest with these. */
+  private boolean hasFewChanges() {
+    return shard.store().replication().puts(partition.id) - putsAtFullRound < mostInDigest() / 2;
+  }
+
+  private int mostInDigest() {
+    return Source.PAGES_COMPARED * shard.settings().pageEntries();
+  }
+
+  private void pullInTurn(List<Integer> passedOver) {
+    comparing = null;
     busy = true;
-    if (rescanning) {
-      // Comparing every version again finds whatever a bug may have hidden behind a cursor.
-      rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
-    }
     int mine = life;
     inLine =
         release -> {
           inLine = null;
           isAwaited = hurried;
           hurried = false;
-          pullFrom(partition.sources(), mine, release);
+          pullFrom(sourcesBut(isAwaited ? List.of() : passedOver), mine, release);
         };
     shard.repairTurns().take(inLine);
+  }
+
+  private List<Integer> sourcesBut(List<Integer> nodes) {
+    return partition.sources().stream().filter(node -> !nodes.contains(node)).toList();
   }
 
   /** When it next needs a tick. A round that is under way goes on by itself. */
@@ -103,7 +139,9 @@ public final class Repair {
     if (hurried) {
       return shard.now();
     }
-    return busy ? shard.now() + shard.settings().repairInterval().toNanos() / 2 : dueNanos;
+    return busy || comparing != null
+        ? shard.now() + shard.settings().repairInterval().toNanos() / 2
+        : dueNanos;
   }
 
   /** Someone waits for a round that starts after now. */
@@ -118,6 +156,7 @@ public final class Repair {
 
   public void cancel() {
     life++;
+    comparing = null;
   }
 
   private void pullFrom(List<Integer> sources, int mine, Runnable release) {
@@ -149,7 +188,7 @@ public final class Repair {
    */
   private void pullSparingly(int source, BooleanSupplier wanted, Runnable next) {
     Standing shown = lastShown.get(source);
-    if (shown != null && shown.bad() && !isAwaited && !partition.barrier.awaitsPull()) {
+    if (shown != null && shown.bad() && mayLeaveAlone(source)) {
       leftAlone.add(source);
       if (rounds % ROUNDS_BETWEEN_HELLOS == 0) {
         // The news that it is whole may be lost.
@@ -167,6 +206,19 @@ public final class Repair {
     }
   }
 
+  /** A bad disk may still hold a write that we lack, and that a third who is away can't give. */
+  private boolean mayLeaveAlone(int source) {
+    return !isAwaited
+        && !partition.barrier.awaitsPull()
+        && !partition.starvedOf.contains(source)
+        && partition.sources().stream().allMatch(node -> node == source || isWholeInReach(node));
+  }
+
+  private boolean isWholeInReach(int node) {
+    Standing shown = lastShown.get(node);
+    return shown != null && shown.whole() && partition.reaches(node);
+  }
+
   private void pullChanges(int source, BooleanSupplier wanted, Runnable next) {
     Replication own = shard.store().replication();
     long head = own.head().sequence();
@@ -174,7 +226,7 @@ public final class Repair {
         own.digests.ofChanges(
             partition.id,
             comparedUpTo.getOrDefault(source, head),
-            Source.PAGES_COMPARED * shard.settings().pageEntries(),
+            mostInDigest(),
             shard.loop().random().nextLong());
     Consumer<@Nullable Standing> done =
         last -> {
@@ -193,19 +245,27 @@ public final class Repair {
   private boolean hasNothingToLearn() {
     for (int source : partition.sources()) {
       Peer peer = partition.peer(source);
-      Standing shown = lastShown.get(source);
-      Cursor cursor = partition.state.cursorInto(source);
+      Position cursor = partition.state.cursorInto(source).position();
       if (peer == null
-          || !peer.hadHeadWithin(cursor.position(), 2 * shard.settings().pingInterval().toNanos())
-          || shown == null
-          || !shown.whole()
-          || !shown.fence().equals(partition.state.fence())
-          || cursor.fenceRank() != shown.fence().rank()) {
+          || !peer.hadHeadWithin(cursor, 2 * shard.settings().pingInterval().toNanos())
+          || !isInStepWith(source)) {
         return false;
       }
     }
-    // Purges go by the standings that come with listings.
-    return !partition.awaitsPurge() && !partition.barrier.awaitsPull();
+    return true;
+  }
+
+  private boolean isInStepWith(int source) {
+    Standing shown = lastShown.get(source);
+    return shown != null
+        && shown.whole()
+        && shown.fence().equals(partition.state.fence())
+        && partition.state.cursorInto(source).fenceRank() == shown.fence().rank();
+  }
+
+  /** Purges go by the standings that come with listings. */
+  private boolean awaitsStandings() {
+    return partition.awaitsPurge() || partition.barrier.awaitsPull();
   }
 
   private void noteHead(int source, Standing shown) {
@@ -223,7 +283,10 @@ public final class Repair {
     busy = false;
     dueNanos = shard.now() + jittered(shard.settings().repairInterval().toNanos());
     Map<Integer, Cursor> cursors = partition.state.cursors();
-    if (rounds++ % ROUNDS_BETWEEN_SAVES == 0 && !cursors.equals(savedCursors)) {
+    rounds++;
+    if (shard.now() - saveDueNanos >= 0 && !cursors.equals(savedCursors)) {
+      saveDueNanos =
+          shard.now() + ROUNDS_BETWEEN_SAVES * shard.settings().repairInterval().toNanos();
       savedCursors = Map.copyOf(cursors);
       partition.saveCursors();
     }
@@ -232,5 +295,37 @@ public final class Repair {
   /** Spreads the partitions' rounds evenly over time. */
   private long jittered(long nanos) {
     return nanos / 2 + shard.loop().random().nextLong(nanos);
+  }
+
+  /** Compares sums with the peers, and then pulls from those that may differ. */
+  private final class SumRound {
+    private final List<Integer> alike = new ArrayList<>();
+    private int unanswered = partition.sources().size();
+
+    void start() {
+      for (int source : partition.sources()) {
+        Peer peer = partition.peer(source);
+        if (peer != null && comparedUpTo.containsKey(source) && isInStepWith(source)) {
+          peer.sums.add(partition.id, partition::sum, equal -> hear(source, equal));
+        } else {
+          hear(source, false);
+        }
+      }
+    }
+
+    private void hear(int source, boolean equal) {
+      if (equal) {
+        alike.add(source);
+      }
+      if (--unanswered > 0 || !equals(comparing)) {
+        return;
+      }
+      comparing = null;
+      if (alike.containsAll(partition.sources())) {
+        endRound();
+      } else {
+        pullInTurn(alike);
+      }
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Position;
+import io.steadytail.engine.Replication;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Stamp;
@@ -21,6 +22,7 @@ import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Watermarks;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -199,6 +201,14 @@ public final class Partition {
 
   public static boolean isWorthWritingAhead(Item item) {
     return item.value() != null && item.value().length >= LARGE_VALUE_BYTES;
+  }
+
+  /** Replicas that hold and know the same have the same sum. Others nearly always don't. */
+  public long sum() {
+    Replication held = shard.store().replication();
+    return held.versionSum(id)
+        + held.versionSum(records.id)
+        + Objects.hash(stamp, state.eras(), state.watermarks());
   }
 
   public int place() {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Peer implements Receiver {
   private static final int PINGS_MISSED_BY_THE_UNREACHABLE = 5;
 
+  public final SumChecks sums;
+
   private final int self;
   private final int node;
   private final Endpoint endpoint;
@@ -77,6 +79,7 @@ public final class Peer implements Receiver {
     this.network = network;
     this.onDisplaced = onDisplaced;
     this.patienceNanos = PINGS_MISSED_BY_THE_UNREACHABLE * pingNanos;
+    this.sums = new SumChecks(this, patienceNanos);
     this.nextCall = loop.random().nextLong();
     this.heardNanos = loop.nowNanos();
     this.tickedNanos = heardNanos;
@@ -197,6 +200,7 @@ public final class Peer implements Receiver {
       }
       case Exchange exchange when exchange.from() == node -> answer(exchange.call(), exchange);
       case PeerMessage.Verdict verdict -> answer(verdict.call(), verdict);
+      case PeerMessage.Sums given -> answer(given.call(), given);
       case Moved moved -> answer(moved.call(), moved);
       case Displaced displaced -> onDisplaced.accept(displaced);
       default -> {}
@@ -244,6 +248,7 @@ public final class Peer implements Receiver {
     }
     tickedNanos = now;
     ping();
+    sums.send();
     failCalls(!isReachable());
   }
 
@@ -261,6 +266,7 @@ public final class Peer implements Receiver {
 
   void close() {
     link.close();
+    sums.send();
     failCalls(true);
   }
 

@@ -7,6 +7,7 @@ import io.steadytail.engine.Pulse;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Protobuf;
+import io.steadytail.replica.peer.PeerMessage.AskSums;
 import io.steadytail.replica.peer.PeerMessage.Claim;
 import io.steadytail.replica.peer.PeerMessage.Displaced;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
@@ -15,6 +16,7 @@ import io.steadytail.replica.peer.PeerMessage.Moved;
 import io.steadytail.replica.peer.PeerMessage.OfKeptCopy;
 import io.steadytail.replica.peer.PeerMessage.Ping;
 import io.steadytail.replica.peer.PeerMessage.Pong;
+import io.steadytail.replica.peer.PeerMessage.Sums;
 import io.steadytail.replica.peer.PeerMessage.Verdict;
 import io.steadytail.replica.proto.PeerProto;
 import java.util.List;
@@ -30,6 +32,8 @@ public final class PeerCodec implements Codec {
   private static final int VERDICT = 38;
   private static final int OF_KEPT_COPY = 39;
   private static final int DISPLACED = 40;
+  private static final int ASK_SUMS = 41;
+  private static final int SUMS = 42;
   private static final int LAST_OF_FAMILY = 63;
 
   @Override
@@ -52,6 +56,8 @@ public final class PeerCodec implements Codec {
       case Claim claim -> Protobuf.write(out.writeByte(CLAIM), write(claim));
       case Verdict verdict -> Protobuf.write(out.writeByte(VERDICT), write(verdict));
       case Displaced displaced -> Protobuf.write(out.writeByte(DISPLACED), write(displaced));
+      case AskSums ask -> Protobuf.write(out.writeByte(ASK_SUMS), write(ask));
+      case Sums sums -> Protobuf.write(out.writeByte(SUMS), write(sums));
       case Inquire inquire -> Protobuf.write(out.writeByte(INQUIRE), write(inquire));
       case Moved moved -> Protobuf.write(out.writeByte(MOVED), write(moved));
     }
@@ -67,6 +73,8 @@ public final class PeerCodec implements Codec {
       case CLAIM -> read(Protobuf.read(in, PeerProto.Claim.parser()));
       case VERDICT -> read(Protobuf.read(in, PeerProto.Verdict.parser()));
       case DISPLACED -> read(Protobuf.read(in, PeerProto.Displaced.parser()));
+      case ASK_SUMS -> read(Protobuf.read(in, PeerProto.AskSums.parser()));
+      case SUMS -> read(Protobuf.read(in, PeerProto.Sums.parser()));
       case INQUIRE -> read(Protobuf.read(in, PeerProto.Inquire.parser()));
       case MOVED -> read(Protobuf.read(in, PeerProto.Moved.parser()));
       default -> throw new IllegalArgumentException("unknown peer message " + type);
@@ -138,6 +146,25 @@ public final class PeerCodec implements Codec {
 
   private static Displaced read(PeerProto.Displaced displaced) {
     return new Displaced(displaced.getLife(), displaced.getAddress());
+  }
+
+  private static PeerProto.AskSums write(AskSums ask) {
+    return PeerProto.AskSums.newBuilder()
+        .setCall(ask.call())
+        .addAllPartitions(ask.partitions())
+        .build();
+  }
+
+  private static AskSums read(PeerProto.AskSums ask) {
+    return new AskSums(ask.getCall(), List.copyOf(ask.getPartitionsList()));
+  }
+
+  private static PeerProto.Sums write(Sums sums) {
+    return PeerProto.Sums.newBuilder().setCall(sums.call()).addAllSums(sums.sums()).build();
+  }
+
+  private static Sums read(PeerProto.Sums sums) {
+    return new Sums(sums.getCall(), List.copyOf(sums.getSumsList()));
   }
 
   private static PeerProto.Inquire write(Inquire inquire) {

@@ -39,6 +39,15 @@ public sealed interface PeerMessage extends Message {
   /** Answers a call from a process of that life: another one answers at its node's address. */
   record Displaced(long life, String address) implements PeerMessage {}
 
+  /** Answered by {@link Sums}. See {@link SumChecks}. */
+  record AskSums(long call, List<Integer> partitions) implements PeerMessage {}
+
+  /** One for each partition that was asked about. */
+  record Sums(long call, List<Long> sums) implements PeerMessage {
+    /** The sender has no whole replica. */
+    public static final long NONE = 0;
+  }
+
   /** A call or its answer, which repeats {@code call}. */
   record Exchange(int from, int partition, long call, Standing standing, Body body)
       implements PeerMessage {}
