@@ -1,8 +1,8 @@
 package io.steadytail.redis;
-import io.netty.handler.ssl.SslHandler;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.steadytail.core.Loop;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.transport.ClientSocket;
