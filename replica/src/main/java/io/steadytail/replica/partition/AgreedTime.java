@@ -53,9 +53,15 @@ public final class AgreedTime {
   }
 
   void setMembers(List<Integer> members) {
-    first = members.get(0);
-    second = members.get(1);
-    third = members.get(2);
+    List<Integer> sorted = members.stream().sorted().toList();
+    first = sorted.get(0);
+    second = sorted.get(1);
+    third = sorted.get(2);
+  }
+
+  /** Draws it into the processor's caches. The result means nothing. */
+  public int touch() {
+    return first;
   }
 
   /** A time that has surely come, so that one wrong clock expires nothing. */
@@ -92,6 +98,17 @@ public final class AgreedTime {
     return isDisputed(now)
         ? new Time(latestMillis, false)
         : new Time(Math.max(earliestMillis, Math.min(ownMillis, latestMillis)), true);
+  }
+
+  /**
+   * Whether what it has just shown for that moment holds for another partition too: it came from
+   * the members' clocks alone, and they are the same members.
+   */
+  public boolean speaksFor(AgreedTime other, long now) {
+    return agreedNanos == now
+        && first == other.first
+        && second == other.second
+        && third == other.third;
   }
 
   /** Keeps the bounds fresh, for a time when no peer is heard. */

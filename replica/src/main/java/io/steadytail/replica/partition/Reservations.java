@@ -105,6 +105,16 @@ public final class Reservations {
     passed = Math.max(passed, version.counter());
   }
 
+  /** Draws what any write reads into the processor's caches. The result means nothing. */
+  public int touch() {
+    return open.touch() + (stranded.namesAll() ? 0 : 1);
+  }
+
+  /** The same for what {@link #onDurable} reads besides. */
+  public long touch(byte[] key) {
+    return open.touch(key);
+  }
+
   public boolean hasLapsed(Version version) {
     return version.counter() <= partition.state.watermarks().lapsed();
   }

@@ -128,6 +128,17 @@ final class ReservedVersions {
     return highest(key, each -> !each.isOnlyOf(writer));
   }
 
+  /** Loads its table. */
+  int touch() {
+    return buckets.length;
+  }
+
+  /** Loads a key's likely reservation. */
+  long touch(byte[] key) {
+    Reserved first = size == 0 ? null : buckets[bucketOf(key)];
+    return first == null ? 0 : first.key.length + first.version.writer();
+  }
+
   boolean isEmpty() {
     return size == 0 && namesAll();
   }

@@ -4,6 +4,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.core.pace.Work;
+import io.steadytail.engine.Lookups;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
@@ -16,6 +17,7 @@ import io.steadytail.replica.partition.ItemSource;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,13 @@ final class Acknowledgements {
 
   private final Runnable onOldestDurable = this::onOldestDurable;
   private long lastTimedNanos;
+
+  /** How many writes after the oldest have been prefetched. */
+  private int prefetched;
+
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
 
   private record Unsynced(
       Link link,
@@ -100,6 +109,9 @@ final class Acknowledgements {
   }
 
   private void onOldestDurable() {
+    if (--prefetched < 0) {
+      prefetch();
+    }
     Unsynced write = unsynced.remove();
     holdups.endWait();
     write.partition().reservations.onDurable(write.key(), write.version());
@@ -110,6 +122,28 @@ final class Acknowledgements {
       voice.meter.synced(write.beganNanos(), voice.nowNanos());
     }
     acknowledge(write.link(), write.partition(), write.id(), write.attempt());
+  }
+
+  /** A commit's writes end together, and have left the processor's caches while they waited. */
+  private void prefetch() {
+    int count = Math.min(unsynced.size(), Lookups.MAX);
+    long sum = 0;
+    Iterator<Unsynced> writes = unsynced.iterator();
+    for (int i = 0; i < count; i++) {
+      Unsynced write = writes.next();
+      sum += write.partition.stamp().epoch() + write.key.length + write.version.writer();
+    }
+    writes = unsynced.iterator();
+    for (int i = 0; i < count; i++) {
+      sum += writes.next().partition.reservations.touch();
+    }
+    writes = unsynced.iterator();
+    for (int i = 0; i < count; i++) {
+      Unsynced write = writes.next();
+      sum += write.partition.reservations.touch(write.key);
+    }
+    touched = sum;
+    prefetched = count - 1;
   }
 
   /** Stores a live write, even while catching up, or says why not. */

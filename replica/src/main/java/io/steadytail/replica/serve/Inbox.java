@@ -7,6 +7,7 @@ import io.steadytail.engine.Store;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.partition.Partition;
+import io.steadytail.replica.partition.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +34,14 @@ final class Inbox {
   private final List<Link> links = new ArrayList<>();
   private final List<Request> requests = new ArrayList<>();
   private final @Nullable Partition[] partitions = new Partition[Lookups.MAX];
+  private final Partition[] written = new Partition[Lookups.MAX];
   private final Lookups lookups = new Lookups();
   private final Runnable endOfInput = this::endOfInput;
   private boolean due;
 
   /** Keeps the compiler from dropping the loads. */
   @SuppressWarnings("UnusedVariable")
-  private int touched;
+  private long touched;
 
   Inbox(Loop loop, Store store, Server server) {
     this.loop = loop;
@@ -73,7 +75,8 @@ final class Inbox {
       partitions[i] = server.partitionOf(requests.get(i));
     }
     if (count > 1) {
-      prefetch(count);
+      prefetchPartitions(count);
+      prefetchKeys(count);
     }
     for (int i = 0; i < count; i++) {
       server.serve(links.get(i), requests.get(i), partitions[i]);
@@ -82,14 +85,40 @@ final class Inbox {
     requests.clear();
   }
 
-  private void prefetch(int count) {
-    int sum = 0;
+  /** Misses overlap only in a short loop, so each loop loads a few objects of every request. */
+  private void prefetchPartitions(int count) {
+    long sum = 0;
+    int writes = 0;
     for (int i = 0; i < count; i++) {
       Partition partition = partitions[i];
       if (partition != null) {
-        sum += partition.stamp().epoch() + partition.state.eras().admission();
+        sum += partition.attempt() + partition.stamp().epoch();
+        written[writes] = partition;
+        writes += isOfWrite(requests.get(i)) ? 1 : 0;
       }
     }
+    for (int i = 0; i < count; i++) {
+      Partition partition = partitions[i];
+      if (partition != null) {
+        sum += partition.time.touch() + (partition.state.isSealed() ? 1 : 0);
+      }
+    }
+    for (int i = 0; i < writes; i++) {
+      sum += written[i].reservations.touch();
+    }
+    for (int i = 0; i < writes; i++) {
+      PartitionState state = written[i].state;
+      sum += state.eras().admission() + state.watermarks().lapsed();
+      sum += written[i].ingest.hasCopied() ? 1 : 0;
+    }
+    touched = sum;
+  }
+
+  private static boolean isOfWrite(Request request) {
+    return !(request instanceof Request.Read read) || read.writer() != Request.Read.NO_WRITER;
+  }
+
+  private void prefetchKeys(int count) {
     lookups.clear();
     for (int i = 0; i < count; i++) {
       Partition partition = partitions[i];
@@ -100,7 +129,6 @@ final class Inbox {
         lookups.add(partition.id, write.item().key(), Use.VERSION);
       }
     }
-    touched = sum;
     store.prefetch(lookups);
   }
 }

@@ -11,6 +11,7 @@ import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
+import io.steadytail.replica.partition.AgreedTime;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ final class Voice {
   private final ShardContext shard;
   private long nowNanos;
   private @Nullable Load load;
+  private @Nullable AgreedTime timeSource;
+  private Time lastTime = Time.UNKNOWN;
 
   Voice(ShardContext shard, LoadMeter meter) {
     this.shard = shard;
@@ -35,11 +38,21 @@ final class Voice {
   void readClock() {
     nowNanos = shard.now();
     load = null;
+    timeSource = null;
     shard.peers().lease().check();
   }
 
   long nowNanos() {
     return nowNanos;
+  }
+
+  /** See {@link AgreedTime#shownAt}. */
+  Time timeOf(Partition partition) {
+    if (timeSource == null || !timeSource.speaksFor(partition.time, nowNanos)) {
+      timeSource = partition.time;
+      lastTime = timeSource.shownAt(nowNanos);
+    }
+    return lastTime;
   }
 
   Reply.Held held(

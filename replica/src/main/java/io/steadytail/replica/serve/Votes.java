@@ -104,10 +104,7 @@ final class Votes {
     }
     boolean expires = entry != null && entry.hasExpiry();
     // Another replica's value may expire, though this one doesn't.
-    Time now =
-        expires || isToWrite(read)
-            ? partition.time.shown()
-            : partition.time.shownAt(voice.nowNanos());
+    Time now = expires || isToWrite(read) ? partition.time.shown() : voice.timeOf(partition);
     boolean due = entry != null && expires && isDue(partition, entry, now);
     if (partition.lacks(read.key(), entry)) {
       abstain(link, read);
