@@ -169,6 +169,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
+  /**
+   * Reads a shard's datagrams after this turn's timers and tasks, so that their replies don't wait
+   * for commits and background work. Any other loop reads them at once.
+   */
+  void readLast(Runnable read) {
+    if (spacing == null) {
+      guarded(read);
+    } else {
+      turns.lastReads.add(read);
+    }
+  }
+
   /** Call it on the loop. */
   void gateFlushes(Gate newGate) {
     gate = newGate;
@@ -318,6 +330,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final class Turns extends SingleThreadIoEventLoop implements Callbacks.Turning {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
+    private final Queue<Runnable> lastReads = new ArrayDeque<>();
     private final Callbacks callbacks = new Callbacks(this);
 
     Turns(String name) {
@@ -422,6 +435,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
       if (!tasks.isEmpty()) {
+        runTasks();
+      }
+      for (Runnable read = lastReads.poll(); read != null; read = lastReads.poll()) {
+        guarded(read);
         runTasks();
       }
       if (callbacks.areDue()) {

@@ -22,15 +22,23 @@ final class UdpSocket implements EpollIoHandle {
   /** A tenth of a second of a shard's requests. Linux grants at most {@code net.core.rmem_max}. */
   private static final int BUFFER_BYTES = 4 << 20;
 
+  // Datagrams fit the path, and one that can't be fragmented needs no number drawn for it.
+  private static final int SOL_IP = 0;
+  private static final int IP_MTU_DISCOVER = 10;
+  private static final int NEVER_FRAGMENT = 2;
+
   private final Socket socket;
   private final NettyLoop loop;
   private final LongObjectHashMap<Flow> flows = new LongObjectHashMap<>();
+  private final Runnable read;
 
   private UdpSocket(NettyLoop loop) throws IOException {
     this.loop = loop;
+    read = () -> loop.datagrams().receive(this);
     socket = newSocket();
     socket.setReceiveBufferSize(BUFFER_BYTES);
     socket.setSendBufferSize(BUFFER_BYTES);
+    socket.setIntOpt(SOL_IP, IP_MTU_DISCOVER, NEVER_FRAGMENT);
   }
 
   static UdpSocket forClient(NettyLoop loop) throws IOException {
@@ -92,11 +100,7 @@ final class UdpSocket implements EpollIoHandle {
 
   @Override
   public void handle(IoRegistration registration, IoEvent event) {
-    try {
-      loop.datagrams().receive(this);
-    } catch (Throwable cause) {
-      loop.fail(cause);
-    }
+    loop.readLast(read);
   }
 
   /** The loop calls it as it ends. */

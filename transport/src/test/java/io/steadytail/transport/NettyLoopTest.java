@@ -38,6 +38,26 @@ class NettyLoopTest {
   }
 
   @Test
+  void aShardReadsItsDatagramsAfterItsOtherWorkAndAnswersInTheSameTurn() throws Exception {
+    try (var loop = new NettyLoop("test", fatal::complete)) {
+      var order = new ArrayList<String>();
+      var done = new CompletableFuture<List<String>>();
+      loop.spaceTurns();
+      loop.execute(
+          () -> {
+            loop.atEndOfTurn(() -> done.complete(List.copyOf(order)));
+            loop.readLast(
+                () -> {
+                  order.add("read");
+                  loop.execute(() -> order.add("answer"));
+                });
+            order.add("commit");
+          });
+      assertThat(done.get()).containsExactly("commit", "read", "answer");
+    }
+  }
+
+  @Test
   void aTaskThatDefersItselfForEverLetsTimersRun() throws Exception {
     try (var loop = new NettyLoop("test", fatal::complete)) {
       var fired = new CompletableFuture<Boolean>();
