@@ -115,6 +115,20 @@ class ReadTest {
   }
 
   @Test
+  void aKeyInFluxNeedsNoThirdRoundThoughTheThirdReplicaIsAheadOfBoth() {
+    rig.network.setWeather(Weather.CALM.withDelay(50_000, 50_000));
+    rig.hold(1, 2, 3);
+    long startNanos = rig.world.nowNanos();
+    rig.get();
+    long threeRoundsNanos = rig.world.nowNanos() - startNanos;
+    rig.get();
+
+    startNanos = rig.world.nowNanos();
+    assertThat(rig.get()).isEqualTo("v2");
+    assertThat(rig.world.nowNanos() - startNanos).isLessThan(threeRoundsNanos * 3 / 4);
+  }
+
+  @Test
   void aKeyInFluxIsReadInOneRoundForThreeCallers() {
     rig.hold(1, 2, 3);
     rig.get();

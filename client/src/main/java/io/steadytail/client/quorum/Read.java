@@ -302,6 +302,8 @@ public final class Read extends Operation<@Nullable Found> {
           || seats.awaitedValues() != 0
           || !values.askSpare(seats, third, Count.THIRD_REPLIES, now)) {
         askToVote(seats, third, Count.THIRD_REPLIES, now);
+      } else if (tally.need() == Need.VALUE) {
+        values.askNewer(seats, tally.sources(), now);
       }
     }
     return (seats.timely(now) & third.bit()) != 0;

@@ -104,6 +104,17 @@ final class ValueRequests {
     return !seats.route.disksAreShort(now) && ask(seats, seat, ANY_WAIT, why, now);
   }
 
+  /**
+   * Asks the voter that is ahead for its value, along with the third. A key in flux has often moved
+   * on by then, and the third's value alone would leave the read another round to go.
+   */
+  void askNewer(Seats seats, int sources, long now) {
+    int free = sources & seats.free(now);
+    if (free != 0 && read.context.flux.isOften(read.slot)) {
+      askSpare(seats, seats.first(free), Count.VALUE_REFETCHES, now);
+    }
+  }
+
   /** Asks for a value that would save a write-back. That waits for a sync, so this is never cut. */
   void askOlder(Seats seats, int sources, long now) {
     Seat seat = sent < 3 ? seats.pick(sources & seats.responsive(now), Errand.VALUE, now) : null;
