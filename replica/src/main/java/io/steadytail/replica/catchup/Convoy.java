@@ -64,7 +64,8 @@ final class Convoy {
     if (waiting.size() > seen
         && waits < (isOfMoves ? MAX_WAITS_FOR_MOVES : MAX_WAITS_FOR_COMPANY)) {
       int now = waiting.size();
-      long pauseNanos = shard.settings().retryInterval().toNanos() / (isOfMoves ? 2 : 4);
+      // It outlasts the pause of those whose first try at a fence came before their links were up.
+      long pauseNanos = shard.settings().retryInterval().toNanos() / 2;
       shard.loop().schedule(pauseNanos, () -> gather(waits + 1, now));
       return;
     }
