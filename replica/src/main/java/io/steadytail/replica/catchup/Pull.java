@@ -512,7 +512,7 @@ final class Pull {
             }
           }
           if (page.listing().last()) {
-            if (listOnly == null) {
+            if (listOnly == null && !keepsCursor) {
               partition.starvedOf.remove(source);
               partition.deletesTaken.remove(source);
             }
