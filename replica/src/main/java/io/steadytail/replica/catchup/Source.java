@@ -5,6 +5,7 @@ import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Digest;
 import io.steadytail.engine.Digests;
+import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
@@ -32,6 +33,7 @@ public final class Source {
   static final int PAGES_COMPARED = 8;
 
   private static final int MAX_WAITING = 4096;
+  private static final double MOST_CACHED_SHARE_TO_SHIP = 0.2;
   private static final int LISTED_BYTES_PER_KEY = 56;
 
   private final ShardContext shard;
@@ -169,7 +171,7 @@ public final class Source {
   }
 
   private Body.Answer ticketed(Copy copy, Body.ListToShip list, int limit) {
-    Shipper.Listed leg = shipper.open(list.leg());
+    Shipper.Listed leg = isBetterFetched(copy.call(), list) ? null : shipper.open(list.leg());
     if (leg == null) {
       return new Body.Noted();
     }
@@ -179,6 +181,15 @@ public final class Source {
         store.replication().changesToRead(copy.id(), after, list.upTo(), limit, leg.values());
     return new Body.Ticketed(
         withRecords(copy, changes, after, shard.settings().pageEntries()), firstTicket);
+  }
+
+  /** A move's pull takes what it can from three caches, where its convoy reads a sparse log. */
+  private boolean isBetterFetched(Exchange call, Body.ListToShip list) {
+    if (call.standing().placement().newcomer() != call.from() || list.after().sequence() > 0) {
+      return false;
+    }
+    EngineStats stats = store.stats();
+    return stats.cacheBytes() > MOST_CACHED_SHARE_TO_SHIP * (double) stats.liveBytes();
   }
 
   /** The values were current at their listings, whose standings they are taken under. */

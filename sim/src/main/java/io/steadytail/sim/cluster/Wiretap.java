@@ -69,7 +69,8 @@ final class Wiretap implements SimNetwork.Filter {
             exchange.standing().eras().clean());
       }
       if (exchange.body() instanceof Body.Shipment sent && !sent.values().isEmpty()) {
-        coverage.count("replica: shipments");
+        boolean moves = exchange.standing().placement().phase() == Placement.Phase.COPYING;
+        coverage.count(moves ? "replica: shipments during a move" : "replica: shipments");
       }
       noteProof(from.host(), exchange, before);
       noteMove(exchange.partition(), exchange.standing().placement());

@@ -56,6 +56,22 @@ class ComparisonScenariosTest extends Scene {
     assertPullsFromTheNewCopy(inKeyOrder.getLast(), firstRange);
   }
 
+  @Scenario
+  void aBadDiskIsPulledFromOnceTheThirdIsAway() {
+    fill();
+    Gate fetches = stop(Gate.body(Body.Fetch.class)).from(c);
+    wipe(c);
+    fetches.awaitCatch();
+    pass(150);
+
+    b.crash();
+
+    stop(Gate.exchange(call -> call.body() instanceof Body.ListChanges && call.standing().whole()))
+        .from(a)
+        .to(c)
+        .awaitCatch();
+  }
+
   private void assertPullsFromTheNewCopy(String key, Gate held) {
     stop(Gate.body(Body.ListChanges.class)).from(a).to(b);
     pass(5);
