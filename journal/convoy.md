@@ -1,5 +1,7 @@
 # Rebuilding in a convoy
 
+[Making copies cheap](cheap-copying.md) supersedes the rates here, and what this says of moves and of the work that is left.
+
 ## The problem
 
 An emptied node was rebuilt at 15 MB/s on idle cores. Its pace was [one cause](copy-pace.md). The other was that a pull goes through one partition in sequence order, and hundreds of partitions share a log.
