@@ -58,6 +58,9 @@ final class MemoryOperations implements Operations {
   /** Whether a write is refused once its caller has gone, as a coordinator does. */
   volatile boolean asksForCallers;
 
+  /** What runs the scripts of its changes. */
+  volatile Interpreter scripts = SCRIPTS;
+
   /** Whether scans count as slow. */
   volatile boolean holdsScans;
 
@@ -143,7 +146,7 @@ final class MemoryOperations implements Operations {
                 outcome.succeeded(applied.answers());
               };
           if (Commands.haveScript(commands)) {
-            SCRIPTS.run(
+            scripts.run(
                 new Interpreter.Job(key, commands, contentOf(key), 0, Set.of()), loop, store);
           } else {
             store.accept(Commands.apply(commands, contentOf(key), 0));

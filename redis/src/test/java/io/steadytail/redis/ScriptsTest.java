@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.TestServer.Client;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
@@ -165,6 +166,16 @@ class ScriptsTest {
     assertThat(client.pipeline("MULTI", "INCR n", script.formatted(99_999), "EXEC").getLast())
         .startsWith("[:6, 7 ");
     assertThat(client.call("EVAL_RO", "return ('x'):rep(99999)", "1", "n")).hasSize(99_999);
+  }
+
+  @Test
+  void aRefusedScriptTakesItsTransactionWithItButNotItsPipeline() throws IOException {
+    server.store.scripts = Interpreter.NONE;
+    assertThat(
+            client.pipeline(
+                "INCR n", "MULTI", "INCR n", "EVAL '' 1 n", "EXEC", "EVAL '' 1 n", "INCR n"))
+        .map(reply -> reply.split(" ", 2)[0])
+        .containsExactly(":1", "+OK", "+QUEUED", "+QUEUED", "-REFUSED", "-REFUSED", ":2");
   }
 
   @Test

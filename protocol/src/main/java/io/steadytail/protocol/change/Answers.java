@@ -36,16 +36,32 @@ public final class Answers {
 
   /**
    * If the answers would fit in no message, or a script's not in its caller's room, nothing is
-   * applied, and each says "too large".
+   * applied, and each says "too large". Callers that shared the request then go alone. The same
+   * goes if a transaction's script was refused, and then each has the reason for its reply.
    */
   public static Applied fitting(List<Command> commands, Content base, Applied applied) {
-    if (!overflowACaller(commands, applied.answers())
+    byte[] reason = refusalInATransaction(commands, applied.answers());
+    if (reason == null
+        && !overflowACaller(commands, applied.answers())
         && encode(commands, applied.answers()).length <= MAX_BYTES) {
       return applied;
     }
     long nowMillis = applied.answers().getFirst().nowMillis();
-    var refusal = new Answer(Status.TOO_LARGE, base, base, nowMillis);
+    var refusal = new Answer(Status.TOO_LARGE, base, base, nowMillis, reason);
     return new Applied(Collections.nCopies(commands.size(), refusal), base);
+  }
+
+  private static byte @Nullable [] refusalInATransaction(
+      List<Command> commands, List<Answer> answers) {
+    for (int i = 0; i < answers.size(); i++) {
+      if (commands.get(i) instanceof Command.Script script
+          && script.inTransaction()
+          && answers.get(i).status() == Status.ABORTED
+          && answers.get(i).reply() != null) {
+        return answers.get(i).reply();
+      }
+    }
+    return null;
   }
 
   /** Whether a script's reply found no room. */

@@ -80,8 +80,10 @@ public final class ChangeWire {
             out.writeByte(RESTORE).writeByte(restore.type().ordinal()), restore.value());
         writeLife(out, restore.life());
       }
-      case Command.Script(byte[] call, int replyBytes, long passedMillis) ->
-          Wire.writeValue(out.writeByte(SCRIPT).writeInt(replyBytes).writeLong(passedMillis), call);
+      case Command.Script script -> {
+        out.writeByte(SCRIPT).writeInt(script.replyBytes()).writeBoolean(script.inTransaction());
+        Wire.writeValue(out.writeLong(script.passedMillis()), script.call());
+      }
       case Command.IfUnchanged(Watch watch, int commands) -> {
         Wire.writeVersion(out.writeByte(IF_UNCHANGED), watch.version());
         out.writeBoolean(watch.exists()).writeInt(watch.era()).writeInt(commands);
@@ -114,8 +116,9 @@ public final class ChangeWire {
           new Command.Restore(TYPES[in.readUnsignedByte()], readOperand(in), readLife(in));
       case SCRIPT -> {
         int replyBytes = in.readInt();
+        boolean inTransaction = in.readBoolean();
         long passedMillis = in.readLong();
-        yield new Command.Script(readOperand(in), replyBytes, passedMillis);
+        yield new Command.Script(readOperand(in), replyBytes, inTransaction, passedMillis);
       }
       case IF_UNCHANGED ->
           new Command.IfUnchanged(

@@ -292,9 +292,12 @@ public sealed interface Command {
    * @param call the program and its arguments, in the interpreter's own form
    * @param replyBytes the room that its caller has. A longer reply makes it {@link
    *     Answer.Status#TOO_LARGE}, and then none of its request is applied
+   * @param inTransaction whether none of its request is applied if it is {@linkplain Answer#refusal
+   *     refused}
    * @param passedMillis a time that has surely come, by its request's read, or zero
    */
-  record Script(byte[] call, int replyBytes, long passedMillis) implements Command {
+  record Script(byte[] call, int replyBytes, boolean inTransaction, long passedMillis)
+      implements Command {
     /** Thousands of callers can each have this much room without setting it aside. */
     public static final int SHORT_REPLY_BYTES = 16 << 10;
 

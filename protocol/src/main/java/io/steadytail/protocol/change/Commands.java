@@ -69,7 +69,8 @@ public final class Commands {
       case Expire expire when ended ->
           new Expire(Life.at(0), expire.conditions(), expire.returnsOld());
       case Command.Script script ->
-          new Command.Script(script.call(), script.replyBytes(), passedMillis);
+          new Command.Script(
+              script.call(), script.replyBytes(), script.inTransaction(), passedMillis);
       default -> command;
     };
   }

@@ -37,8 +37,10 @@ public interface Interpreter {
       return new Job(key, commands, base, nowMillis, unchanged);
     }
 
+    /** The outcome is {@linkplain Answers#fitting fitting}. */
     public Applied apply(Sequence.Scripts scripts) {
-      return Commands.apply(commands, new Sequence(base, nowMillis, unchanged::contains, scripts));
+      var sequence = new Sequence(base, nowMillis, unchanged::contains, scripts);
+      return Answers.fitting(commands, base, Commands.apply(commands, sequence));
     }
 
     /** The outcome if no script can run. The other commands still do. */

@@ -104,7 +104,7 @@ final class Transaction {
             "ERR a transaction takes at most 2 MiB and 1,024 commands, of which 8 return a value"
                 + " and count as 16 if it is a collection's; an APPEND counts as 32");
       }
-      atoms.add(atom);
+      atoms.add(atom.inTransaction());
     }
     return QUEUED;
   }

@@ -47,7 +47,16 @@ public record Atom(Command command, Function<Answer, Resp> format) {
   /** The same, for a caller that has set aside room for a script's longest reply. */
   public Atom withRoom() {
     return command instanceof Command.Script script
-        ? of(new Command.Script(script.call(), Command.Script.MAX_REPLY_BYTES, 0))
+        ? of(
+            new Command.Script(
+                script.call(), Command.Script.MAX_REPLY_BYTES, script.inTransaction(), 0))
+        : this;
+  }
+
+  /** The same, for a transaction, which must not run without it. */
+  public Atom inTransaction() {
+    return command instanceof Command.Script script
+        ? of(new Command.Script(script.call(), script.replyBytes(), true, 0))
         : this;
   }
 

@@ -1,5 +1,7 @@
 package io.steadytail.redis.pipeline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Limits;
@@ -119,7 +121,11 @@ public final class ChangeCall extends Call {
         new Step<List<Answer>>() {
           @Override
           public void succeeded(List<Answer> answers) {
-            if (!hasRoom && lacksRoom(answers)) {
+            byte[] reason = answers.getFirst().reply();
+            if (reason != null && riders.isEmpty() && isUndoneByAScript(answers)) {
+              failed(Failure.REFUSED, new String(reason, UTF_8));
+              return;
+            } else if (!hasRoom && isUndoneByAScript(answers)) {
               runAgainWithRoom(pipeline);
               return;
             }
@@ -155,12 +161,12 @@ public final class ChangeCall extends Call {
             outcome);
   }
 
-  private boolean lacksRoom(List<Answer> answers) {
+  private boolean isUndoneByAScript(List<Answer> answers) {
     return answers.getFirst().status() == Answer.Status.TOO_LARGE
         && Answers.overflowACaller(commands, answers);
   }
 
-  /** A script's reply was not short, so nothing was applied. Each rider runs by itself. */
+  /** Nothing was applied, most likely for a script's long reply. Each rider runs by itself. */
   private void runAgainWithRoom(Pipeline pipeline) {
     riders.clear();
     hasRoom = true;

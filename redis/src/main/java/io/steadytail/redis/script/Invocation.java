@@ -41,6 +41,6 @@ public record Invocation(
     Wire.writeValue(out, source);
     Wire.writeList(out.writeInt(keys), arguments, Wire::writeValue);
     out.writeByte(mode.ordinal()).writeBoolean(resp3).writeLong(seed);
-    return new Script(ByteBufUtil.getBytes(out), Script.SHORT_REPLY_BYTES, 0);
+    return new Script(ByteBufUtil.getBytes(out), Script.SHORT_REPLY_BYTES, false, 0);
   }
 }

@@ -53,8 +53,7 @@ public final class JobWire {
     return new Job(key, commands, readContent(in), in.readLong(), unchanged);
   }
 
-  public static void writeOutcome(OutputStream pipe, Job job, Applied outcome) throws IOException {
-    Applied applied = Answers.fitting(job.commands(), job.base(), outcome);
+  public static void writeOutcome(OutputStream pipe, Job job, Applied applied) throws IOException {
     ByteBuf out = newFrame();
     Wire.writeValue(out, Answers.encode(job.commands(), applied.answers()));
     if (applied.changes()) {

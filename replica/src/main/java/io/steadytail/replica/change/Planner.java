@@ -332,13 +332,12 @@ final class Planner {
       if (mayShow(request)) {
         Applied applied =
             Commands.apply(request.commands(), content, time.knownMillis(), this::isUnchanged);
-        take(place, request, applied, permit);
+        take(place, request, Answers.fitting(request.commands(), content, applied), permit);
       }
     }
 
-    private void take(int place, Request.Change request, Applied outcome, Permit permit) {
+    private void take(int place, Request.Change request, Applied applied, Permit permit) {
       List<Command> commands = request.commands();
-      Applied applied = Answers.fitting(commands, content, outcome);
       if (request.isUnread() && !applied.changes()) {
         // A read answers it without giving the key a new version, which would abort its watchers.
         sendBack(place);

@@ -40,7 +40,7 @@ public enum SimScripts implements Interpreter {
   public static Script of(List<Command> commands) {
     ByteBuf call = Unpooled.buffer();
     ChangeWire.writeCommands(call, commands);
-    return new Script(ByteBufUtil.getBytes(call), REPLY_BYTES, 0);
+    return new Script(ByteBufUtil.getBytes(call), REPLY_BYTES, commands.size() > 2, 0);
   }
 
   /** Gives {@code caller} the answers of a script's commands. */
@@ -49,8 +49,8 @@ public enum SimScripts implements Interpreter {
       @Override
       public void succeeded(List<Answer> answers) {
         byte[] reply = answers.getFirst().reply();
-        if (reply == null) {
-          caller.failed(Failure.REFUSED, "its reply found no room");
+        if (reply == null || answers.getFirst().status() == Answer.Status.TOO_LARGE) {
+          caller.failed(Failure.REFUSED, "none of its request was applied");
         } else if (answers.getFirst().status() == Answer.Status.ABORTED) {
           caller.failed(Failure.REFUSED, new String(reply, UTF_8));
         } else {
