@@ -49,6 +49,8 @@ Each append copies the whole value on a replica's loop. 1,024 of them on a value
 
 ## Two scripts
 
+Superseded by [scripts.md](scripts.md).
+
 django-redis increments by `EVAL`. On any error it reads and then writes, which is how it counted 800 increments as 204. `INCR` alone would not have changed that.
 A Lua interpreter would be a large part to build for one line, so `EVAL` recognises those two scripts and refuses all others. A release of that
 library that rewords them would bring the loss back, and so the docs name the version tested.
