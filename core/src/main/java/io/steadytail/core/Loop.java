@@ -30,6 +30,14 @@ public interface Loop {
    */
   void execute(Runnable task);
 
+  /**
+   * Like {@link #execute}, for a task that answers the input at hand. It may overtake other tasks
+   * and timers, so that its answers leave first. Call it on the loop.
+   */
+  default void afterInput(Runnable task) {
+    execute(task);
+  }
+
   Timer schedule(long delayNanos, Runnable task);
 
   /**
@@ -38,6 +46,11 @@ public interface Loop {
    */
   default boolean keepsUp() {
     return false;
+  }
+
+  /** When it last looked for input. What has come since is still unseen. */
+  default long inputReadNanos() {
+    return nowNanos();
   }
 
   /** The CPU time that its thread has used, which costs a system call. Zero if it can't tell. */

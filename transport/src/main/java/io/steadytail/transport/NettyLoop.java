@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A loop on a thread of its own. Each turn reads the sockets, runs due timers, runs deferred tasks,
  * and then flushes, so that all that a turn says to one peer costs one system call.
+ *
+ * <p>A busy shard flushes as soon as it has answered its input, so that reads don't wait for
+ * commits and background work. What those say leaves with the next turn's answers, or before any
+ * sleep.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
   /** Tasks that keep deferring more tasks get this long before the sockets have their turn. */
@@ -115,6 +119,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public void afterInput(Runnable task) {
+    if (turns.answersFirst) {
+      turns.answers.add(task);
+    } else {
+      execute(task);
+    }
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     if (turns.isShuttingDown()) {
       return () -> {};
@@ -126,6 +139,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
     Future<?> timer = turns.schedule(safely, delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public long inputReadNanos() {
+    return turns.flushedEarly ? turns.answeredNanos : nowNanos();
   }
 
   @Override
@@ -166,18 +184,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   void countMessage() {
     if (spacing != null) {
       spacing.onMessage();
-    }
-  }
-
-  /**
-   * Reads a shard's datagrams after this turn's timers and tasks, so that their replies don't wait
-   * for commits and background work. Any other loop reads them at once.
-   */
-  void readLast(Runnable read) {
-    if (spacing == null) {
-      guarded(read);
-    } else {
-      turns.lastReads.add(read);
     }
   }
 
@@ -330,8 +336,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final class Turns extends SingleThreadIoEventLoop implements Callbacks.Turning {
     private final Queue<Runnable> tasks = newTaskQueue(Integer.MAX_VALUE);
     private final Queue<Runnable> flushes = new ArrayDeque<>();
-    private final Queue<Runnable> lastReads = new ArrayDeque<>();
+    private final Queue<Runnable> answers = new ArrayDeque<>();
     private final Callbacks callbacks = new Callbacks(this);
+
+    /** Only while a busy shard reads its sockets. */
+    private boolean answersFirst;
+
+    private boolean flushedEarly;
+    private long answeredNanos;
 
     Turns(String name) {
       super(
@@ -402,32 +414,51 @@ public final class NettyLoop implements Loop, AutoCloseable {
       }
       if (spacing != null) {
         awaitTurn(spacing);
+        answersFirst = spacing.isBusy();
       }
       int ready = super.runIo();
       endLoan();
       if (ready == 0) {
         drainedNanos = System.nanoTime();
       }
+      answer();
       return ready;
+    }
+
+    private void answer() {
+      flushedEarly = !answers.isEmpty();
+      for (Runnable task = answers.poll(); task != null; task = answers.poll()) {
+        guarded(task);
+      }
+      answersFirst = false;
+      if (flushedEarly) {
+        answeredNanos = System.nanoTime();
+        flush();
+      }
     }
 
     /** Nothing ends the sleep early: sockets, timers and other threads' tasks all gather. */
     private void awaitTurn(TurnSpacing rule) {
       long now = System.nanoTime();
       long waitNanos = rule.waitNanos(now - turnBeganNanos, wallMillis());
-      if (hasTasks()) {
+      if (hasWork()) {
         return; // The last turn goes on.
       }
       if (waitNanos > 0) {
         drainedNanos = turnBeganNanos; // So short a turn met no backlog.
-        LockSupport.parkNanos(waitNanos);
+        flush();
         now += waitNanos;
+        LockSupport.parkNanos(now - System.nanoTime());
       }
       turnBeganNanos = now;
     }
 
     @Override
     protected boolean hasTasks() {
+      return hasWork() || (flushedEarly && !flushes.isEmpty());
+    }
+
+    private boolean hasWork() {
       return !tasks.isEmpty() || callbacks.areDue() || super.hasTasks();
     }
 
@@ -437,14 +468,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
       if (!tasks.isEmpty()) {
         runTasks();
       }
-      for (Runnable read = lastReads.poll(); read != null; read = lastReads.poll()) {
-        guarded(read);
-        runTasks();
-      }
       if (callbacks.areDue()) {
         callbacks.runDue();
         runTasks(); // The calls that they made leave with this flush.
       }
+      if (!flushedEarly || isShuttingDown()) {
+        flush();
+      }
+    }
+
+    private void flush() {
       if (!flushes.isEmpty() && (isShuttingDown() || gate.opens(packetsDue()))) {
         turn++;
         for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {

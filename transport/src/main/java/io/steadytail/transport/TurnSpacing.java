@@ -31,6 +31,7 @@ final class TurnSpacing {
 
   private long window;
   private int messages;
+  private boolean busy;
   private boolean spaced;
 
   // Of the trials so far. Each counts half as much as the next.
@@ -39,6 +40,10 @@ final class TurnSpacing {
 
   void onMessage() {
     messages++;
+  }
+
+  boolean isBusy() {
+    return busy;
   }
 
   /** How long to wait before the next turn, if the last one began so long ago. */
@@ -56,7 +61,7 @@ final class TurnSpacing {
     } else if (window % WINDOWS_PER_CYCLE == SPACED_TRIAL) {
       spacedMessages = spacedMessages / 2 + (spaced ? messages : 0);
     }
-    boolean busy = next == window + 1 && messages >= LEAST_MESSAGES_PER_WINDOW;
+    busy = next == window + 1 && messages >= LEAST_MESSAGES_PER_WINDOW;
     boolean harmless = spacedMessages > LEAST_SHARE_KEPT * plainMessages;
     long place = next % WINDOWS_PER_CYCLE;
     spaced = busy && place != PLAIN_TRIAL && (harmless || place == SPACED_TRIAL);

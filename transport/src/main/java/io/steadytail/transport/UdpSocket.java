@@ -30,11 +30,9 @@ final class UdpSocket implements EpollIoHandle {
   private final Socket socket;
   private final NettyLoop loop;
   private final LongObjectHashMap<Flow> flows = new LongObjectHashMap<>();
-  private final Runnable read;
 
   private UdpSocket(NettyLoop loop) throws IOException {
     this.loop = loop;
-    read = () -> loop.datagrams().receive(this);
     socket = newSocket();
     socket.setReceiveBufferSize(BUFFER_BYTES);
     socket.setSendBufferSize(BUFFER_BYTES);
@@ -100,7 +98,11 @@ final class UdpSocket implements EpollIoHandle {
 
   @Override
   public void handle(IoRegistration registration, IoEvent event) {
-    loop.readLast(read);
+    try {
+      loop.datagrams().receive(this);
+    } catch (Throwable cause) {
+      loop.fail(cause);
+    }
   }
 
   /** The loop calls it as it ends. */

@@ -13,7 +13,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,23 +40,47 @@ class NettyLoopTest {
   }
 
   @Test
-  void aShardReadsItsDatagramsAfterItsOtherWorkAndAnswersInTheSameTurn() throws Exception {
-    try (var loop = new NettyLoop("test", fatal::complete)) {
-      var order = new ArrayList<String>();
-      var done = new CompletableFuture<List<String>>();
+  void aBusyShardFlushesItsAnswersBeforeItsOtherWorkAndThenWhatThatWorkSaid() throws Exception {
+    try (var loop = new NettyLoop("test", fatal::complete);
+        var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var order = new LinkedBlockingQueue<String>();
       loop.spaceTurns();
-      loop.execute(
-          () -> {
-            loop.atEndOfTurn(() -> done.complete(List.copyOf(order)));
-            loop.readLast(
-                () -> {
-                  order.add("read");
-                  loop.execute(() -> order.add("answer"));
-                });
-            order.add("commit");
-          });
-      assertThat(done.get()).containsExactly("commit", "read", "answer");
+      loop.execute(() -> seemBusy(loop));
+      var reader =
+          new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+              loop.execute(() -> say(loop, "commit", order));
+              loop.afterInput(() -> say(loop, "answer", order));
+            }
+          };
+      new Bootstrap()
+          .group(loop.eventLoop())
+          .channelFactory(Sockets::newClient)
+          .handler(reader)
+          .connect(server.getLocalSocketAddress())
+          .sync();
+      try (var peer = server.accept()) {
+        List<String> turn;
+        do { // It counts as busy from the end of a window.
+          peer.getOutputStream().write(1);
+          turn = List.of(order.take(), order.take(), order.take(), order.take());
+        } while (turn.getFirst().equals("commit"));
+        assertThat(turn).containsExactly("answer", "answer sent", "commit", "commit sent");
+      }
     }
+  }
+
+  private static void say(NettyLoop loop, String word, Queue<String> order) {
+    order.add(word);
+    loop.atEndOfTurn(() -> order.add(word + " sent"));
+  }
+
+  private static void seemBusy(NettyLoop loop) {
+    for (int i = 0; i < 1000; i++) {
+      loop.countMessage();
+    }
+    loop.schedule(1_000_000, () -> seemBusy(loop));
   }
 
   @Test

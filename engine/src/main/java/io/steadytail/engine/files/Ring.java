@@ -111,7 +111,7 @@ final class Ring {
     requests.set(JAVA_LONG, at + 32, slot);
     INT.setRelease(queues, requestTailAt, ++requestTail);
     if (unsubmitted++ == 0) {
-      loop.execute(this::enter);
+      loop.afterInput(this::enter);
     }
   }
 

@@ -96,7 +96,7 @@ final class CommitTiming {
         hasArrivals
             && !keptShort
             && firstArrivalNanos - startedNanos < elapsed / 2
-            && now - lastArrivalNanos < elapsed / 4;
+            && loop.inputReadNanos() - lastArrivalNanos < elapsed / 4;
     intervalNanos =
         Math.clamp(
             streaming ? 2 * intervalNanos : intervalNanos / 2,

@@ -56,7 +56,7 @@ final class Inbox {
       serveAll();
     } else if (!due) {
       due = true;
-      loop.execute(endOfInput);
+      loop.afterInput(endOfInput);
     }
   }
 
