@@ -3,6 +3,7 @@ package io.steadytail.cli;
 import io.steadytail.core.Preload;
 import io.steadytail.server.config.ConfigWriter;
 import io.steadytail.server.config.NodeConfig;
+import io.steadytail.server.cores.Cores;
 import io.steadytail.server.process.FolderMove;
 import io.steadytail.server.process.MemoryPlan;
 import io.steadytail.server.process.NodeProcess;
@@ -42,6 +43,7 @@ public final class ServerCommand implements Subcommand {
     Daemon.guardOutput();
     Sockets.requireEpollOnLinux();
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Steadytail.halt(cause));
+    Cores.startGently(Shards.of(config));
     Preload.forNode();
     var process = start(config);
     Daemon.onExit(() -> stop(process));

@@ -29,11 +29,22 @@ public final class Cores {
     this.numbers = numbers;
   }
 
-  public static Cores deal(List<Loop> shards) {
+  /** Call it first. A start compiles for seconds, and other nodes may be serving on these cores. */
+  public static void startGently(int shards) throws IOException {
+    if (Epoll.isAvailable() && ownCores(shards).length == 0) {
+      new Priorities(false).lower(Priorities.Stage.COLD);
+    }
+  }
+
+  private static int[] ownCores(int shards) {
     // Netty's epoll library tells Linux from other systems.
     int[] allowed = Epoll.isAvailable() ? Threads.allowedCores() : new int[0];
     boolean underQuota = Runtime.getRuntime().availableProcessors() < allowed.length;
-    Cores cores = new Cores(allowed.length == shards.size() && !underQuota ? allowed : new int[0]);
+    return allowed.length == shards && !underQuota ? allowed : new int[0];
+  }
+
+  public static Cores deal(List<Loop> shards) {
+    Cores cores = new Cores(ownCores(shards.size()));
     for (int shard = 0; shard < cores.numbers.length; shard++) {
       int core = cores.numbers[shard];
       shards.get(shard).execute(() -> settle(core));
@@ -50,8 +61,8 @@ public final class Cores {
   /**
    * The same, and some thread runs {@code onWarm} after the {@link WarmUp}.
    *
-   * @param hasClients until it holds, the compilers keep their priority. A rebuild fills the loops,
-   *     and would otherwise run on cold code for minutes
+   * @param hasClients until it holds, compilers on own cores keep their priority. A rebuild fills
+   *     the loops, and would otherwise run on cold code for minutes
    */
   public void favourLoops(BooleanSupplier hasClients, Runnable onWarm) {
     if (Epoll.isAvailable()) {
