@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -25,7 +27,9 @@ public final class Requests {
   private final long originNanos = System.nanoTime();
   private final Ledger ledger;
   private final AtomicInteger wrongAnswers = new AtomicInteger();
-  private final AtomicLong nextFailureShown = new AtomicLong(System.nanoTime());
+
+  /** By kind, so that writes which may fail don't hide why a read did. */
+  private final Map<Kind, AtomicLong> nextFailureShown = new ConcurrentHashMap<>();
 
   /** With {@code preloaded}, a key that is absent and was not erased is a wrong answer. */
   public Requests(Workload workload, Target target, boolean preloaded) {
@@ -166,9 +170,10 @@ public final class Requests {
     @Override
     public void failed(String reason, boolean mayApply) {
       tally.failed(kind);
-      long next = nextFailureShown.get();
+      AtomicLong due = nextFailureShown.computeIfAbsent(kind, _ -> new AtomicLong(Long.MIN_VALUE));
+      long next = due.get();
       long now = System.nanoTime();
-      if (now > next && nextFailureShown.compareAndSet(next, now + FAILURE_SHOWN_EVERY_NANOS)) {
+      if (now > next && due.compareAndSet(next, now + FAILURE_SHOWN_EVERY_NANOS)) {
         System.err.println("a " + kind + " failed: " + reason);
       }
     }
