@@ -47,3 +47,8 @@ A crash of B leaves no proxy, and a restart of A or C ends it. A key whose write
 ## Evidence
 
 `SlowDiskScenariosTest`, and the breaks in `sim/teeth/proxy.txt`. A sixth of the seeds stop a node beside a hung disk, and strike others meanwhile.
+
+`bench gray --form short` ran on four one-core nodes at 20,000 ops/s, with 512 partitions and a shared disk. Two runs failed no read during the restart. One failed none at all.
+The other failed two reads and a write just after the slow disk was healed, and the rig did not then say why a read had failed. Our guess is that replies which A had held for a long time passed for a queue.
+
+The read objective is still missed. In those runs p99 was 15 to 49 ms in the three windows after the stop. Each write that can't succeed goes on asking until its timeout, which raised the clients' CPU by over half, and the generator was up to 79% busy.

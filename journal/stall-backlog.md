@@ -25,3 +25,12 @@ The quiet spell is the time after which a request counts as lost. With shorter o
 Holding repeats back only from a replica that seems dead failed two other tests.
 
 The real flood is not cured by this. Three runs on two cores left 29, 59 and 0 writes uncertain, and two before it 1 and 58.
+
+Most of those writes had sent their values with 300 to 670 ms left, after a wait in the client's line. So we tried to keep more time for the value, once a line had overrun on nodes that don't keep up. Both were dropped.
+
+| Tried | Uncertain, in four runs | Saved |
+|---|---|---|
+| A write waits in line for a tenth of its timeout at most | 5, 1, 74, 67 | 22,000 to 44,000, as before |
+| Also, no value leaves after three tenths | 34, 2, 0, 158 | 10,000 to 24,000 |
+
+In the second, a value that left with 879 ms to go was still late, when the forecast was 71. No margin within a timeout of a second covers that. Only waiting past the caller's timeout would.

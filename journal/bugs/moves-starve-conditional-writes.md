@@ -57,3 +57,19 @@ Starting the new nodes on other cores, and only then confining them, did not hel
 In one such run only eight of a node's 64 partitions had left it after 45 s, so no pace of moves can cure this. It needs a cheaper start, or a client that refuses less.
 
 `lifecycle` on twelve shared cores failed one conditional write before the pace, 7 s after nine nodes were started. With the slower pace, on eight cores, it failed 336 requests. About two thirds of them came before any of the nine served.
+
+## Where the cores go
+
+We sampled each thread's run time while `lifecycle` grew, on eight quiet cores. The four old loops used 2.3 cores before the join, and got 0.7 to 1.0 while the nine JVMs started.
+Those took 2.6 cores for their main threads, 2 for their optimising compilers, and then up to 1.6 for their control loops. Plain requests took 50 ms at the median and up to 840, so contended conditional writes ran out of time.
+
+A node on shared cores now lowers its optimising compiler as it starts, and not once it serves.
+
+| The first 40 s or more of growth | Failed requests |
+|---|---|
+| Eight cores, before | about 190, and 60 |
+| Eight cores, after | about 12, and 30 |
+| Sixteen cores, after | 0 |
+
+Each run was ended before the cluster had grown. Seven JVMs on one core still fail half of their requests or more on a busy machine, where the build from before these changes failed a third in one run.
+They serve about 80 a second, so 144 open requests can't fit in 1.5 s.
