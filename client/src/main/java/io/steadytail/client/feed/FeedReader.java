@@ -37,6 +37,13 @@ public final class FeedReader {
     void onEnd();
   }
 
+  /** Partitions that keep failing go apart, so that the others don't wait for them. */
+  private record Kind(ShardLinks.Shard source, boolean failing) {
+    static Kind of(Track track, Pass pass) {
+      return new Kind(track.shardOf(pass.source), track.misses() > 1);
+    }
+  }
+
   public final HoldSender holds;
 
   private final Loop loop;
@@ -46,7 +53,7 @@ public final class FeedReader {
   private final Sink sink;
   private final ShardLinks links;
   private final long intervalNanos;
-  private final Map<ShardLinks.Shard, Group> groups = new LinkedHashMap<>();
+  private final Map<Kind, Group> groups = new LinkedHashMap<>();
 
   /** The partitions that have no source for now. */
   private final Group stalled = new Group(null);
@@ -55,6 +62,10 @@ public final class FeedReader {
   private final List<Track> all;
   private volatile int stalledPartitions;
   private int rounds;
+
+  /** It falls while the link is too slow for that many. */
+  private int mostRounds = ROUNDS_AT_ONCE;
+
   private int unfinished;
   private boolean closed;
 
@@ -100,7 +111,7 @@ public final class FeedReader {
 
   /** Call it when the sink has room again. */
   public void resume() {
-    while (!closed && rounds < ROUNDS_AT_ONCE && !due.isEmpty() && sink.hasRoom()) {
+    while (!closed && rounds < mostRounds && !due.isEmpty() && sink.hasRoom()) {
       due.remove().begin();
     }
   }
@@ -120,7 +131,7 @@ public final class FeedReader {
 
   /** The partitions that have one shard for their source, and go through its log together. */
   private final class Group {
-    private final ShardLinks.@Nullable Shard source;
+    private final @Nullable Kind kind;
     private final Stride stride = new Stride();
 
     /** Those that are not in a round. */
@@ -130,6 +141,7 @@ public final class FeedReader {
     private boolean awake;
 
     private long pauseNanos;
+    private long beganNanos;
 
     /**
      * How many partitions may be listed at once. All at once share their reads of the disk, but
@@ -137,8 +149,8 @@ public final class FeedReader {
      */
     private int width = Integer.MAX_VALUE;
 
-    Group(ShardLinks.@Nullable Shard source) {
-      this.source = source;
+    Group(@Nullable Kind kind) {
+      this.kind = kind;
     }
 
     void wake(long afterNanos) {
@@ -168,14 +180,14 @@ public final class FeedReader {
         if (pass == null) {
           maps.suspectStale();
           stalled.add(track, intervalNanos);
-        } else if (track.shardOf(pass.source).equals(source)) {
+        } else if (Kind.of(track, pass).equals(kind)) {
           passes.put(track, pass);
           listings += track.awaitsListing() ? 1 : 0;
         } else {
-          groups.computeIfAbsent(track.shardOf(pass.source), Group::new).add(track, 0);
+          groups.computeIfAbsent(Kind.of(track, pass), Group::new).add(track, 0);
         }
       }
-      if (source == null || passes.isEmpty()) {
+      if (kind == null || passes.isEmpty()) {
         rest(intervalNanos);
         return;
       }
@@ -185,7 +197,8 @@ public final class FeedReader {
         }
       }
       rounds++;
-      stride.begin(passes.values(), source.isFar());
+      beganNanos = loop.nowNanos();
+      stride.begin(passes.values(), kind.source.isFar());
       // A large value on a slow link needs longer.
       int misses = passes.keySet().stream().mapToInt(Track::misses).max().orElse(0);
       long readNanos =
@@ -204,7 +217,9 @@ public final class FeedReader {
       if (closed) {
         return;
       }
-      stride.end(passes.values());
+      boolean slow = loop.nowNanos() - beganNanos >= INTERVALS_PER_CALL * intervalNanos;
+      mostRounds = Math.clamp(mostRounds + (slow ? -2 : 1), 1, ROUNDS_AT_ONCE);
+      stride.end(passes.values(), slow);
       var step = new FeedStep();
       List<Track> hungry = new ArrayList<>();
       passes.forEach(

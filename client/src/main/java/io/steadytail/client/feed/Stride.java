@@ -12,18 +12,23 @@ final class Stride {
   /** Sending it takes the node's loop a fraction of a millisecond. */
   private static final int NEAR_BYTES = 1 << 20;
 
+  /** Asking about a partition costs as much as several values do. */
+  private static final int BYTES_PER_PARTITION = 8 << 10;
+
+  private static final int LEAST_BYTES = 32 << 10;
   private static final long LONGEST = 1L << 40;
 
   private long sequences = 1024;
   private long rearmost;
-  private int bytes = NEAR_BYTES;
+  private int bytes = NEAR_BYTES / 4;
 
   /** How many rounds in a row have had room for all that they asked for. */
   private int roomyRounds;
 
   void begin(Collection<Pass> passes, boolean far) {
     rearmost = passes.stream().mapToLong(Pass::sequence).min().orElse(0);
-    bytes = far ? Ask.MAX_BYTES : NEAR_BYTES;
+    long enough = far ? Ask.MAX_BYTES : (long) passes.size() * BYTES_PER_PARTITION;
+    bytes = Math.min(bytes, Math.clamp(enough, NEAR_BYTES, Ask.MAX_BYTES));
   }
 
   int bytes() {
@@ -38,7 +43,8 @@ final class Stride {
   }
 
   /** It grows gently near the size that fits, and ever faster through a sparse part of the log. */
-  void end(Collection<Pass> passes) {
+  void end(Collection<Pass> passes, boolean slow) {
+    bytes = Math.clamp(slow ? bytes / 2 : bytes + bytes / 4, LEAST_BYTES, Ask.MAX_BYTES);
     if (anyEnded(passes, End.NO_ROOM)) {
       sequences = Math.max(1, sequences / 2);
       roomyRounds = 0;
