@@ -12,6 +12,7 @@ final class Ceiling {
   private static final double BACKOFF = 0.7;
   private static final double UNUSED_DECAY = 0.98;
   private static final double IN_USE = 0.7;
+  private static final double IN_USE_BY_BURSTS = 0.2;
 
   /** Where a resource starts and rests, as a share of {@link Floors#fullFloor}. */
   private static final double RESTING = 0.4;
@@ -44,6 +45,15 @@ final class Ceiling {
   }
 
   void adjust(Rates spent, boolean suffering, int shards) {
+    adjust(spent, suffering, IN_USE, shards);
+  }
+
+  /** For work that waits for other things between its bursts, and so can never use all of it. */
+  void allowBursts(Rates spent, int shards) {
+    adjust(spent, false, IN_USE_BY_BURSTS, shards);
+  }
+
+  private void adjust(Rates spent, boolean suffering, double inUse, int shards) {
     waryWindows = suffering ? WARY_WINDOWS : Math.max(0, waryWindows - 1);
     double growth = waryWindows > 0 ? 1 + WARY_SHARE_OF_GROWTH * (usualGrowth - 1) : usualGrowth;
     for (Resource resource : Resource.ALL) {
@@ -53,9 +63,9 @@ final class Ceiling {
       if (suffering) {
         // Cutting an allowance that was not being used would change nothing.
         now = Math.max(LEAST, BACKOFF * Math.min(now, Math.max(used, RESTING)));
-      } else if (used >= IN_USE * now || now < RESTING) {
+      } else if (used >= inUse * now || now < RESTING) {
         now = Math.max(now * growth, Math.min(used, now + RESTING));
-      } else if (used < IN_USE * now / 2) {
+      } else if (used < inUse * now / 2) {
         now = Math.max(RESTING, now * UNUSED_DECAY);
       }
       double most = resource == Resource.CPU_NANOS ? shards * MOST_CPU_NANOS_PER_SHARD : 1e12;

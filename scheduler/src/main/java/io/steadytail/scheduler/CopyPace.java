@@ -16,6 +16,9 @@ final class CopyPace {
   /** Where nobody waits for the loops, the rest is for the compilers, the collector and I/O. */
   private static final double UNWATCHED_BUSY_SHARE = 0.9;
 
+  /** Below this, the loops have time for a backup's bursts. */
+  private static final double IDLE_SHARE = 0.5;
+
   /** What copying keeps of busy loops at full urgency. */
   private static final double MOST_OWED_SHARE = 0.2;
 
@@ -35,6 +38,9 @@ final class CopyPace {
     } else if (demand.busyShare > (demand.isServing ? BUSY_SHARE : UNWATCHED_BUSY_SHARE)
         && hasItsShare) {
       ceiling.ease(spent, EASING, shards);
+    } else if (demand.busyShare < IDLE_SHARE
+        && demand.urgency(Work.REBALANCE) > demand.urgency(Work.REPAIR)) {
+      ceiling.allowBursts(spent, shards);
     } else {
       ceiling.adjust(spent, false, shards);
     }
