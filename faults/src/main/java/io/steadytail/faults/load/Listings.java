@@ -63,7 +63,7 @@ record Listings(Recorder recorder, Workload workload, Calls calls, Ledgers ledge
   }
 
   /** Each key in a backup has a value that it held at some time during the run. */
-  void backup(Path file, long start) throws IOException {
+  void backup(Path file, long start, String prefix) throws IOException {
     Map<String, Long> saved = new HashMap<>();
     Map<String, byte[]> called = new HashMap<>();
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
@@ -88,7 +88,7 @@ record Listings(Recorder recorder, Workload workload, Calls calls, Ledgers ledge
           byte[] value = in.readNBytes(valueBytes);
           if (calls.owns(key)) {
             called.put(key, value);
-          } else if (!ledgers.owns(key)) {
+          } else if (!ledgers.owns(key) && key.startsWith(prefix)) {
             saved.put(key, Values.numberOf(key, value));
           }
         }

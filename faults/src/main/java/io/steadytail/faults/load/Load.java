@@ -36,6 +36,7 @@ public final class Load implements AutoCloseable {
   private final Ledgers ledgers;
   private final Routes routes;
   private final Listings listings;
+  private final Follower follower;
   private final List<Thread> threads = new ArrayList<>();
   private final Sender sender;
   private volatile boolean running = true;
@@ -50,6 +51,7 @@ public final class Load implements AutoCloseable {
     calls = new Calls(recorder, sender, prefix);
     ledgers = new Ledgers(recorder, prefix);
     listings = new Listings(recorder, workload, calls, ledgers);
+    follower = new Follower(recorder, prefix, workload, calls, ledgers);
     var seeds = new SplittableRandom(seed);
     for (int i = 0; i < CLIENTS; i++) {
       int client = i;
@@ -89,6 +91,7 @@ public final class Load implements AutoCloseable {
       }
     }
     start(this::scan);
+    start(this::follow);
   }
 
   private void start(Runnable task) {
@@ -150,6 +153,15 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  private void follow() {
+    while (running) {
+      if (routes.hasJavaClients() && !paused) {
+        var _ = follower.takeTurn(routes.settings(), () -> running, false);
+      }
+      LockSupport.parkNanos(2 * SECOND);
+    }
+  }
+
   /** Holds back the steady clients' next requests, or lets them go on. */
   public void pause(boolean pause) {
     paused = pause;
@@ -161,7 +173,12 @@ public final class Load implements AutoCloseable {
 
   /** Records the contents of a backup that began at {@code start} and has just ended. */
   public void recordBackup(Path file, long start) throws IOException {
-    listings.backup(file, start);
+    listings.backup(file, start, "");
+  }
+
+  /** The same for a cluster to which another application writes too. */
+  public void recordOwnKeysInBackup(Path file, long start) throws IOException {
+    listings.backup(file, start, prefix);
   }
 
   /** Stops the clients, and reads every key a last time. */
@@ -191,6 +208,12 @@ public final class Load implements AutoCloseable {
       }
     }
     recorder.note(Note.Kind.INFO, ledgers.summary());
+    long deadline = recorder.now() + LAST_READING_PATIENCE;
+    if (follower.hasBegun()
+        && !follower.takeTurn(routes.settings(), () -> recorder.now() < deadline, true)) {
+      recorder.note(Note.Kind.BROKEN, "the feed does not catch up");
+    }
+    recorder.note(Note.Kind.INFO, follower.summary());
     recorder.note(Note.Kind.END, "read all " + (keys.size() + calls.allKeys().size()) + " keys");
   }
 

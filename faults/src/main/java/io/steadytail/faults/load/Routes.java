@@ -70,7 +70,7 @@ public final class Routes implements AutoCloseable {
     return whenPossible(() -> new OwnClient(this::settings));
   }
 
-  private ClientSettings settings() {
+  ClientSettings settings() {
     return ClientSettings.of(nodes.get().toArray(String[]::new)).withSecurity(signIn.access());
   }
 
