@@ -22,13 +22,8 @@ final class PendingPuts {
 
   private final Map<Integer, Long> droppedUpTo = new HashMap<>();
   private @Nullable Put[][] slots = newSlots(USUAL_SLOTS);
-
-  /** The low half of each put's hash, so that a search need not fetch the puts that it passes. */
-  private int[][] hashes = new int[1][USUAL_SLOTS];
-
   private int slotCount = USUAL_SLOTS;
   private int size;
-  private int mostSinceEmpty;
 
   @Nullable Put get(int partition, long hash, byte[] key) {
     return at(slotOf(partition, hash, key));
@@ -37,8 +32,7 @@ final class PendingPuts {
   void add(Put put) {
     int slot = slotOf(put.partition(), put.hash(), put.item().key());
     size += at(slot) == null ? 1 : 0;
-    set(slot, put, (int) put.hash());
-    mostSinceEmpty = Math.max(mostSinceEmpty, size);
+    set(slot, put);
     if (size > slotCount / 2) {
       rebuild(2 * slotCount, _ -> true);
     }
@@ -70,7 +64,7 @@ final class PendingPuts {
     for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
       Put put = at(slot);
       if (put == null
-          || (hashAt(slot) == (int) hash
+          || (put.hash() == hash
               && put.partition() == partition
               && Arrays.equals(put.item().key(), key))) {
         return slot;
@@ -87,31 +81,23 @@ final class PendingPuts {
       if (put == null) {
         break;
       }
-      if (((next - hashAt(next)) & mask) >= ((next - hole) & mask)) {
-        set(hole, put, hashAt(next));
+      if (((next - (int) put.hash()) & mask) >= ((next - hole) & mask)) {
+        set(hole, put);
         hole = next;
       }
     }
-    set(hole, null, 0);
-    if (--size == 0) {
-      // A copy empties it between commits, and would have to grow it again each time.
-      if (slotCount > USUAL_SLOTS && mostSinceEmpty < slotCount / 64) {
-        clear(USUAL_SLOTS);
-      }
-      mostSinceEmpty = 0;
+    set(hole, null);
+    if (--size == 0 && slotCount > USUAL_SLOTS) {
+      slots = newSlots(USUAL_SLOTS);
+      slotCount = USUAL_SLOTS;
     }
-  }
-
-  private void clear(int newCount) {
-    slots = newSlots(newCount);
-    hashes = new int[slots.length][slots[0].length];
-    slotCount = newCount;
-    size = 0;
   }
 
   private void rebuild(int newCount, Predicate<Put> kept) {
     @Nullable Put[][] old = slots;
-    clear(newCount);
+    slots = newSlots(newCount);
+    slotCount = newCount;
+    size = 0;
     for (@Nullable Put[] array : old) {
       for (Put put : array) {
         if (put != null && kept.test(put)) {
@@ -125,12 +111,7 @@ final class PendingPuts {
     return slots[slot / SLOTS_PER_ARRAY][slot % SLOTS_PER_ARRAY];
   }
 
-  private int hashAt(int slot) {
-    return hashes[slot / SLOTS_PER_ARRAY][slot % SLOTS_PER_ARRAY];
-  }
-
-  private void set(int slot, @Nullable Put put, int hash) {
-    hashes[slot / SLOTS_PER_ARRAY][slot % SLOTS_PER_ARRAY] = hash;
+  private void set(int slot, @Nullable Put put) {
     slots[slot / SLOTS_PER_ARRAY][slot % SLOTS_PER_ARRAY] = put;
   }
 
