@@ -12,6 +12,7 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardReplicas;
+import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
@@ -181,11 +182,14 @@ class AcceptLossScenariosTest extends Scene {
     Gate rebuilds = stop(Gate.body(Body.ListChanges.class)).from(a, b);
     Gate afterSift = stop(Gate.body(Body.ListChanges.class)).from(n);
     cluster.operator().acceptLoss(List.of(a, b));
+    // No map has this swap, and a leader that heard of it could undo it before the sift.
+    await(() -> a.behind().getFirst().stage() != ShardStatus.Stage.WAITING_FOR_OPERATOR);
+    Gate reports = stop(Control.Present.class);
     afterSift.awaitCatch();
     pass(20);
 
     assertThat(valueOn(n, "never held")).isNotNull();
-    List.of(rebuilds, afterSift).forEach(Gate::lift);
+    List.of(rebuilds, afterSift, reports).forEach(Gate::lift);
     await(() -> valueOn(a, "never held") != null);
     List.of(a, b, c, n).forEach(node -> node.showReplicas(map -> map));
   }
