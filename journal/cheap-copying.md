@@ -31,6 +31,10 @@ and its two sources shared four more under 10,000 operations a second. They held
 | The same, at 500 operations a second | Adaptive | 322,000, 704,000 | |
 
 "Overall" runs from the first value until whole. The 1 KB rebuild took 11 s, and compilers still had a sixth of the cores in its second half. The cures were not measured one by one.
+Later runs at 30,000 operations a second, while the host withheld up to four cores, gave 226,000 small keys a second adaptive and 304,000 unthrottled.
+
+On a quiet machine, `bench rebuild` with 4 million values of 1 KB and the crowd's 95,000 operations a second ran once, at **90 MB/s**. Read p99 was 5.2 to 7.8 ms, so it missed the objective too.
+The source that we looked at was holding copies back in 50 of 64 seconds. Of 100 reads, 14 were redirected after a replica declined them.
 
 ## Comparing instead of listing
 
@@ -46,13 +50,15 @@ and needs a mark on each entry, so it was not built.
 We expected to need a store that takes a packed page. But a packed put must still be found among the pending ones, or an older version could pass it in the log.
 That makes a second write path. The profile blamed the objects that *waited*, not those that live for a commit. So each item is made just before `Ingest` sees it.
 
+Keeping hashes beside the pending puts (4afa2141) left their search at 4% of the profile, and was taken back.
+
 What remains is flat. For small keys: indexing 15%, the collector 9, admitting 9, encoding the log 6, prewriting files 6, flushing 6, unpacking 9, compilers 5.
 The node writes 6.5 times its small data, since the log is prewritten, and runs and their reserve hold every key again.
 
 ## Moves
 
 A move that would wait for one of its shard's 12 turns joins a convoy, and a node now takes 512 moves at a time, not 64. The gain depends on the share of the source's log that moves together.
-These are counts from a real store, with `LayoutTrial` (858b42a4) and gaps of 8 KiB. Skewed and uniform overwrites gave the same.
+These are counts from a real store, with `LayoutTrial` (858b42a4) at other shares and gaps of 8 KiB. Skewed and uniform overwrites gave the same.
 
 | Share of a shard that moves | Reads for a 1 KB value | KB read |
 |---|---|---|
@@ -67,7 +73,8 @@ It would spare bytes here, but hardly any reads. Grouping *all* values would mak
 
 **Streaming does nothing for `lost`.** We expected it to halve the time. But the peers' caches already give about half of those values, and a convoy passes them by.
 With gaps of 16 KiB, sources on a small Slice read 17 MB/s to send 5, and met their floor in bytes where they had met it in reads. So gaps are now 8 KiB, and a convoy of moves
-breaks up once fewer than half of its values were shipped. `lost` takes about 120,000 reads from each source, whose floor is 3,000 a second.
+breaks up once fewer than half of its values were shipped. A source that caches over a fifth of its data declines it from the start.
+By arithmetic, `lost` takes about 120,000 reads from each source, whose floor is 3,000 a second.
 One convoy for all of a source's receivers would move a fifth of its log, and still need 35 s at the floor in bytes.
 
 An empty move is about 120 messages: 68 for inquiries, 26 of news, and 24 to fence and list. That is a few seconds of CPU in all of `lost`, and the rules for who may vote rest on them. They were left alone.
@@ -78,6 +85,7 @@ At 150 KiB/s no tombstone was purged in 450 s. Purges wait for routine listings,
 In the same test 992 of 1,000 tombstones were then gone after 241 s, when an unthrottled rebuild has lost all.
 
 The copying then fell to a quarter of its pace. One leg took minutes, so its listings' era ended, and their values were refused on arrival. A leg is now sized to last 5 s at the last one's pace.
+With that the copying kept its pace, and all 1,000 were gone after 241 s.
 
 ## What is left
 
