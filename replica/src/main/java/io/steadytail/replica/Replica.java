@@ -82,8 +82,8 @@ final class Replica {
       }
       repair.tick();
       expiry.tick();
-      if (!lapse.isWaiting() && !purge.isUrgent()) {
-        rest.takeUntil(repair.dueNanos());
+      if (!purge.isUrgent()) {
+        rest.takeUntil(lapse.dueNanos(repair.dueNanos()));
       }
     } else {
       seal.tickWhileBehind();

@@ -166,6 +166,15 @@ public final class Reservations {
     return !open.isEmpty() || !stranded.isEmpty();
   }
 
+  /** When the first becomes overdue, or {@code latestNanos} if that is sooner. */
+  public long firstDueNanos(long latestNanos) {
+    long dueNanos = hasStranded() ? partition.shard.now() : latestNanos;
+    for (Reserved reserved : open.named()) {
+      dueNanos = reserved.dueNanos() - dueNanos < 0 ? reserved.dueNanos() : dueNanos;
+    }
+    return dueNanos;
+  }
+
   /** The highest counter that only coordinators who have given up are known to use, or zero. */
   public long overdueUpTo(long now) {
     Predicate<Reserved> overdue = reserved -> now - reserved.dueNanos() >= 0;

@@ -65,9 +65,9 @@ public final class Lapse {
     return mayHelpAPeer || overdue > Math.max(0, proven) || (mayEndStranded && proven < 0);
   }
 
-  /** Whether the last tick found reservations whose values had not come. */
-  public boolean isWaiting() {
-    return waits;
+  /** When it next needs a tick, or {@code latestNanos} if that is sooner. */
+  public long dueNanos(long latestNanos) {
+    return waits ? reservations.firstDueNanos(latestNanos) : latestNanos;
   }
 
   /** Negative until each has been pulled under this fence. One that is out takes no store of it. */
