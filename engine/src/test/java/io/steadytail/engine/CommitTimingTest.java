@@ -7,8 +7,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** When the log commits, in simulated time. */
 class CommitTimingTest {
@@ -48,17 +46,6 @@ class CommitTimingTest {
     stream(5000);
 
     assertThat(rig.store.stats().commits()).as("in a second").isBetween(240L, 260L);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0.7, 15000, 125", "0.7, 40000, 250", "0.5, 15000, 500"})
-  void manyPutsShareFewerStillIfTheLoopIsBusyAndTheBatchesStaySmall(
-      double busy, int perSecond, long commits) {
-    rig.loop.seemBusy(busy);
-    stream(perSecond / 4, perSecond);
-    long before = rig.store.stats().commits();
-    stream(perSecond, perSecond);
-    assertThat(rig.store.stats().commits() - before).isBetween(commits - 10, commits + 10);
   }
 
   @Test
@@ -108,12 +95,8 @@ class CommitTimingTest {
   }
 
   private void stream(int writes) {
-    stream(writes, 5000);
-  }
-
-  private void stream(int writes, int perSecond) {
     for (int i = 0; i < writes; i++) {
-      rig.world.runFor(Duration.ofSeconds(1).dividedBy(perSecond));
+      rig.world.runFor(Duration.ofNanos(200_000));
       rig.put(0, "key" + i, value(i, 100));
     }
   }

@@ -13,16 +13,6 @@ import io.steadytail.core.Loop;
 final class CommitTiming {
   private static final int LONGEST_OVER_LEAST = 2;
   private static final int LONGEST_WHILE_BUSY = 4;
-  private static final int LONGEST_UNDER_MANY_PUTS = 8;
-
-  /**
-   * Replicas whose intervals differ disagree about hot keys most of the time. Their loads differ,
-   * but their puts don't, and this many keep all of them busy.
-   */
-  private static final int MANY_PUTS_PER_MILLI = 10;
-
-  /** From here on a longer batch takes several writes, and saves nothing. */
-  private static final int TOO_MANY_PUTS_PER_MILLI = 25;
 
   /** Commits and the other threads take a fifth of the core, so this leaves little of it. */
   private static final double BUSY_FROM = 0.65;
@@ -41,8 +31,6 @@ final class CommitTiming {
   private boolean hasArrivals;
   private boolean keptShort;
   private boolean loopIsBusy;
-  private boolean hasManyPuts;
-  private long putsInWindow;
   private long windowNanos;
   private long workedNanos;
 
@@ -67,10 +55,6 @@ final class CommitTiming {
       long atLeast = loop.wallMillis() * MILLI - lastArrivalNanos;
       wallOffsetNanos = Math.clamp(wallOffsetNanos, atLeast, atLeast + MILLI);
     }
-  }
-
-  void clientWrote() {
-    putsInWindow++;
   }
 
   /** Makes this interval and the next the shortest. Says whether the commit is now due sooner. */
@@ -101,18 +85,11 @@ final class CommitTiming {
         Math.clamp(
             streaming ? 2 * intervalNanos : intervalNanos / 2,
             leastNanos,
-            longestOverLeast() * leastNanos);
+            (loopIsBusy ? LONGEST_WHILE_BUSY : LONGEST_OVER_LEAST) * leastNanos);
     hasArrivals = false;
     startedNanos = now;
     keptShort = false;
     dueNanos = tickAfter(now);
-  }
-
-  private int longestOverLeast() {
-    if (!loopIsBusy) {
-      return LONGEST_OVER_LEAST;
-    }
-    return hasManyPuts ? LONGEST_UNDER_MANY_PUTS : LONGEST_WHILE_BUSY;
   }
 
   private void measureLoad(long now) {
@@ -120,9 +97,6 @@ final class CommitTiming {
       long worked = loop.workedNanos();
       loopIsBusy =
           worked - workedNanos > (loopIsBusy ? BUSY_DOWN_TO : BUSY_FROM) * (now - windowNanos);
-      long perMilli = putsInWindow * MILLI / (now - windowNanos);
-      hasManyPuts = perMilli >= MANY_PUTS_PER_MILLI && perMilli < TOO_MANY_PUTS_PER_MILLI;
-      putsInWindow = 0;
       windowNanos = now;
       workedNanos = worked;
     }

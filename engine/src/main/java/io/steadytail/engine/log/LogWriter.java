@@ -115,7 +115,6 @@ public final class LogWriter {
     timing.changeArrived();
     if (work == Work.FOREGROUND) {
       lastForeground = accepted;
-      timing.clientWrote();
       if (pendingBytes >= 5L * settings.maxPendingBytes() / 8) {
         device.reportFull(); // Hedges and background work must go before the first refusal.
       }
