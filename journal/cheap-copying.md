@@ -77,6 +77,9 @@ breaks up once fewer than half of its values were shipped. A source that caches 
 By arithmetic, `lost` takes about 120,000 reads from each source, whose floor is 3,000 a second.
 One convoy for all of a source's receivers would move a fifth of its log, and still need 35 s at the floor in bytes.
 
+With three zones one node takes all that was lost, so more moves together. On a small Slice with tiny caches, one run each, copying 248 MiB then took 105,000 reads where it had taken 207,000.
+It read 591 MB against 518, and took 22 s either way.
+
 An empty move is about 120 messages: 68 for inquiries, 26 of news, and 24 to fence and list. That is a few seconds of CPU in all of `lost`, and the rules for who may vote rest on them. They were left alone.
 
 ## Purging behind a slow rebuild
