@@ -5,6 +5,7 @@ import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.collection.Verb;
+import io.steadytail.protocol.quorum.Time;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -303,11 +304,23 @@ public sealed interface Command {
 
     public static final int MAX_REPLY_BYTES = 2 << 20;
 
-    /** Whether it may run a command. One that gives a life needs clocks that agree (R7). */
-    public boolean knowsTimeFor(Command command, long nowMillis) {
+    private static final String JUST_COME =
+        "the script sets an expiry time that has only just come, and not yet by every clock";
+
+    /**
+     * Why it may not run a command just now, if so. One that gives a life needs clocks that agree,
+     * also on whether that life is over (R7).
+     */
+    public @Nullable String refusalOf(Command command, long nowMillis) {
       Life life = command.life();
       boolean timed = life.kind() == Life.Kind.AFTER || life.kind() == Life.Kind.AT;
-      return !timed || life.isOver() || (nowMillis != 0 && passedMillis != 0);
+      if (!timed || life.isOver()) {
+        return null;
+      } else if (nowMillis == 0 || passedMillis == 0) {
+        return Time.DISPUTED;
+      }
+      boolean inDoubt = passedMillis < life.millis() && life.millis() <= nowMillis;
+      return life.kind() == Life.Kind.AT && inDoubt ? JUST_COME : null;
     }
 
     @Override

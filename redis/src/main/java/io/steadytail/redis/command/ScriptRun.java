@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * have run, and we can't, stops the script: its author never planned for it to end halfway.
  */
 public final class ScriptRun {
-  private static final Resp CLOCKS_DISAGREE = Resp.error(Failures.refused(Time.DISPUTED));
 
   private final CommandTable table;
   private final byte[] key;
@@ -57,7 +56,6 @@ public final class ScriptRun {
   public @Nullable Resp call(byte[][] words) {
     try {
       Resp reply = dispatch(new Arguments(words));
-      refusal = reply.equals(CLOCKS_DISAGREE) ? Time.DISPUTED : refusal;
       return refusal == null ? reply : null;
     } catch (Rejected rejected) {
       objection = rejected.isAsInRedis() ? objection : rejected.getMessage();
@@ -111,12 +109,17 @@ public final class ScriptRun {
       case "select" -> ConnectionCommands.select(words);
       case "time" ->
           nowMillis == 0
-              ? CLOCKS_DISAGREE
+              ? refuse(Time.DISPUTED)
               : Resp.array(
                   Resp.of(Long.toString(nowMillis / 1000)),
                   Resp.of(Long.toString(nowMillis % 1000 * 1000)));
       default -> throw Rejected.unlikeRedis("ERR This command is not allowed from script");
     };
+  }
+
+  private Resp refuse(String reason) {
+    refusal = reason;
+    return Resp.error(Failures.refused(reason));
   }
 
   private Resp run(Command command, Call call) {
@@ -127,8 +130,9 @@ public final class ScriptRun {
       throw Rejected.unlikeRedis(
           "ERR a script may touch only one key, and must be given it in KEYS");
     }
-    if (!script.knowsTimeFor(atom.command(), nowMillis)) {
-      return CLOCKS_DISAGREE;
+    String reason = script.refusalOf(atom.command(), nowMillis);
+    if (reason != null) {
+      return refuse(reason);
     }
     Answer answer = sequence.run(Commands.asOf(script.passedMillis(), atom.command()));
     Resp reply = atom.reply(answer);

@@ -17,7 +17,6 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
-import io.steadytail.protocol.quorum.Time;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -86,8 +85,11 @@ public enum SimScripts implements Interpreter {
         ChangeWire.readCommands(Unpooled.wrappedBuffer(script.call())).stream()
             .map(command -> Commands.asOf(script.passedMillis(), command))
             .toList();
-    if (!commands.stream().allMatch(command -> script.knowsTimeFor(command, nowMillis))) {
-      return Answer.refusal(Time.DISPUTED, before, nowMillis);
+    for (Command command : commands) {
+      String reason = script.refusalOf(command, nowMillis);
+      if (reason != null) {
+        return Answer.refusal(reason, before, nowMillis);
+      }
     }
     Applied applied = Commands.apply(commands, before, nowMillis);
     ByteBuf reply = Unpooled.buffer().writeByte(whim);

@@ -119,6 +119,24 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   @Scenario
+  void norDoesACommandThatFollowsOneInAScript() {
+    put(KEY);
+    c.crash();
+    a.setClockErrorMillis(-150);
+    pass(300);
+    var past = new Command.Expire(Life.at(cluster.world().wallMillis() - 20), 0, false);
+    Operation first = change(client, new Command.Append(client.newValue(KEY, 20)));
+    Operation script = client.script(KEY, List.of(past), PATIENT, NOTHING);
+    Operation next = change(client, putIfAbsent(Life.ENDLESS));
+
+    saved(first);
+    assertThat(saved(next).found().exists()).isEqualTo(finish(script).result() == Result.REFUSED);
+    pass(300);
+    saved(client.script(KEY, List.of(past), PATIENT, NOTHING));
+    assertThat(read(a, b, KEY)).isNull();
+  }
+
+  @Scenario
   void theThirdReplicaSettlesWhatOneCannot() {
     stop(PeerMessage.Pong.class).to(a);
     a.setClockErrorMillis(DAY_MILLIS);
