@@ -24,7 +24,7 @@ public final class ClusterVersion {
   public static final int OLDEST = FIRST;
 
   /** What {@code upgrade finish} raises a cluster of this release to. */
-  public static final int NEWEST = TYPES;
+  public static final int NEWEST = FEED;
 
   private ClusterVersion() {}
 }

@@ -70,7 +70,7 @@ final class UpgradeCommand extends LocalRun implements Callable<Integer> {
     if (stopsTheStore) {
       new StoppedUpgrade(cluster, recorder, load, EnumSet.copyOf(faults), clients.seed).run();
     } else {
-      new RollingUpgrade(cluster, recorder, older).run(clients.rate);
+      new RollingUpgrade(cluster, recorder, older).run(clients.rate, load);
     }
   }
 }

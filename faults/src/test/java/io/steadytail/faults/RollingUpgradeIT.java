@@ -33,6 +33,7 @@ class RollingUpgradeIT {
 
     assertThat(run.waitFor()).as(output).isZero();
     assertThat(output).contains("BACK=3, FINISH=1, FORWARD=6", "gateway=", "shard=");
+    assertThat(output).contains("the feed is on", "feed=", "feed-copy=");
     assertThat(output).containsPattern("the older build's Java clients say(?s).*java-async=");
   }
 }

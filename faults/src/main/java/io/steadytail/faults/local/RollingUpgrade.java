@@ -3,6 +3,7 @@ package io.steadytail.faults.local;
 import io.steadytail.core.ClusterVersion;
 import io.steadytail.faults.history.Note;
 import io.steadytail.faults.history.Recorder;
+import io.steadytail.faults.load.Load;
 import io.steadytail.testkit.process.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ public final class RollingUpgrade {
   }
 
   /** The older build's Java clients send up to {@code rate} requests a second. */
-  public void run(int rate) throws IOException, InterruptedException {
+  public void run(int rate, Load load) throws IOException, InterruptedException {
     int before = clusterVersion();
     if (before == ClusterVersion.NEWEST) {
       recorder.note(Note.Kind.INFO, "this build has no later version, so its nodes claim one");
@@ -47,6 +48,10 @@ public final class RollingUpgrade {
       roll(Shell.HOME);
       roll(older);
       roll(Shell.HOME);
+      Path backup = cluster.dir().resolve("backup");
+      long start = recorder.now();
+      recorder.note(Note.Kind.INFO, cluster.admin("backup", backup.toString()));
+      load.recordOwnKeysInBackup(backup, start);
       finish(before);
       showThatThereIsNoWayBack();
       recorder.note(Note.Kind.PLANNED_END, "rolling upgrade");
@@ -122,9 +127,26 @@ public final class RollingUpgrade {
     if (!advice.contains("run: steadytail upgrade finish")) {
       recorder.note(Note.Kind.BROKEN, "status doesn't say what to do next: " + advice);
     }
+    requireFeed(before >= ClusterVersion.FEED);
     recorder.note(Note.Kind.FAULT, "FINISH " + cluster.admin("upgrade", "finish"));
     if (clusterVersion() <= before) {
       recorder.note(Note.Kind.BROKEN, "the cluster version has not risen");
+    }
+    requireFeed(true);
+  }
+
+  private void requireFeed(boolean on) throws InterruptedException {
+    String said;
+    try {
+      said = cluster.admin("changes", "--once", "--prefix=nobody's");
+    } catch (IOException refusal) {
+      said = String.valueOf(refusal.getMessage());
+    }
+    String expected = "the feed is " + (on ? "on" : "off");
+    if (said.contains(on ? "\"listed\"" : "run 'steadytail upgrade finish'")) {
+      recorder.note(Note.Kind.INFO, expected);
+    } else {
+      recorder.note(Note.Kind.BROKEN, "'changes' does not show that " + expected + ": " + said);
     }
   }
 

@@ -65,6 +65,11 @@ final class Aftermath {
     cluster.awaitNo(cluster::whatSeatIsNotHealed);
     cluster.awaitNo(this::whatLingers);
     returnAMissingDisk();
+    if (!cluster.consumers.isEmpty()) {
+      cluster.awaitNo(convergence::whatIsNotSettled);
+      cluster.consumers.forEach(SimConsumer::checkAtRest);
+      history.check();
+    }
   }
 
   /**

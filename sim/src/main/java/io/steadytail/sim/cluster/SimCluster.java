@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.feed.FeedOptions;
 import io.steadytail.cluster.raft.SeatCheck;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
@@ -36,6 +37,7 @@ public final class SimCluster {
   final Mishaps mishaps = new Mishaps();
   final Values values = new Values();
   final List<SimClient> clients = new ArrayList<>();
+  final List<SimConsumer> consumers = new ArrayList<>();
   final Expiries expiries;
 
   private final Blueprint blueprint;
@@ -93,6 +95,13 @@ public final class SimCluster {
   public SimClient newClient(CoordinatorSettings settings) {
     clients.add(new SimClient("client" + (clients.size() + 1), this, settings));
     return clients.getLast();
+  }
+
+  /** Starts a consumer of the change feed. */
+  public SimConsumer newConsumer(FeedOptions options) {
+    consumers.add(new SimConsumer("consumer" + (consumers.size() + 1), this, options));
+    consumers.getLast().start();
+    return consumers.getLast();
   }
 
   /**

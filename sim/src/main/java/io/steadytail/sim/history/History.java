@@ -9,6 +9,7 @@ import io.steadytail.testkit.SimWorld;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,7 @@ public final class History {
   private final SimWorld world;
   private final Map<String, List<Operation>> byKey = new TreeMap<>();
   private final Set<String> excused = new HashSet<>();
+  private final Set<String> observers = new HashSet<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
 
@@ -47,6 +49,28 @@ public final class History {
     Operation change = begin(client, Kind.CHANGE, key, null);
     change.commands = commands;
     return change;
+  }
+
+  /** Records what the feed showed of a key, as a read that began earlier and ends now. */
+  public Operation observe(String consumer, String key, long startNanos, @Nullable String value) {
+    Operation read = new Operation(consumer, Kind.GET, key, value, startNanos);
+    end(read, Result.OK);
+    observers.add(consumer);
+    lines.add(new Line(world.nowNanos(), key, read));
+    read.remark(() -> "since " + time(startNanos));
+    if (!hasExcused(key)) {
+      List<Operation> operations = byKey.computeIfAbsent(key, _ -> new ArrayList<>());
+      operations.add(read);
+      operations.sort(Comparator.comparingLong(Operation::startNanos)); // As the checkers need.
+    }
+    return read;
+  }
+
+  /** Whether a client's operation on the key has succeeded since then. */
+  public boolean hasNewsSince(String key, long nanos) {
+    return byKey.getOrDefault(key, List.of()).reversed().stream()
+        .anyMatch(
+            o -> o.result == Result.OK && o.endNanos >= nanos && !observers.contains(o.client));
   }
 
   public void end(Operation operation, Result result) {

@@ -87,6 +87,7 @@ public record SeedRun(
         MembershipFaults.start(chaos, losses, replacesSilentNodes);
       }
       RollingUpgrades.offer(chaos);
+      FeedWork.offer(chaos, seed);
       chaos.start();
       cluster.world().runFor(dice.millis(2000, 4000));
       workload.stop();

@@ -1,0 +1,145 @@
+package io.steadytail.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.client.ClientSettings;
+import io.steadytail.client.Expiry;
+import io.steadytail.client.Hashes;
+import io.steadytail.client.Sets;
+import io.steadytail.client.SortedSets;
+import io.steadytail.client.SteadytailClient;
+import io.steadytail.testkit.process.Shell;
+import io.steadytail.testkit.process.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that follow the change feed, on real nodes. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FeedIT {
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+  private static SteadytailClient client;
+
+  @BeforeAll
+  static void start() {
+    cluster = new TestCluster(dir.resolve("cluster"));
+    cluster.up("--set", "partitions=16");
+    client =
+        SteadytailClient.connect(
+            ClientSettings.of(cluster.seed()).withTimeout(Duration.ofSeconds(20)));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+    client.close();
+  }
+
+  @Test
+  void changesOfEveryTypeArePrintedAndACursorResumesThem() throws Exception {
+    client.put(bytes("r:text"), bytes("é\n\""), new Expiry.At(4_102_444_800_123L));
+    client.put(bytes("r:raw"), new byte[] {-1});
+    client.put(bytes("elsewhere"), bytes("1"));
+    client.run(bytes("r:hash"), Hashes.put(bytes("f"), bytes("v")));
+    client.run(bytes("r:set"), Sets.add(bytes("m")));
+    client.run(bytes("r:zset"), SortedSets.put(bytes("m"), 1.5));
+    Path cursor = dir.resolve("cursor");
+    Object[] follow = {"changes", "--once", "--prefix=r:", "--name=search", "--cursor", cursor};
+
+    assertThat(changesIn(cluster.run(follow)))
+        .containsOnly(
+            "{'event':'put','key':'r:text','type':'string','value':'é\\n\\'','expiresAt':4102444800123}",
+            "{'event':'put','key':'cjpyYXc=','type':'string','value':'/w==','base64':true}",
+            "{'event':'put','key':'r:hash','type':'hash','value':{'f':'v'}}",
+            "{'event':'put','key':'r:set','type':'set','value':['m']}",
+            "{'event':'put','key':'r:zset','type':'zset','value':{'m':1.5}}");
+    assertThat(cluster.run("status").succeeded())
+        .containsPattern("Consumer search is \\d+ s behind");
+
+    client.delete(bytes("r:set"));
+    client.put(bytes("r:brief"), bytes("1"), new Expiry.After(300));
+    while (client.get(bytes("r:brief")) != null) {
+      Thread.sleep(20);
+    }
+    assertThat(changesIn(cluster.run(follow)))
+        .contains("{'event':'delete','key':'r:set'}", "{'event':'expire','key':'r:brief'}");
+    assertThat(cluster.run(follow).succeeded()).doesNotContain("relist");
+
+    assertThat(cluster.run("changes", "--cursor", cursor).failed()).contains("another prefix");
+    Files.writeString(cursor, Files.readString(cursor).substring(4));
+    assertThat(cluster.run(follow).failed()).contains("damaged");
+    cluster.run("changes", "--forget=search").succeeded();
+    Shell.eventually(() -> assertThat(cluster.run("status").succeeded()).doesNotContain("search"));
+  }
+
+  @Test
+  void sharesHaveEachKeyOnceBetweenThem() {
+    for (int i = 0; i < 30; i++) {
+      client.put(bytes("s:" + i), bytes("1"));
+    }
+    var shares =
+        Stream.of("0/2", "1/2")
+            .map(
+                share ->
+                    changesIn(cluster.run("changes", "--once", "--prefix=s:", "--share", share)))
+            .toList();
+
+    assertThat(shares).noneMatch(List::isEmpty);
+    assertThat(shares.stream().flatMap(List::stream)).hasSize(30).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aChainThroughPipesRestoresToAnyLink() throws Exception {
+    client.put(bytes("changed"), bytes("1"));
+    client.put(bytes("deleted"), bytes("1"));
+    Path full = dir.resolve("full.gz");
+    Path next = dir.resolve("next");
+    Path cursor = dir.resolve("full.cursor");
+    pipe("steadytail backup --name nightly --save-cursor %s - | gzip > %s".formatted(cursor, full));
+    client.put(bytes("changed"), bytes("2"));
+    client.delete(bytes("deleted"));
+    cluster.run("backup", "--name=nightly", "--after", cursor, next).succeeded();
+    cluster.run("backup", "--after", next, dir.resolve("last")).succeeded();
+    client.delete(bytes("changed"));
+
+    assertThat(cluster.run("restore", "--overwrite", next).failed()).contains("is incremental");
+    pipe(
+        "zcat %s | steadytail restore --overwrite - %s %s"
+            .formatted(full, next, dir.resolve("last")));
+    assertThat(client.get(bytes("changed"))).isEqualTo(bytes("2"));
+    assertThat(client.get(bytes("deleted"))).isNull();
+
+    pipe("zcat %s | steadytail restore --overwrite -".formatted(full));
+    assertThat(client.get(bytes("changed"))).isEqualTo(bytes("1"));
+    assertThat(client.get(bytes("deleted"))).isEqualTo(bytes("1"));
+  }
+
+  private static void pipe(String line) {
+    String define =
+        "steadytail() { %s \"$@\" --dir %s; }; ".formatted(Shell.STEADYTAIL, cluster.dir);
+    Shell.run("bash", "-o", "pipefail", "-c", define + line).succeeded();
+  }
+
+  private static List<String> changesIn(Shell run) {
+    return run.succeeded()
+        .lines()
+        .filter(line -> line.contains("\"key\""))
+        .map(line -> line.replaceAll(",\"version\":\"[0-9a-f]{48}\"|,\"partition\":\\d+", ""))
+        .map(line -> line.replace('"', '\''))
+        .distinct()
+        .toList();
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}
