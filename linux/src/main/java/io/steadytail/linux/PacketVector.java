@@ -1,6 +1,5 @@
 package io.steadytail.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -8,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /**
  * Room for the datagrams of one {@code recvmmsg} or {@code sendmmsg}, on 64-bit Linux.
@@ -45,6 +45,13 @@ public final class PacketVector {
   private final MemorySegment names = arena.allocate((long) PACKETS * RawAddress.BYTES, 64);
   private final MemorySegment bodies = arena.allocate((long) PACKETS * PACKET_BYTES, 64);
 
+  // With a server's compiler flags, each copy between a segment and an array calls into the JVM.
+  private final ByteBuffer nameBytes = names.asByteBuffer();
+  private final ByteBuffer bodyBytes = bodies.asByteBuffer();
+
+  /** Datagrams to send lie end to end, so that they take few pages. */
+  private int putBytes;
+
   public PacketVector() {
     for (long i = 0; i < PACKETS; i++) {
       headers.set(JAVA_LONG, i * HEADER_BYTES, names.address() + i * RawAddress.BYTES);
@@ -69,16 +76,19 @@ public final class PacketVector {
   /** Copies out a datagram that has come and its sender's address, and returns its length. */
   public int take(int index, byte[] packet, byte[] sender) {
     int length = headers.get(JAVA_INT, index * HEADER_BYTES + RECEIVED_LENGTH);
-    MemorySegment.copy(bodies, JAVA_BYTE, (long) index * PACKET_BYTES, packet, 0, length);
-    MemorySegment.copy(names, JAVA_BYTE, (long) index * RawAddress.BYTES, sender, 0, sender.length);
+    bodyBytes.get(index * PACKET_BYTES, packet, 0, length);
+    nameBytes.get(index * RawAddress.BYTES, sender);
     headers.set(JAVA_INT, index * HEADER_BYTES + NAME_LENGTH, RawAddress.BYTES);
     return length;
   }
 
+  /** Indexes rise from zero. A vector that is used for this can't receive. */
   public void put(int index, byte[] packet, int length, byte[] receiver) {
-    MemorySegment.copy(packet, 0, bodies, JAVA_BYTE, (long) index * PACKET_BYTES, length);
-    MemorySegment.copy(
-        receiver, 0, names, JAVA_BYTE, (long) index * RawAddress.BYTES, receiver.length);
+    int start = index == 0 ? 0 : putBytes;
+    putBytes = start + length;
+    bodyBytes.put(start, packet, 0, length);
+    nameBytes.put(index * RawAddress.BYTES, receiver);
+    iovecs.set(JAVA_LONG, index * IOVEC_BYTES, bodies.address() + start);
     iovecs.set(JAVA_LONG, index * IOVEC_BYTES + IOVEC_LENGTH, length);
   }
 

@@ -22,6 +22,7 @@ final class SessionLink implements Link, Flow.Listener {
   final NettyNetwork network;
   private final Session session;
   private final int lane;
+  private final Rights rights;
   private final VersionRange versions;
   private @Nullable Flow flow;
   private @Nullable Receiver receiver;
@@ -33,6 +34,7 @@ final class SessionLink implements Link, Flow.Listener {
     this.session = session;
     this.network = network;
     this.lane = lane;
+    rights = session.rights;
   }
 
   /** A shard that does not listen yet says no, and the client asks again. */
@@ -112,7 +114,7 @@ final class SessionLink implements Link, Flow.Listener {
 
   @Override
   public Rights rights() {
-    return session.rights;
+    return rights;
   }
 
   @Override

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The reserved versions of some keys. Those that find no room are merged: with another of their
  * key, or if they come in a list, into one that applies to more keys. So it can only overstate.
  *
- * <p>It is nearly always tiny and out of the processor's cache, so it is a bare hash table.
+ * <p>It is nearly always tiny and out of the processor's cache, so it is a bare hash table. What
+ * every write calls makes no capturing lambda, which is slow under a server's compiler flags.
  */
 final class ReservedVersions {
   private static final int HEAP_BYTES_EACH = 200;
@@ -74,6 +75,13 @@ final class ReservedVersions {
     }
   }
 
+  private record EndedBy(byte[] key, Version stored) implements Predicate<Reserved> {
+    @Override
+    public boolean test(Reserved each) {
+      return each.isEndedBy(stored) && Arrays.equals(each.key, key);
+    }
+  }
+
   /** What several of these take together. */
   static final class Heap {
     private long bytes;
@@ -121,11 +129,20 @@ final class ReservedVersions {
   }
 
   Version of(byte[] key) {
-    return highest(key, _ -> true);
+    Reserved named = size == 0 ? null : highestNamed(key, _ -> true);
+    return named == null ? unnamed(key) : named.version.orNewer(unnamed(key));
   }
 
   Version ofOtherWriters(byte[] key, long writer) {
-    return highest(key, each -> !each.isOnlyOf(writer));
+    Version highest = unnamed(key);
+    for (Reserved each = size == 0 ? null : buckets[bucketOf(key)];
+        each != null;
+        each = each.next) {
+      if (!each.isOnlyOf(writer) && Arrays.equals(each.key, key)) {
+        highest = highest.orNewer(each.version);
+      }
+    }
+    return highest;
   }
 
   /** Loads its table. */
@@ -164,7 +181,7 @@ final class ReservedVersions {
 
   void removeEndedBy(byte[] key, Version stored) {
     if (size > 0) {
-      unlink(bucketOf(key), each -> each.isEndedBy(stored) && Arrays.equals(each.key, key));
+      unlink(bucketOf(key), new EndedBy(key, stored));
     }
   }
 
@@ -254,10 +271,8 @@ final class ReservedVersions {
     return hasRoom;
   }
 
-  private Version highest(byte[] key, Predicate<Reserved> counts) {
-    Version highest = !namesAll() && restKeys.mayHold(key) ? rest : Version.ABSENT;
-    Reserved named = size == 0 ? null : highestNamed(key, counts);
-    return named == null ? highest : named.version.orNewer(highest);
+  private Version unnamed(byte[] key) {
+    return !namesAll() && restKeys.mayHold(key) ? rest : Version.ABSENT;
   }
 
   private @Nullable Reserved highestNamed(byte[] key, Predicate<Reserved> counts) {
