@@ -10,6 +10,7 @@ import io.steadytail.linux.BootClock;
 import io.steadytail.linux.ShortSlices;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -425,6 +426,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
       return ready;
     }
 
+    private long wallNanos() {
+      Instant now = Instant.now();
+      return now.getEpochSecond() * 1_000_000_000 + now.getNano();
+    }
+
     private void answer() {
       flushedEarly = !answers.isEmpty();
       for (Runnable task = answers.poll(); task != null; task = answers.poll()) {
@@ -440,7 +446,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Nothing ends the sleep early: sockets, timers and other threads' tasks all gather. */
     private void awaitTurn(TurnSpacing rule) {
       long now = System.nanoTime();
-      long waitNanos = rule.waitNanos(now - turnBeganNanos, wallMillis());
+      long waitNanos = rule.waitNanos(now - turnBeganNanos, wallNanos());
       if (hasWork()) {
         return; // The last turn goes on.
       }

@@ -1,7 +1,7 @@
 package io.steadytail.transport;
 
 /**
- * Lets a busy shard's requests gather, by starting its turns no closer than {@link #TURN_NANOS}. It
+ * Lets a busy shard's requests gather, by starting one turn in each tick of {@link #TURN_NANOS}. It
  * is tuning only: no answer depends on it.
  *
  * <p>A turn costs a wake-up, several system calls and cold caches, however little it serves. But
@@ -9,13 +9,14 @@ package io.steadytail.transport;
  * only slow them. Each cycle therefore begins with a trial, a window of plain turns and a window of
  * spaced ones. The rest of the cycle is spaced only if as many messages came in both.
  *
- * <p>Windows follow the wall clock, so that all shards try together. A read waits for two of them,
- * and would not be quicker for one alone. See journal/spaced-turns.md.
+ * <p>Ticks and windows follow the wall clock, since a read waits for two shards. It then waits for
+ * one tick, and finds both at the same point. Nor would it be quicker in one shard's trial alone.
+ * See journal/spaced-turns.md.
  */
 final class TurnSpacing {
   static final long TURN_NANOS = 500_000;
 
-  private static final int WINDOW_MILLIS = 20;
+  private static final long WINDOW_NANOS = 20_000_000;
   private static final int WINDOWS_PER_CYCLE = 32;
   private static final int PLAIN_TRIAL = 0;
   private static final int SPACED_TRIAL = 1;
@@ -47,11 +48,13 @@ final class TurnSpacing {
   }
 
   /** How long to wait before the next turn, if the last one began so long ago. */
-  long waitNanos(long sinceTurnNanos, long wallMillis) {
-    if (wallMillis / WINDOW_MILLIS != window) {
-      beginWindow(wallMillis / WINDOW_MILLIS);
+  long waitNanos(long sinceTurnNanos, long wallNanos) {
+    if (wallNanos / WINDOW_NANOS != window) {
+      beginWindow(wallNanos / WINDOW_NANOS);
     }
-    long waitNanos = TURN_NANOS - sinceTurnNanos;
+    // A turn that began just before a tick stands for it.
+    long tick = (wallNanos - sinceTurnNanos + LEAST_WAIT_NANOS) / TURN_NANOS;
+    long waitNanos = (tick + 1) * TURN_NANOS - wallNanos;
     return spaced && waitNanos >= LEAST_WAIT_NANOS ? waitNanos : 0;
   }
 

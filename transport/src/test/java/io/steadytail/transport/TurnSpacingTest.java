@@ -25,6 +25,14 @@ final class TurnSpacingTest {
   }
 
   @Test
+  void turnsFallOnTicksOfTheWallClockAgainAfterALateOne() {
+    crowd(25_000, 2);
+    nowNanos += TurnSpacing.TURN_NANOS / 3;
+    turn(10, NANOS_PER_TURN);
+    assertThat(nowNanos % TurnSpacing.TURN_NANOS).isZero();
+  }
+
+  @Test
   void aQuietLoopNeverWaits() {
     crowd(4_000, 10);
     assertThat(waits).isZero();
@@ -83,7 +91,7 @@ final class TurnSpacingTest {
     for (int i = 0; i < messages; i++) {
       spacing.onMessage();
     }
-    long waitNanos = spacing.waitNanos(NANOS_PER_TURN, nowNanos / 1_000_000);
+    long waitNanos = spacing.waitNanos(NANOS_PER_TURN, nowNanos + NANOS_PER_TURN);
     nowNanos += Math.max(nanosUntilMore, NANOS_PER_TURN + waitNanos);
     turns++;
     waits += waitNanos > 0 ? 1 : 0;
