@@ -20,11 +20,14 @@ final class LoopTaskProbe {
   /** With a mean of 0.6, cleaning is a little behind. */
   private static final double LEAST_LIVE = 0.3;
 
+  /** Small, since simulated time would fill it far faster than huge pages are made ready. */
+  private static final long CACHE_BYTES = 4 << 20;
+
   private LoopTaskProbe() {}
 
   /** Takes the shard's live gigabytes, and the size of a value. */
   public static void main(String[] args) {
-    var settings = EngineSettings.defaults(256 << 20, 6L << 30);
+    var settings = EngineSettings.defaults(CACHE_BYTES, 6L << 30);
     int segments = (int) (Double.parseDouble(args[0]) * 1e9 / 0.58 / settings.maxSegmentBytes());
     int valueBytes = Integer.parseInt(args[1]);
     long[] least = run(settings, segments, valueBytes);
