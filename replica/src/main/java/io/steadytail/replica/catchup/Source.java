@@ -235,6 +235,9 @@ public final class Source {
         list.purpose() == Body.Purpose.PURGE
             ? store.replication().tombstonesAfter(copy.id(), after, limit)
             : store.replication().changesAfter(copy.id(), after, limit);
+    if (!changes.last() && list.purpose() == Body.Purpose.FETCH && isRoutine(copy.call())) {
+      shard.debt().noteBacklog();
+    }
     return withRecords(copy, changes, after, limit);
   }
 

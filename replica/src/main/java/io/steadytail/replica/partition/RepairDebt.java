@@ -19,6 +19,7 @@ public final class RepairDebt {
   private final Map<Work, Peak> peaks = new EnumMap<>(Work.class);
 
   private final Spell fetching = new Spell(MEMORY_NANOS, MEMORY_NANOS / 4);
+  private final Spell backlog = new Spell(MEMORY_NANOS, MEMORY_NANOS / 4);
   private final Spell atRisk = new Spell(0, 5 * MEMORY_NANOS);
 
   private long atRiskSinceNanos;
@@ -38,7 +39,21 @@ public final class RepairDebt {
     if (work != Work.REPAIR && work != Work.REBALANCE) {
       return;
     }
-    double urgency = work == Work.REBALANCE ? 0.5 : whole ? 0.1 : forVote ? 1 : urgencyAtRisk();
+    raise(work, work == Work.REBALANCE ? 0.5 : whole ? 0.1 : forVote ? 1 : urgencyAtRisk());
+  }
+
+  /**
+   * Notes a page after which a whole peer is still short of our head. If it restarted now, it would
+   * have to list all the rest before it could vote.
+   */
+  public void noteBacklog() {
+    backlog.note(true, loop.nowNanos());
+    if (backlog.hasLasted(loop.nowNanos()) && !pacer.dropsHedges()) {
+      raise(Work.REPAIR, 0.5);
+    }
+  }
+
+  private void raise(Work work, double urgency) {
     Peak peak = peaks.get(work);
     if (peak == null || urgency > peak.urgency()) {
       pacer.reportDebt(work, urgency);

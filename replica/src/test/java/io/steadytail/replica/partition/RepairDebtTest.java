@@ -27,6 +27,20 @@ class RepairDebtTest {
   }
 
   @Test
+  void aBacklogOfListingsIsDebtOnlyWhileItLasts() {
+    debt.noteBacklog();
+    assertThat(pacer.debt(Work.REPAIR)).isZero();
+    for (int i = 0; i < 30; i++) {
+      world.runFor(Duration.ofMillis(100));
+      debt.noteBacklog();
+    }
+    assertThat(pacer.debt(Work.REPAIR)).isEqualTo(0.5);
+    world.runFor(Duration.ofSeconds(3));
+    debt.tick();
+    assertThat(pacer.debt(Work.REPAIR)).isZero();
+  }
+
+  @Test
   void aCopyAtRiskGrowsMoreUrgentUntilItsDeadline() {
     fetchEvery(100, 100);
     assertThat(pacer.debt(Work.REPAIR)).isEqualTo(0.7);
