@@ -61,6 +61,19 @@ class CommitTimingTest {
   }
 
   @Test
+  void promptWritesAreCommittedEveryTwoMillisecondsOnABusyLoop() {
+    rig.loop.seemBusy(0.7);
+    stream(1000);
+    long before = rig.store.stats().commits();
+    for (int i = 0; i < 5000; i++) {
+      stream(1);
+      rig.store.commitSoon();
+    }
+
+    assertThat(rig.store.stats().commits() - before).as("in a second").isBetween(490L, 510L);
+  }
+
+  @Test
   void writersThatEachWaitForTheirAcknowledgementGetShortIntervalsAgain() {
     stream(1000);
     long nanos = 0;

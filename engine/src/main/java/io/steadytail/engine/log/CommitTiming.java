@@ -57,13 +57,13 @@ final class CommitTiming {
     }
   }
 
-  /** Makes this interval and the next the shortest. Says whether the commit is now due sooner. */
+  /** Makes this interval and the next short. Says whether the commit is now due sooner. */
   boolean keepShort() {
     keptShort = true;
-    if (intervalNanos == leastNanos) {
+    if (intervalNanos <= longestNanos()) {
       return false;
     }
-    intervalNanos = leastNanos;
+    intervalNanos = longestNanos();
     dueNanos = tickAfter(startedNanos);
     return true;
   }
@@ -78,18 +78,20 @@ final class CommitTiming {
     long elapsed = now - startedNanos;
     boolean streaming =
         hasArrivals
-            && !keptShort
             && firstArrivalNanos - startedNanos < elapsed / 2
             && loop.inputReadNanos() - lastArrivalNanos < elapsed / 4;
     intervalNanos =
-        Math.clamp(
-            streaming ? 2 * intervalNanos : intervalNanos / 2,
-            leastNanos,
-            (loopIsBusy ? LONGEST_WHILE_BUSY : LONGEST_OVER_LEAST) * leastNanos);
+        Math.clamp(streaming ? 2 * intervalNanos : intervalNanos / 2, leastNanos, longestNanos());
     hasArrivals = false;
     startedNanos = now;
     keptShort = false;
     dueNanos = tickAfter(now);
+  }
+
+  /** Reads that wait behind writes halve it. More commits would take a busy core from them. */
+  private long longestNanos() {
+    long nanos = (loopIsBusy ? LONGEST_WHILE_BUSY : LONGEST_OVER_LEAST) * leastNanos;
+    return keptShort ? nanos / 2 : nanos;
   }
 
   private void measureLoad(long now) {
