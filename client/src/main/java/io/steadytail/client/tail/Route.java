@@ -17,6 +17,7 @@ public final class Route {
   private final Routes table;
   private final int partition;
   private final Placement placement;
+  private final int epoch;
   private final Peer[] voters;
 
   /** Two bits for each of the three members: one more than its index among the voters. */
@@ -36,6 +37,7 @@ public final class Route {
     this.table = table;
     this.partition = partition;
     this.placement = placement;
+    epoch = placement.epoch(); // Every reply asks, and would miss the cache for it.
     voters = shards.peers;
     requests = shards.requests;
     stores = shards.stores;
@@ -50,7 +52,7 @@ public final class Route {
   }
 
   public int epoch() {
-    return placement.epoch();
+    return epoch;
   }
 
   public boolean hasOwn() {

@@ -9,6 +9,14 @@ public final class Windows {
     long of(Window window, long now);
   }
 
+  /** It is no lambda, since those that capture are slow under the JVM's steady-code flags. */
+  private record Steps(int count) implements Measure {
+    @Override
+    public long of(Window window, long now) {
+      return window.nanosFor(count, now);
+    }
+  }
+
   private final Peer[] voters;
   private final Window[] windows;
 
@@ -54,7 +62,7 @@ public final class Windows {
 
   /** See {@link Window#nanosFor}. */
   public long nanosFor(int steps, long now) {
-    return ofQuorum((window, at) -> window.nanosFor(steps, at), now);
+    return ofQuorum(new Steps(steps), now);
   }
 
   /**
