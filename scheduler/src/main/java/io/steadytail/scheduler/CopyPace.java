@@ -10,8 +10,8 @@ import io.steadytail.core.pace.Work;
  * takes the loops' idle time, and yields only to a slow disk and to slowness that lasts.
  */
 final class CopyPace {
-  /** Past this, requests queue for a loop. */
-  private static final double BUSY_SHARE = 0.75;
+  /** Past this, requests queue for a loop, since other threads need a quarter of its core. */
+  private static final double BUSY_SHARE = 0.6;
 
   /** Where nobody waits for the loops, the rest is for the compilers, the collector and I/O. */
   private static final double UNWATCHED_BUSY_SHARE = 0.9;
@@ -19,8 +19,8 @@ final class CopyPace {
   /** Below this, the loops have time for a backup's bursts. */
   private static final double IDLE_SHARE = 0.5;
 
-  /** What copying keeps of busy loops at full urgency. */
-  private static final double MOST_OWED_SHARE = 0.2;
+  /** What its slices keep of busy loops at full urgency. All that they cause takes far more. */
+  private static final double MOST_OWED_SHARE = 0.02;
 
   private static final double EASING = 0.95;
 

@@ -21,6 +21,9 @@ final class SliceQueues {
   /** Rates change every window, so a long wait is worth working out again. */
   private static final long LONGEST_PAUSE_NANOS = Controller.WINDOW_NANOS / 4;
 
+  /** From here on, writes may soon be waiting for compaction. */
+  private static final double PRESSING = 0.8;
+
   private record Slice(Cost cost, Runnable task, long number) {}
 
   /** The slices of one kind of work. The older of the two heads is tried first. */
@@ -47,10 +50,12 @@ final class SliceQueues {
   private final List<Work> order = new ArrayList<>(Tally.WORKS);
   private final Comparator<Work> mostUrgentFirst;
   private final CompactionPause pause = new CompactionPause();
+  private final GivingWay givingWay = new GivingWay();
   private final Runnable turn = this::turn;
   private int waiting;
   private long added;
   private boolean inTurn;
+  private boolean givesWay;
   private long restUntilNanos;
   private long timerDueNanos;
   private Loop.@Nullable Timer timer;
@@ -107,6 +112,7 @@ final class SliceQueues {
     order.sort(mostUrgentFirst);
     long startNanos = loop.nowNanos();
     pause.onTimer(startNanos - timerDueNanos);
+    givesWay = givingWay.holds(startNanos - timerDueNanos, startNanos) && demand.isServing;
     long nowNanos = startNanos;
     long waitNanos = 0;
     for (int i = 0;
@@ -142,7 +148,14 @@ final class SliceQueues {
     return diskIsSlow ? Math.min(soonestNanos, ShardPacer.TICK_NANOS / 4) : soonestNanos;
   }
 
+  private boolean isAwaitedByWrites(Work work) {
+    return work == Work.FOREGROUND || (work == Work.COMPACTION && demand.urgency(work) > PRESSING);
+  }
+
   private long runFirst(Work work, ArrayDeque<Slice> line, boolean diskIsSlow, long nowNanos) {
+    if (givesWay && !isAwaitedByWrites(work)) {
+      return LEAST_PAUSE_NANOS;
+    }
     long waitNanos = work == Work.COMPACTION ? pause.leftNanos(nowNanos) : 0;
     if (waitNanos == 0) {
       waitNanos = controller.request(work, line.element().cost, diskIsSlow, nowNanos);

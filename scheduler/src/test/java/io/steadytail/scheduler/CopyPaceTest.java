@@ -31,10 +31,10 @@ class CopyPaceTest {
     node.writesPerSecond = 1_000;
     node.readsPerSecond = 20_000;
     node.diskShareOfReads = 0;
-    node.readCpuNanos = 56_000;
+    node.readCpuNanos = 41_000;
     node.storeCpuNanos = 10_000;
 
-    // Requests take 60% of the two loops.
+    // Requests take 45% of the two loops.
     assertThat(valuesPerSecond() * node.storeCpuNanos / 2e9).isBetween(0.09, 0.2);
   }
 
