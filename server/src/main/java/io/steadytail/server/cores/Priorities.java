@@ -11,15 +11,15 @@ import java.util.TreeMap;
 /**
  * Lowers the priority of the threads that no request waits for, so that they run in the gaps.
  *
- * <p>At niceness 10 a thread keeps a tenth of a saturated core, which a loop hardly notices. At 5
- * it takes a quarter, and a busy loop's queue grows. No thread goes below {@link #NICEST}.
+ * <p>Each keeps a share of a saturated core: 25% at niceness 5, 10% at 10, 5% at 13 and 2% at 17. A
+ * busy loop works off a backlog only with what they all leave it. See journal/hot-loops.md.
  */
 final class Priorities {
   /**
    * A loop that calls a method spins while a compiler is replacing it. If the compiler has just
-   * lost the core, that lasts until its next turn: 18 ms at this niceness, and 70 or more at 19.
+   * lost the core, that lasts until its next turn: 28 ms at this niceness, and 70 or more at 19.
    */
-  private static final int NICEST = 13;
+  private static final int COMPILERS = 15;
 
   private static final String OPTIMISER = "C2 Compiler";
 
@@ -28,13 +28,13 @@ final class Priorities {
 
   private static final List<Rule> ON_OWN_CORES =
       List.of(
-          new Rule(OPTIMISER, 10, NICEST),
-          new Rule("C1 Compiler", 5, NICEST),
-          // With less, a flood would outrun the collector and grow the heap.
-          new Rule("ZWorker", 5, 5),
-          new Rule("http-port", 5, 10),
-          new Rule("ForkJoinPool", 5, 10),
-          new Rule("control", 5, 10));
+          new Rule(OPTIMISER, 10, COMPILERS),
+          new Rule("C1 Compiler", 5, COMPILERS),
+          // The launcher allows a dozen, and the collector takes more of them as a flood gains.
+          new Rule("ZWorker", 10, 17),
+          new Rule("http-port", 5, 13),
+          new Rule("ForkJoinPool", 5, 13),
+          new Rule("control", 5, 13));
 
   /** How much nicer. A priority can't be raised again, and a cold node has few gaps. */
   private record Rule(String nameStart, int whileCold, int onceWarm) {}
