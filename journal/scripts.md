@@ -36,6 +36,7 @@ A command that may return a value sets 1 MiB aside, which allows a loop 20 at on
 - **A long reply deleted its key.** If it outgrew its room only at the proposer, the refusal took the key's content from an answer, which has no value once it has crossed the pipe. The first fault run found it, once in 25,000 calls. 1,700 seeds had not, since the simulator's replies always fitted. I first suspected the returning node, and the large values' path. A race aimed at it went wrong 116 times in 3,031 with a script, and never in 3,058 without. The planner now checks that a result has its value.
 - **A refused script left half a transaction applied.** It now takes its transaction with it.
 - **A script could find a key that it had just expired,** if the fixed time had come by one clock and not yet by a slower one. Other commands read again until both agree. A script that takes the time from `TIME` would do so for ever, so it is refused instead. That costs a script which expires its key at exactly `TIME`: it must use `DEL`.
+- **That fix let a refused script keep its writes,** when `PTTL` was what lacked the time. A tester found it within minutes, and also that `EVAL_RO` went by its server's clock if its key had no expiry. Both now have tests in `ScriptsTest`.
 - **A tail call erases the caller's frame** if the callee is in Lua, so `return redis.call(...)` would lose its line number. The libraries' functions are therefore fronted by coroutines, which are C functions.
 - **With no right to open files,** the JDK could not read its own settings for SHA-1. The child now uses that before it gives the right up.
 

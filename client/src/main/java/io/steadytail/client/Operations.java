@@ -128,8 +128,13 @@ public interface Operations {
     }
   }
 
-  /** A key as it was when a watch began. {@code found} is null if it was absent. */
-  record Watched(Watch watch, @Nullable Found found) {}
+  /**
+   * A key as it was when a watch began.
+   *
+   * @param found null if it was absent
+   * @param nowMillis the time by the replicas' clocks, or zero while those disagree
+   */
+  record Watched(Watch watch, @Nullable Found found, long nowMillis) {}
 
   /** One step of a scan, with each key's type. */
   record ScanPage(List<byte[]> keys, List<ValueType> types, long nextCursor) {

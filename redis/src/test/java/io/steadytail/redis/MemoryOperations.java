@@ -97,7 +97,7 @@ final class MemoryOperations implements Operations {
   @Override
   public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
     var watch = new Watch(Version.ABSENT, false, 0);
-    later(text(key), outcome, () -> outcome.succeeded(new Watched(watch, found(key))));
+    later(text(key), outcome, () -> outcome.succeeded(new Watched(watch, found(key), 0)));
   }
 
   private Found found(byte[] key) {

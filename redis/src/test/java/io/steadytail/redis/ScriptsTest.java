@@ -179,6 +179,20 @@ class ScriptsTest {
   }
 
   @Test
+  void aScriptThatIsRefusedForWantOfTheTimeChangesNothing() throws IOException {
+    server.store.expiries.put("k", Long.MAX_VALUE);
+    assertThat(eval("redis.call('append', KEYS[1], '!') return redis.call('pttl', KEYS[1])"))
+        .startsWith("-REFUSED");
+    assertThat(client.call("GET", "k")).isEqualTo("old");
+  }
+
+  @Test
+  void aScriptThatOnlyReadsDoesNotGoByItsServersClock() throws IOException {
+    assertThat(client.call("EVAL_RO", "return redis.call('time')", "1", "k"))
+        .startsWith("-REFUSED");
+  }
+
+  @Test
   void aFloodOfNewScriptsPushesOutOnlyItsOwnKind() throws IOException {
     String loaded = client.call("SCRIPT", "LOAD", "return 'loaded'");
     String first = client.call("EVAL", "return redis.sha1hex(ARGV[1])", "0", "return 0");

@@ -13,10 +13,11 @@ import io.steadytail.protocol.quorum.Time;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A quorum read that also says which version it found, and in which era. */
+/** A quorum read that also says which version it found, in which era, and when. */
 public final class WatchedRead implements Read.Listener, Outcome<@Nullable Found> {
   private final Outcome<Watched> outcome;
   private @Nullable Watch watch;
+  private long nowMillis;
 
   private WatchedRead(Outcome<Watched> outcome) {
     this.outcome = outcome;
@@ -40,6 +41,7 @@ public final class WatchedRead implements Read.Listener, Outcome<@Nullable Found
     if (tally.need() == ReadTally.Need.NOTHING) {
       Held answer = tally.answer();
       watch = new Watch(answer.version(), answer.valueBytes() >= 0, tally.votes().lowestEra());
+      nowMillis = time.knownMillis();
     }
   }
 
@@ -50,7 +52,7 @@ public final class WatchedRead implements Read.Listener, Outcome<@Nullable Found
 
   @Override
   public void succeeded(@Nullable Found found) {
-    outcome.succeeded(new Watched(Objects.requireNonNull(watch), found));
+    outcome.succeeded(new Watched(Objects.requireNonNull(watch), found, nowMillis));
   }
 
   @Override

@@ -24,7 +24,7 @@ final class ReadCommands {
   private static final int MAX_SCAN_COUNT = 1000;
   private static final Resp NO_SUCH_KEY = Resp.of(-2);
   private static final Resp NO_EXPIRY = Resp.of(-1);
-  private static final Resp CLOCKS_DISAGREE = Resp.error(Failures.refused(Time.DISPUTED));
+  static final Resp CLOCKS_DISAGREE = Resp.error(Failures.refused(Time.DISPUTED));
 
   private ReadCommands() {}
 

@@ -139,6 +139,6 @@ public final class ScriptRun {
     if (answer.status() == Answer.Status.TOO_LARGE && reply instanceof Resp.Problem(String limit)) {
       throw Rejected.unlikeRedis(limit);
     }
-    return reply;
+    return reply.equals(ReadCommands.CLOCKS_DISAGREE) ? refuse(Time.DISPUTED) : reply;
   }
 }

@@ -2,6 +2,7 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command.Script;
@@ -41,14 +42,14 @@ public final class ReadingScriptCall extends Call {
   @Override
   void start(Pipeline pipeline) {
     if (keys.length == 0) {
-      run(pipeline, new byte[0], null);
+      run(pipeline, new byte[0], null, loop.wallMillis());
       return;
     }
     var outcome =
-        new Step<@Nullable Found>() {
+        new Step<Watched>() {
           @Override
-          public void succeeded(@Nullable Found found) {
-            run(pipeline, keys[0], found);
+          public void succeeded(Watched read) {
+            run(pipeline, keys[0], read.found(), read.nowMillis());
           }
 
           @Override
@@ -56,26 +57,19 @@ public final class ReadingScriptCall extends Call {
             pipeline.finish(ReadingScriptCall.this, Failures.of(failure, reason));
           }
         };
-    pipeline.operations().read(keys[0], true, pipeline.deadlineNanos(), outcome);
+    // Unlike a plain read, this tells the replicas' time.
+    pipeline.operations().watch(keys[0], true, pipeline.deadlineNanos(), outcome);
   }
 
-  private void run(Pipeline pipeline, byte[] key, @Nullable Found found) {
+  private void run(Pipeline pipeline, byte[] key, @Nullable Found found, long nowMillis) {
     var job =
         new Interpreter.Job(
             key,
             List.of((hasRoom ? atom.withRoom() : atom).command()),
             found == null ? Content.ABSENT : found.content(),
-            nowMillis(found),
+            nowMillis,
             Set.of());
     interpreter.run(job, loop, ran -> end(pipeline, ran.answers().getFirst()));
-  }
-
-  /** A read tells the replicas' time only through a key's expiry. */
-  private long nowMillis(@Nullable Found found) {
-    if (found == null || found.ttlMillis() == -1) {
-      return loop.wallMillis();
-    }
-    return found.ttlMillis() == Found.UNKNOWN_TTL ? 0 : found.expiresAtMillis() - found.ttlMillis();
   }
 
   private void end(Pipeline pipeline, Answer answer) {
