@@ -1,5 +1,7 @@
 # A crowd of Redis cluster clients
 
+[A later page](coordination-cost.md) supersedes the account, and the verdict on hurried commits.
+
 **Problem.** 256 cluster clients missed the read objective at 3,000 ops/s a core. The aims were 15,000, and 45,000 pipelined.
 
 **Result. Neither aim was reached, and no design below made the port cheaper without harm.** The crowd's median second had a p99 of 4.9 ms once, at 8,000 a core, and the cores were full at 12,000.

@@ -136,6 +136,19 @@ class ClusterModeTest {
     }
   }
 
+  /** It holds no partition yet, so it asks nobody. Only a mark in the map could tell it. */
+  @Test
+  void aNodeThatJoinsLeavesOutOneThatHasJustReturned() throws Exception {
+    try (var joining = new TestServer(Authenticator.OPEN)) {
+      joining.store.coldNodes.add(4);
+      String slots = joining.withNodes(5, 2).connect().call("CLUSTER", "SLOTS");
+
+      KnownBug.expectFailure(
+          "advertises the cold node",
+          () -> assertThat(slots).as("advertises the cold node").doesNotContain("host4"));
+    }
+  }
+
   @Test
   void aNodeThatIsCutOffSendsClientsToTheMajority() throws Exception {
     server.store.silentNodes.addAll(List.of(2, 3));
