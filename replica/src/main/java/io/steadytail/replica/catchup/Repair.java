@@ -91,18 +91,30 @@ public final class Repair {
     if (isRoutine && skipped < MOST_ROUNDS_SKIPPED && hasNothingToLearn()) {
       skipped++;
       endRound();
-    } else if (isRoutine && skipped < MOST_ROUNDS_BY_SUMS && hasFewChanges()) {
-      skipped++;
-      comparing = new SumRound();
+    } else {
+      beginComparingOrPulling(isRoutine);
+    }
+  }
+
+  /**
+   * A routine round waits for the sums even if it will pull regardless. Pulls then start together,
+   * and most of a lone one's cost is in fetching its code.
+   */
+  private void beginComparingOrPulling(boolean isRoutine) {
+    boolean goesBySums = isRoutine && skipped < MOST_ROUNDS_BY_SUMS && hasFewChanges();
+    if (!goesBySums) {
+      saveDueNanos = skipped >= MOST_ROUNDS_BY_SUMS ? shard.now() : saveDueNanos;
+      putsAtFullRound = shard.store().replication().puts(partition.id);
+    }
+    skipped = goesBySums ? skipped + 1 : 0;
+    if (rescanning) {
+      // Comparing every version again finds whatever a bug may have hidden behind a cursor.
+      rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
+    }
+    if (isRoutine) {
+      comparing = new SumRound(goesBySums);
       comparing.start();
     } else {
-      if (rescanning) {
-        // Comparing every version again finds whatever a bug may have hidden behind a cursor.
-        rescanDueNanos = shard.now() + jittered(shard.settings().rescanInterval().toNanos());
-      }
-      saveDueNanos = skipped >= MOST_ROUNDS_BY_SUMS ? shard.now() : saveDueNanos;
-      skipped = 0;
-      putsAtFullRound = shard.store().replication().puts(partition.id);
       pullInTurn(List.of());
     }
   }
@@ -300,7 +312,12 @@ public final class Repair {
   /** Compares sums with the peers, and then pulls from those that may differ. */
   private final class SumRound {
     private final List<Integer> alike = new ArrayList<>();
+    private final boolean mayPassOver;
     private int unanswered = partition.sources().size();
+
+    SumRound(boolean mayPassOver) {
+      this.mayPassOver = mayPassOver;
+    }
 
     void start() {
       for (int source : partition.sources()) {
@@ -314,7 +331,7 @@ public final class Repair {
     }
 
     private void hear(int source, boolean equal) {
-      if (equal) {
+      if (equal && mayPassOver) {
         alike.add(source);
       }
       if (--unanswered > 0 || !equals(comparing)) {
