@@ -40,3 +40,16 @@ brownout then made 1.045. That was a short form, and the full one needed [a budg
 Not built: caching values by version in the client. Sharing requests among reads of one key was left out too, on the guess
 that no coordinator in a fleet sees much of a key's traffic. [The fleet](fleet.md) showed that guess wrong.
 At 500,000 ops/s the hot keys set the p99, and asking all three [came back](capacity.md#uniform-keys-beat-zipf) for shared reads.
+
+## Later: no third round
+
+On busy nodes a round takes half of the time between commits, so the third replica has often moved past both others. The read then needed a third round for the median's value.
+With Zipf keys that was 0.5 to 1.3% of all reads, just enough to set the p99. So for a key in flux whose value came from the older replica, the newer is now asked for its value along with the third.
+
+| Three one-core nodes, variants in turn, median second | Read p99 before, ms | After | Server CPU |
+|---|---|---|---|
+| 256 clients, 60,000 ops/s | 4.8 | 4.6 | +2% |
+| 256 clients, 72,000 | 8.4 | 7.4 | +1% |
+| One client, 240,000 | 8.1 | 6.8 | No more |
+
+Two other runs were spoiled, one by stalls of the host and one by full cores. The second had 10.7 before and 14.7 after, so this is likely and not proven. It costs two or three more values for 100 reads.

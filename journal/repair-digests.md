@@ -1,5 +1,7 @@
 # Repair by digests
 
+Most of the calls that this page leaves are now [skipped on equal sums](repair-sums.md).
+
 ## The problem
 
 Since [crafted keys fooled the fingerprints](bugs/crafted-keys-fool-repair.md), each write was listed six times: encoded, decoded and looked up. That was 5.8% of a node's profile under a crowd.

@@ -27,3 +27,16 @@ The index now counts a partition's puts, and a round is excused only while they 
 - A missed write is pulled up to 0.2 s later.
 - Cursors in memory are 6 s old on average, not 1.5. So a seal lists about four times as many keys, and the snapshot of a busy node is noticed by [its pulse](idle-snapshots.md), as an idle node's is. Saved cursors are no older than before.
 - A partition that holds tombstones or records gains nothing, since purging goes by the pulls.
+
+## Result
+
+A thousand rounds make about 520 pulls, not 2,000. I expected a quarter of the CPU, and got two thirds. Pulls had begun four at a time, at each slice of the shard's tick, and now began alone.
+So most of a pull's cost seems to be in fetching its code. Routine pulls now all wait for the answer to the sums, and start together five times a second.
+
+| 256 clients at 45,000 ops/s, two profiles of each in turn | Repair's share of a node |
+|---|---|
+| Every round pulls | 7.6% |
+| Sums excuse three rounds of four | 5.1% |
+| **And pulls start together** | 1.7% |
+
+A dense client that filled the cores gained less, from 6.9% to 5.1% in one profile of each. More writes are then in flight when sums are compared.

@@ -32,3 +32,22 @@ Half a millisecond takes most of the gain, and adds as much to the median.
 
 The first two were weighed on paper. Every 0.64 s a shard counts its messages for 20 ms with plain turns, and for 20 ms with spaced ones.
 So a crowd loses a 32nd of the gain, and callers that wait lose at most a 32nd of their rate. Below 8,000 messages a second nothing is spaced.
+
+Only native clients' messages count. A Redis command passes through several loops and waited at each, which doubled its median for 3 to 6% of the CPU.
+
+## Ticks, and the order within a turn
+
+The same rig, six turns of 2 s each. Each row leaves out one thing. The host stalled often, so no p99 is given.
+
+| | 42,000 ops/s: µs an operation | Read p50, ms | 60,000: µs | Read p50 |
+|---|---|---|---|---|
+| **As built** | 48.3 | 1.09 | 40.0 | 1.37 |
+| 0.5 ms after the last turn, not on ticks of the wall clock | 50.2 | 1.15 | 41.4 | 1.39 |
+| Answers wait for the turn's commits and background work | 49.8 | 1.27 | 40.2 | 1.47 |
+| No spacing | 53.9 | 0.81 | 43.0 | 0.99 |
+
+These nodes share a clock. Where clocks are over 0.1 ms apart, expect the second row.
+
+For a dense client at 240,000 ops/s, answering first showed no clear gain: read p50 2.10 ms against 2.22, p99 7.2 against 6.4, and write p50 8.6 against 7.7.
+
+I first read a shard's datagrams last in the turn (172dcfa4). That did nothing for streams. The log also took the time spent sending for a pause in the writes, and committed more often.
