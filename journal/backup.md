@@ -1,5 +1,7 @@
 # Backup as a quorum scan
 
+Superseded by [backups on the feed](backups-on-the-feed.md), except below cluster version 3.
+
 **Problem.** A backup must run online, restore into a cluster of another size, and never bring back
 a deleted key.
 
