@@ -75,7 +75,12 @@ A backlog of listings now counts as debt, and cursors are saved by time. I did n
 | The engine's changes | 32 million | 2 | 88 million | 190 s |
 | And repair's | 25 million | 2 | 0.9 million | 63 s, of which 50 passed before it served |
 
-A key of 32 bytes takes 250 bytes of disk: its log, its runs, and a reserve of blank files. So three nodes of 100 million need about 90 GB at the peak of a merge, which this machine did not have.
+None of the three rebuilds ended: I stopped the first, and the others passed the rig's 330 s, at about 100,000 and 50,000 keys a second. In the last, 260,337 reads and 138,274 writes failed, and the reasons printed were all overload.
+The probe stalled for up to 700 ms then, and a second run of mine shared three of its nodes' cores, so the cause is open. That run had no wrong answer, and 200,000 keys read back right.
+
+The second run had 3 million values of 1 KB. Its node voted after 24 s and was rebuilt in 164 s, with no failed request or wrong answer. No window of either run met the read objective.
+
+A key with a value of 32 bytes takes 250 bytes of disk: its log, its runs, and a reserve of blank files. So three nodes of 100 million need about 90 GB at the peak of a merge, which this machine did not have.
 
 ## Opening
 
