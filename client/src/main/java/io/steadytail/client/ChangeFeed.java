@@ -85,11 +85,11 @@ public final class ChangeFeed implements AutoCloseable {
     try {
       // A partition that is unavailable must not keep the others from being read.
       var unused = feed.report();
+      feed.start();
     } catch (RuntimeException failure) {
       feed.close();
       throw failure;
     }
-    feed.tellReaders(FeedReader::start);
     return feed;
   }
 
@@ -177,6 +177,14 @@ public final class ChangeFeed implements AutoCloseable {
                 new FeedReader(
                     lane.loop(), lane.network(), lane.maps(), reads, options, own, new Ahead()));
     lane.loop().execute(add);
+  }
+
+  private void start() {
+    BlockingQueue<FeedReader> begun = new LinkedBlockingQueue<>();
+    tellReaders(reader -> reader.start(() -> begun.add(reader)));
+    for (int left = lanes.all().size(); left > 0; checkRunning()) {
+      left -= await(begun, patience.toNanos()) == null ? 0 : 1;
+    }
   }
 
   private void tellReaders(Consumer<FeedReader> order) {

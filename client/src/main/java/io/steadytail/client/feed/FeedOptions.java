@@ -60,7 +60,10 @@ public record FeedOptions(
         prefix, saved, skipsExisting, stopsWhenCaughtUp, share, shares, name, keep, interval);
   }
 
-  /** A partition that starts afresh does not list the keys that it has already. */
+  /**
+   * Without a cursor, writes from before the feed is open may be left out. A partition that can't
+   * be read within 10 s is listed all the same.
+   */
   public FeedOptions skippingExisting() {
     return new FeedOptions(
         prefix, cursor, true, stopsWhenCaughtUp, share, shares, name, keep, interval);

@@ -6,6 +6,7 @@ import io.steadytail.client.Operations;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class FeedReader {
   private static final int INTERVALS_PER_CALL = 20;
   private static final int MOST_CALLS_PER_READ = 30;
   private static final int STALL_MISSES = 5;
+  private static final long SKIPPING_NANOS = 10_000_000_000L;
 
   /** Hears from a reader, on its loop. */
   public interface Sink {
@@ -66,6 +68,10 @@ public final class FeedReader {
   /** It falls while the link is too slow for that many. */
   private int mostRounds = ROUNDS_AT_ONCE;
 
+  /** How many partitions may yet pass over the keys that they have. */
+  private int toSkip;
+
+  private Runnable onSkipped = () -> {};
   private int unfinished;
   private boolean closed;
 
@@ -97,6 +103,18 @@ public final class FeedReader {
   }
 
   public void start() {
+    start(() -> {});
+  }
+
+  /** No write that begins after {@code begun} has run is skipped as one that existed already. */
+  public void start(Runnable begun) {
+    onSkipped = begun;
+    toSkip = options.skipsExisting() && options.cursor() == null ? all.size() : 0;
+    if (toSkip == 0) {
+      stopSkipping();
+    } else {
+      loop.schedule(SKIPPING_NANOS, this::stopSkipping);
+    }
     if (unfinished == 0) {
       sink.onEnd();
     }
@@ -120,6 +138,23 @@ public final class FeedReader {
     closed = true;
     holds.stop();
     links.close();
+  }
+
+  /** A partition that has not found the end of its logs by now is listed instead. */
+  private void stopSkipping() {
+    toSkip = 0;
+    onSkipped.run();
+    onSkipped = () -> {};
+  }
+
+  private void noteSkip(Pass pass) {
+    if (!pass.skipsExisting || pass.stage() == Pass.Stage.FAILED) {
+      return;
+    } else if (toSkip == 0) {
+      pass.fail(Member.NONE);
+    } else if (--toSkip == 0) {
+      stopSkipping();
+    }
   }
 
   private void countStalled() {
@@ -176,7 +211,7 @@ public final class FeedReader {
           tracks.add(track);
           continue;
         }
-        Pass pass = track.begin(map, links, options.skipsExisting());
+        Pass pass = track.begin(map, links, toSkip > 0);
         if (pass == null) {
           maps.suspectStale();
           stalled.add(track, intervalNanos);
@@ -224,6 +259,7 @@ public final class FeedReader {
       List<Track> hungry = new ArrayList<>();
       passes.forEach(
           (track, pass) -> {
+            noteSkip(pass);
             boolean wasBeingListed = track.isBeingListed();
             track.end(pass, step);
             if (wasBeingListed && track.awaitsListing()) {

@@ -56,7 +56,7 @@ final class Pass {
   final int partner;
 
   private final Progress before;
-  private final boolean skipsExisting;
+  final boolean skipsExisting;
   private final List<FeedEvent> changes = new ArrayList<>();
   private final List<Listed> unconfirmed = new ArrayList<>();
 

@@ -210,11 +210,11 @@ public final class SimConsumer implements FeedReader.Sink {
     if (reader != null) {
       return;
     }
-    FeedCursor from =
-        FeedCursor.start(map, options.from(saved == null ? null : FeedCursor.fromBytes(saved)));
+    FeedOptions resumed = options.from(saved == null ? null : FeedCursor.fromBytes(saved));
+    FeedCursor from = FeedCursor.start(map, resumed);
     from.partitions().forEach(partition -> passNanos.put(partition, cluster.world().nowNanos()));
     cursor = from;
-    reader = new FeedReader(loop, network, maps, reads.background(), options, from, this);
+    reader = new FeedReader(loop, network, maps, reads.background(), resumed, from, this);
     reader.holds.report(reason -> refusal = reason);
     reader.start();
   }

@@ -154,6 +154,7 @@ class FeedScenariosTest extends Scene {
     for (SimNode node : List.of(a, b, c)) {
       awaitWhole(a, b, c);
       wipe(node);
+      awaitWhole(node);
       pass(2000);
     }
     consumer.start();
@@ -209,6 +210,25 @@ class FeedScenariosTest extends Scene {
     String value = put("earlier");
     consumer.catchUp();
     assertThat(consumer.valueOf("earlier")).isEqualTo(value);
+  }
+
+  @Scenario
+  void aPartitionThatCouldNotBeSkippedInTimeIsListed() {
+    Gate silence = stop(FeedMessage.class);
+    SimConsumer waiting = cluster.newConsumer(QUICK.skippingExisting());
+    pass(10_500);
+    SimConsumer resumed = cluster.newConsumer(QUICK.skippingExisting());
+    pass(500);
+    resumed.save();
+    resumed.crash();
+    String value = put(KEY);
+    silence.lift();
+    resumed.start();
+
+    for (SimConsumer consumer : List.of(waiting, resumed)) {
+      consumer.catchUp();
+      assertThat(consumer.valueOf(KEY)).isEqualTo(value);
+    }
   }
 
   @Scenario
