@@ -16,7 +16,8 @@ The nodes' compilers were moved to the generator's cores, and their CPU is left 
 Designs were switches in uncommitted builds, and took turns every 2 s. No answer was wrong.
 
 On the unchanged `bench capacity`, with G1 and 110 s of warm-up, the crowd **missed every rate from 9,000 down to 5,500 a core**: p99 7.7 to 9.8 ms, and p999 22 to 43.
-In a second run each window had a read of over 40 ms, though collections were 30 s apart. That stall was not traced.
+In a second run each window had a read of over 40 ms, though collections were 30 s apart. Part of that may be the rig, whose 256 clients seem to reload the topology together every 5 s.
+With those spread out, in one run of an uncommitted build at 6,000 a core, two windows had 3.4 / 22 and 4.3 / 17, against 6.3 / 46 and 5.8 / 32. Reads of 35 ms remained, and were not traced.
 
 ## The account
 
