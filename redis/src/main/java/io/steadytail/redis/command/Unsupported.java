@@ -34,6 +34,8 @@ enum Unsupported {
       "bitmaps or writes inside a string",
       "setbit getbit bitcount bitpos bitfield bitfield_ro bitop setrange"),
   SKETCHES("HyperLogLogs", "pfadd pfcount pfmerge"),
+  INTERNALS("dumps, encodings or times of access", "dump restore migrate object touch"),
+  OLD_NAMES("SUBSTR; use GETRANGE", "substr"),
   FUNCTIONS("functions; use EVAL", "fcall fcall_ro function");
 
   private final String lack;

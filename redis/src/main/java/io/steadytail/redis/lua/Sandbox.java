@@ -116,7 +116,9 @@ final class Sandbox {
   private static byte[][] texts(List<Object> words) {
     byte[][] texts = new byte[words.size()][];
     for (int i = 0; i < texts.length; i++) {
-      texts[i] = text(words.get(i));
+      // Adding zero turns -0 into 0, which commands take for an integer.
+      texts[i] =
+          text(words.get(i) instanceof Double number ? (Object) (number + 0.0) : words.get(i));
     }
     return texts;
   }

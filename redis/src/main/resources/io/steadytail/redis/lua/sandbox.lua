@@ -114,12 +114,12 @@ function kit.integerBytes(number, size)
 end
 
 function kit.integerOf(bytes, signed)
-  local negative = signed and bytes:byte(1) > 127
-  local number = 0
-  for i = 1, #bytes do
-    number = number * 256 + (negative and 255 - bytes:byte(i) or bytes:byte(i))
-  end
-  return negative and -number - 1 or number
+  -- Each half is exact, so the sum is rounded only once.
+  local high, low = signed and bytes:byte(1) > 127 and -1 or 0, 0
+  local split = #bytes > 4 and #bytes - 4 or 0
+  for i = 1, split do high = high * 256 + bytes:byte(i) end
+  for i = split + 1, #bytes do low = low * 256 + bytes:byte(i) end
+  return high * 256 ^ (#bytes - split) + low
 end
 
 -- Read-only tables. Each is empty, and stands for another.
