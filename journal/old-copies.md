@@ -49,6 +49,9 @@ A first draft kept the ledger across starts. An opening may reuse the name of a 
 - A restore made before this release has ever run on the folder, of a backup that leaves `origin` as it is or has none. The upgrade asks for a healthy `status` first, so the old release has judged the folder. A folder from before the upgrade that is put back after it is still noticed: by `origin`, or by the fences that its peers have counted since.
 - A restore that changes only a file which appeared in the last second before a crash, or whose line a power cut took from the ledger.
 
+A tester put back a backup of 0.3.0 with `rsync --delete`, but for `origin`. That removed the ledger and the spare map, so the node kept its disk number and leased two removed nodes, which lost a write.
+`origin` now also says that the store has been upgraded (`soIsABackupFromBeforeLedgersThatLeavesOnlyTheOrigin`). A whole folder from a release that had no `origin` still looks like one that was never upgraded, and counts as a snapshot.
+
 ## Moved folders
 
 "Nothing on the originals' disks has changed" was true only because the procedure changed nothing. `node hand-over` now marks the folder before it is copied, and `node adopt` clears the mark on one copy. It needs no message, and a trial copy of a cluster is still possible, with `--force`.
