@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import io.steadytail.engine.format.ManifestFiles;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
@@ -23,6 +27,9 @@ final class Origin {
   /** Tools that skip unchanged files compare times of change to a second or two. */
   private static final long CHANGE_STEP_SECONDS = 2;
 
+  private static final int FIRST_FORMAT_WITH_LEDGER = 5;
+  private static final String UPGRADED = "format " + FIRST_FORMAT_WITH_LEDGER + " or later\n";
+
   private Origin() {}
 
   /** Without the file, a folder is from an older release, or an operator vouches for it. */
@@ -32,12 +39,19 @@ final class Origin {
       return false;
     }
     // If only one of the two is unknown, the file has come from another file system.
-    return !new String(Files.readAllBytes(file), US_ASCII).equals(creationOf(file));
+    return !textOf(file).startsWith(creationOf(file));
   }
 
   /** Whether files were put back around it. An operator who vouches for them has deleted it. */
   static boolean isRestored(Path folder) throws IOException {
-    return Files.exists(folder.resolve(FILE)) && FileLedger.showsRestore(folder);
+    Path file = folder.resolve(FILE);
+    if (!Files.exists(file)) {
+      return false;
+    }
+    // A backup of an older release may have taken the ledger with it.
+    int format = formatOf(folder);
+    return FileLedger.showsRestore(folder)
+        || (textOf(file).endsWith(UPGRADED) && format > 0 && format < FIRST_FORMAT_WITH_LEDGER);
   }
 
   /** The folder must be marked, which sets a time of change that differs from that of creation. */
@@ -63,7 +77,9 @@ final class Origin {
     // Java gives the time of change where there is none of creation, so that is held still.
     FileTime fixed = FileTime.from(changed.truncatedTo(ChronoUnit.SECONDS));
     Files.setLastModifiedTime(Files.createFile(draft), fixed);
-    Files.setLastModifiedTime(Files.writeString(draft, creationOf(draft)), fixed);
+    String text =
+        creationOf(draft) + (formatOf(folder) >= FIRST_FORMAT_WITH_LEDGER ? UPGRADED : "");
+    Files.setLastModifiedTime(Files.writeString(draft, text), fixed);
     sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
     sync(folder);
@@ -79,6 +95,23 @@ final class Origin {
   static void vouchFor(Path folder) throws IOException {
     Files.deleteIfExists(folder.resolve(FILE));
     sync(folder);
+  }
+
+  /** The highest that a manifest starts with, or zero. */
+  private static int formatOf(Path folder) throws IOException {
+    int highest = 0;
+    for (String name : ManifestFiles.NAMES) {
+      try (var in = new DataInputStream(Files.newInputStream(folder.resolve(name)))) {
+        highest = Math.max(highest, Integer.reverseBytes(in.readInt()));
+      } catch (NoSuchFileException | EOFException _) {
+        // The store judges a manifest that is lost.
+      }
+    }
+    return highest;
+  }
+
+  private static String textOf(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), US_ASCII);
   }
 
   private static String creationOf(Path file) throws IOException {

@@ -53,6 +53,18 @@ class FileLedgerTest {
   }
 
   @Test
+  void soIsABackupFromBeforeLedgersThatLeavesOnlyTheOrigin() throws Exception {
+    Files.write(shard.resolve("manifest-a"), new byte[] {5, 0, 0, 0});
+    mark();
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+
+    Files.write(shard.resolve("manifest-a"), new byte[] {4, 0, 0, 0});
+    Files.deleteIfExists(shard.resolve(FileLedger.FILE));
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
   void itStaysOneThroughACrashUntilItIsMarked() throws Exception {
     run();
     mark();
