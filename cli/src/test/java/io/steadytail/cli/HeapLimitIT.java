@@ -16,7 +16,7 @@ class HeapLimitIT {
   void aNodesHeapCannotGrowPastItsAllowance() throws Exception {
     String options = "STEADYTAIL_JAVA_OPTS=-XX:+PrintFlagsFinal -XX:-AlwaysPreTouch";
     String flags = Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded();
-    long growth = mebibytes(flags, "MaxHeapSize") - mebibytes(flags, "SoftMaxHeapSize");
+    long growth = mebibytes(flags, "MaxHeapSize") - mebibytes(flags, "InitialHeapSize");
 
     assertThat(mebibytes(flags, "MaxHeapSize")).isLessThanOrEqualTo(4096);
     KnownBug.expectFailure(

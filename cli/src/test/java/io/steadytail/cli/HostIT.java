@@ -38,9 +38,9 @@ class HostIT {
 
   @Test
   void optionsForSteadytailMayChooseHeapAndCollector() {
-    String options = "STEADYTAIL_JAVA_OPTS=-Xmx128m -XX:+UseG1GC -XX:+PrintCommandLineFlags";
+    String options = "STEADYTAIL_JAVA_OPTS=-Xmx128m -XX:+UseZGC -XX:+PrintCommandLineFlags";
     assertThat(Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded())
-        .contains("-XX:+UseG1GC", "-XX:MaxHeapSize=" + (128 << 20));
+        .contains("-XX:+UseZGC", "-XX:MaxHeapSize=" + (128 << 20));
   }
 
   @Test

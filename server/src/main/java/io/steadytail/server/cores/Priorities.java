@@ -30,8 +30,8 @@ final class Priorities {
       List.of(
           new Rule(OPTIMISER, 10, COMPILERS),
           new Rule("C1 Compiler", 5, COMPILERS),
-          // The launcher allows a dozen, and the collector takes more of them as a flood gains.
-          new Rule("ZWorker", 10, 17),
+          // With less, a flood would outrun the marking of old objects, and grow the heap.
+          new Rule("G1 Conc", 10, 10),
           new Rule("http-port", 5, 13),
           new Rule("ForkJoinPool", 5, 13),
           new Rule("control", 5, 13));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /** A block-I/O cgroup, made here and removed here. No other cgroup is changed. */
 public final class DiskCap implements AutoCloseable {
@@ -67,7 +68,22 @@ public final class DiskCap implements AutoCloseable {
         move(held.getKey(), held.getValue());
       }
     }
-    Files.deleteIfExists(group);
+    deleteOnceEmpty();
+  }
+
+  /** The kernel may still count a process for a moment after it has ended. */
+  private void deleteOnceEmpty() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        Files.deleteIfExists(group);
+        return;
+      } catch (IOException busy) {
+        if (tries == 200) {
+          throw busy;
+        }
+        LockSupport.parkNanos(50_000_000);
+      }
+    }
   }
 
   private static void move(ProcessHandle process, Path to) throws IOException {
