@@ -1,5 +1,7 @@
 # Pacing copies by idle time
 
+The collector, the priorities and the limit on a loop that copies [have since changed](hot-loops.md).
+
 ## The problem
 
 Copying shared its ceiling with compaction. Each slow window cut it by 30%, and it then grew by 1.5% a window. On a calm rig two or three windows in ten were slow with no copying at all.

@@ -1,5 +1,7 @@
 # The JVM: collector, heap and warm-up
 
+The collector, the priorities and the limit on a loop that copies [have since changed](hot-loops.md).
+
 The heap's size and the compilers' priority [have since changed](cold-code.md).
 
 ## The rig
