@@ -17,6 +17,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [A wrong map costs only time](wrong-map.md)
 - [Two sets of members for one partition](rival-members.md)
 - [A node that can't store](sick-node.md)
+- [Reads while one node restarts and another can't store](proxy-vote.md)
 - [A disk that can't store](full-disk.md)
 - [One state machine for a replica](replica-state-machine.md)
 - [One check for every item that a replica takes](one-way-in.md)
@@ -38,6 +39,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Answers in receipts](answers-in-receipts.md)
 - [Quicker rounds](quick-rounds.md)
 - [Hashes, sets and sorted sets as one value](collections.md)
+- [Lua scripts inside the round, in a child process](scripts.md)
 
 ## Checking
 
@@ -69,6 +71,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 ## The engine
 
 - [The index, the runs and cleaning](resident-index.md)
+- [Dense nodes](dense-nodes.md)
+- [One budget for a node](shared-memory.md)
 - [The flat index](flat-index.md)
 - [The value cache](value-cache.md)
 - [What serving a request costs](serving.md)
@@ -91,11 +95,16 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [When the cache is no help](cold-cache.md)
 - [Rebuilding a disk of small values](small-values.md)
 - [Backup as a quorum scan](backup.md)
+- [The change feed](change-feed.md)
+- [Backups on the feed](backups-on-the-feed.md)
 - [Rebuilding in a convoy](convoy.md)
+- [Making copies cheap](cheap-copying.md)
 - [Pacing copies by idle time](copy-pace.md)
 - [Repair by digests](repair-digests.md)
+- [Skipping rounds of repair on equal sums](repair-sums.md)
 - [Replicas that rest](resting-replicas.md)
 - [One rule for "too late"](too-late.md)
+- [The backlog that a stall leaves](stall-backlog.md)
 
 ## Membership
 
@@ -118,6 +127,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What cluster-aware Redis clients are told](redis-topology.md)
 - [Overload and memory at the Redis port](redis-overload.md)
 - [What limits the Redis port](redis-capacity.md)
+- [What coordinating an operation costs](coordination-cost.md)
 - [Where a Redis command's microseconds go](redis-cost.md)
 - [The gateway's tail](gateway.md)
 - [What a closed Redis connection means](closed-connections.md)
@@ -142,6 +152,10 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Our engine against RocksDB](rocksdb.md)
 - [Valkey as a rival](valkey.md)
 - [Cold code, starved compilers and the heap](cold-code.md)
+- [The collector and the Redis port's tail](collector.md)
+- [Giving a busy loop its core](hot-loops.md)
+- [Where a node's microseconds go](hot-path.md)
+- [Spacing a busy shard's turns](spaced-turns.md)
 
 ## Bugs
 

@@ -13,7 +13,7 @@
 
 Unless it says otherwise, a figure is from `bench load` on three one-core nodes with 100,000 keys. The virtual machine was busy, and **its tails can't judge the objective**.
 The nodes' compilers were moved to the generator's cores, and their CPU is left out. Without that, a full core was still compiling after 40 s, with a p99 of 200 ms.
-Designs were switches in uncommitted builds, and took turns every 2 s. No answer was wrong.
+Designs were switches, most of them kept in commit 7267c3d9, and took turns every 2 s. No answer was wrong.
 
 On the unchanged `bench capacity`, with G1 and 110 s of warm-up, the crowd **missed every rate from 9,000 down to 5,500 a core**: p99 7.7 to 9.8 ms, and p999 22 to 43.
 In a second run each window had a read of over 40 ms, though collections were 30 s apart. Part of that may be the rig, whose 256 clients seem to reload the topology together every 5 s.

@@ -60,3 +60,5 @@ The earlier verdict against G1 came from a light load, at which a concurrent col
 
 - Until the seal, half of the slow reads need a write-back. The crowd's threads also stall at the kill, once for 39 ms.
 - A rebuild adds about 9 points to the loops, and the compilers take 12% of each core during it.
+
+The steering that lost is in commit b1daf4a2.

@@ -1,11 +1,14 @@
 package io.steadytail.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.client.feed.FeedEvent.Cause;
 import io.steadytail.client.feed.FeedOptions;
+import io.steadytail.engine.Records;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.FeedMessage.Reason;
 import io.steadytail.protocol.net.Rights;
@@ -13,10 +16,12 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimConsumer;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** The feed gives every acknowledged state, and none that a read could not return (R15). */
@@ -182,6 +187,21 @@ class FeedScenariosTest extends Scene {
     assertThat(entryOn(a, KEY)).isNotNull();
 
     awaitPurge(KEY);
+  }
+
+  @Scenario
+  void aNamedConsumerHoldsBackNoRecordsOfConditionalWrites() throws Exception {
+    BooleanSupplier hasRecord = () -> a.storeOf(0).get(Records.of(0), KEY.getBytes(UTF_8)) != null;
+    follow(QUICK.named("search", Duration.ofSeconds(8))).crash();
+    saved(
+        client.change(
+            KEY, List.of(new Command.Append(client.newValue(KEY, 20))), PATIENT, NOTHING));
+    await(hasRecord);
+    pass(6000);
+
+    KnownBug.expectFailure(
+        "spent record", () -> assertThat(hasRecord.getAsBoolean()).as("spent record").isFalse());
+    await(() -> !hasRecord.getAsBoolean());
   }
 
   @Scenario
