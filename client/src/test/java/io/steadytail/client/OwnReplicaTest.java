@@ -1,4 +1,5 @@
 package io.steadytail.client;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,18 @@ class OwnReplicaTest {
     assertThat(rig.get()).isEqualTo("v1");
     assertThat(rig.get()).isEqualTo("v1");
     assertThat(rig.node(OWN).heard(Request.Read.class)).hasSize(1);
+  }
+
+  @Test
+  void theOwnReplicasQuickAnswersDoNotMakeTheOthersSeemLate() {
+    rig.hold(1, 1, 1);
+    rig.node(PREFERRED).nanosPerRequest = 2 * Rig.MILLI;
+    rig.node(THIRD).nanosPerRequest = 2 * Rig.MILLI;
+    IntStream.range(0, 500).forEach(_ -> rig.get());
+    long before = rig.count(Count.HEDGES) + rig.count(Count.HEDGES_DENIED);
+    IntStream.range(0, 1000).forEach(_ -> assertThat(rig.get()).isEqualTo("v1"));
+
+    assertThat(rig.count(Count.HEDGES) + rig.count(Count.HEDGES_DENIED) - before).isLessThan(50);
   }
 
   @Test

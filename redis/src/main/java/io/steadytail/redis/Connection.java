@@ -268,7 +268,7 @@ final class Connection extends ChannelInboundHandlerAdapter
       leave(Failures.STOOD_STILL, loop.nowNanos());
     }
     if (wrote) {
-      channel.flush();
+      output.flush();
     }
     if (wrote || !output.isIdle()) {
       staleWrites.onOutput();

@@ -1,4 +1,5 @@
 package io.steadytail.redis;
+import io.netty.handler.ssl.SslHandler;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -25,6 +26,11 @@ final class Output {
   private final Owner owner;
   private final ClientSocket socket;
   private final LostClientWatch lostClient;
+  private final boolean plain;
+
+  /** Most turns have one batch of replies, with nothing unsent before it. It is not queued. */
+  private @Nullable ByteBuf onlyBatch;
+
   private long unsentBytes;
   private boolean deaf;
   private Loop.@Nullable Timer stuck;
@@ -55,10 +61,11 @@ final class Output {
     this.stalls = stalls;
     this.owner = owner;
     socket = new ClientSocket(channel);
+    plain = channel.pipeline().get(SslHandler.class) == null;
     lostClient = new LostClientWatch(loop, socket, owner::close);
   }
 
-  /** Returns whether the channel now needs a flush. */
+  /** Returns whether this turn must end in a {@link #flush}. */
   boolean sendReplies() {
     long roomBytes = awaitsSocket() ? 0 : MAX_UNSENT_BYTES - unsentBytes;
     ByteBuf replies = pipeline.takeReplies(channel.alloc(), roomBytes);
@@ -72,16 +79,51 @@ final class Output {
     int bytes = replies.capacity();
     unsentBytes += bytes;
     lostClient.onSending();
-    var _ = stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
+    if (plain && unsentBytes == bytes) {
+      onlyBatch = replies;
+    } else {
+      queueOnlyBatch();
+      queue(replies);
+    }
     return true;
   }
 
-  private void onSent(int bytes, boolean success) {
+  void flush() {
+    ByteBuf replies = onlyBatch;
+    if (replies != null && socket.sendAtOnce(replies)) {
+      onlyBatch = null;
+      int bytes = replies.capacity();
+      replies.release();
+      countAsSent(bytes);
+    } else {
+      queueOnlyBatch();
+      channel.flush();
+    }
+  }
+
+  private void queueOnlyBatch() {
+    ByteBuf replies = onlyBatch;
+    if (replies != null) {
+      onlyBatch = null;
+      queue(replies);
+    }
+  }
+
+  private void queue(ByteBuf replies) {
+    int bytes = replies.capacity();
+    var _ = stalls.write(channel, replies).addListener(write -> onSent(bytes, write.isSuccess()));
+  }
+
+  private void countAsSent(int bytes) {
     unsentBytes -= bytes;
     stalls.moved(bytes);
     ticket.progressed();
     watchReader(false);
     deaf = false;
+  }
+
+  private void onSent(int bytes, boolean success) {
+    countAsSent(bytes);
     if (!success) {
       pipeline.onUnheard();
     }

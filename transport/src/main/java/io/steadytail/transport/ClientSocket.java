@@ -1,4 +1,8 @@
 package io.steadytail.transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -103,6 +107,24 @@ public final class ClientSocket {
   public boolean awaitsAcknowledgement() {
     EpollTcpInfo info = info();
     return info != null && info.unacked() > 0;
+  }
+
+  /**
+   * Gives the kernel what it takes of a direct buffer, without Netty's queue, promise and handlers.
+   * Call it on the loop, only without TLS, and only while that queue is empty.
+   *
+   * @return whether all has left. Netty gets the rest, and so also meets any error
+   */
+  public boolean sendAtOnce(ByteBuf bytes) {
+    if (channel instanceof EpollSocketChannel socket && socket.isOpen() && bytes.isDirect()) {
+      try {
+        ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
+        bytes.skipBytes(((Socket) socket.fd()).send(view, view.position(), view.limit()));
+      } catch (IOException reset) {
+        return false;
+      }
+    }
+    return !bytes.isReadable();
   }
 
   void discardUnsentOnClose() {

@@ -244,7 +244,9 @@ public final class Peer {
     stores.follow(requests);
     if (reply instanceof Reply.Held) {
       condition.waited(call, waitNanos, now);
-      patience.record(waitNanos);
+      if (!link.isLocal()) { // Half of a node's replies are its own, and say nothing of the others.
+        patience.record(waitNanos);
+      }
       report.record(tookNanos, now);
     }
   }

@@ -1,4 +1,6 @@
 package io.steadytail.redis.command;
+import io.netty.util.collection.LongObjectHashMap;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import static io.steadytail.protocol.net.Rights.ADMIN;
 import static io.steadytail.protocol.net.Rights.READ;
@@ -30,6 +32,7 @@ public final class CommandTable {
 
   private final Map<String, Sessionless> sessionless = new HashMap<>();
   private final Map<String, Command> byName = new LinkedHashMap<>();
+  private final LongObjectHashMap<Command> byShortName = new LongObjectHashMap<>();
   private final Resp described;
 
   public CommandTable() {
@@ -122,6 +125,22 @@ public final class CommandTable {
     described = new Resp.Array(byName.values().stream().map(Command::describe).toList());
   }
 
+  /** The command that a request names. The common ones are found without making a string. */
+  @Nullable Command find(Arguments words) {
+    Command command = byShortName.get(packed(words.bytes(0)));
+    return command != null ? command : find(words.keyword(0));
+  }
+
+  /** A name of up to seven bytes, in lower case after its length. Zero for any other. */
+  private static long packed(byte[] name) {
+    long packed = name.length < Long.BYTES ? name.length : 0;
+    for (int i = 0; packed != 0 && i < name.length; i++) {
+      int letter = name[i] & 0xff;
+      packed = packed << 8 | (letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter);
+    }
+    return packed * 0x9E3779B97F4A7C15L; // Odd, so names stay distinct. The table does not mix.
+  }
+
   @Nullable Command find(String lowerCaseName) {
     return byName.get(lowerCaseName);
   }
@@ -187,5 +206,9 @@ public final class CommandTable {
 
   private void add(Command command) {
     byName.put(command.name(), command);
+    long packed = packed(command.name().getBytes(US_ASCII));
+    if (packed != 0) {
+      byShortName.put(packed, command);
+    }
   }
 }

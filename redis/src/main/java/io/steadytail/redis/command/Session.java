@@ -114,8 +114,8 @@ public final class Session {
   }
 
   private Call dispatch(Arguments words) {
-    String keyword = words.keyword(0);
-    Command command = host.commands().find(keyword);
+    Command command = host.commands().find(words);
+    String keyword = command == null ? words.keyword(0) : command.name();
     if (command == null) {
       ended |= HTTP_WORDS.contains(keyword);
       throw words.unknownCommand();

@@ -261,7 +261,20 @@ public sealed interface Resp {
   }
 
   private static void writeNumber(ByteBuf out, char type, long number) {
-    writeLine(out, type, Long.toString(number));
+    if (number < 0 || number > Integer.MAX_VALUE) {
+      writeLine(out, type, Long.toString(number));
+      return;
+    }
+    out.writeByte(type);
+    writeDigits(out, (int) number);
+    endLine(out);
+  }
+
+  private static void writeDigits(ByteBuf out, int number) {
+    if (number >= 10) {
+      writeDigits(out, number / 10);
+    }
+    out.writeByte('0' + number % 10);
   }
 
   private static void writeLine(ByteBuf out, char type, String text) {
