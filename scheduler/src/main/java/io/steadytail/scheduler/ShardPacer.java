@@ -19,6 +19,7 @@ final class ShardPacer implements Pacer {
   private final int index;
   private final Tally tally = new Tally();
   private final Demand demand = new Demand();
+  private final LoopWait wait = new LoopWait();
   private final DiskMeter disk;
   private final SliceQueues slices;
   private final Admission admission;
@@ -29,7 +30,7 @@ final class ShardPacer implements Pacer {
   private long tickDueNanos;
   private long lastTickLateNanos;
   private long measuredAtNanos;
-  private long lagNanos;
+  private long workedNanos;
   private long busyNanos;
   private long busyReadAtNanos;
   private int requests;
@@ -97,7 +98,7 @@ final class ShardPacer implements Pacer {
 
   @Override
   public int lagMicros() {
-    return (int) Math.min(Integer.MAX_VALUE, lagNanos / 1000);
+    return (int) Math.min(Integer.MAX_VALUE, wait.nanos() / 1000);
   }
 
   @Override
@@ -151,30 +152,30 @@ final class ShardPacer implements Pacer {
     if (ticking) {
       scheduleTick(nowNanos);
     } else {
-      lagNanos = 0;
+      wait.onIdle();
     }
   }
 
-  /** Reading the thread's clock is a system call, so it is done once a window. */
   private void noteBusyTime(long nowNanos) {
     long elapsedNanos = nowNanos - busyReadAtNanos;
     if (Math.abs(elapsedNanos) >= Controller.WINDOW_NANOS) {
       long before = busyNanos;
-      busyNanos = loop.workedNanos();
+      busyNanos = workedNanos;
       busyReadAtNanos = nowNanos;
       demand.busyShare = Math.clamp((double) (busyNanos - before) / elapsedNanos, 0, 1);
     }
   }
 
   private void measure(long nowNanos, long lateNanos) {
+    long workedBefore = workedNanos;
+    workedNanos = loop.workedNanos();
+    wait.record(lateNanos, workedNanos - workedBefore, nowNanos - measuredAtNanos);
     noteBusyTime(nowNanos);
     measuredAtNanos = nowNanos;
     if (requests > 0) {
       serving.note(true, nowNanos);
     }
     demand.isServing = serving.isOn(nowNanos);
-    // A single pause is over by the time it is seen, so it counts for little.
-    lagNanos += (Math.min(lateNanos, 2 * lagNanos + TICK_NANOS / 5) - lagNanos) / 2;
     tally.waited(Wait.LOOP_LAG, lateNanos, controller.orders().isSlow(Wait.LOOP_LAG, lateNanos));
     disk.tick(nowNanos, lateNanos);
     admission.tick(nowNanos, lateNanos, requests);

@@ -45,6 +45,9 @@ public final class ReplicaChoice {
   /** About one turn of a busy loop. Waits shorter than this tell no replica from another. */
   private static final long TURN_NANOS = 300_000;
 
+  /** A request to a busy loop also delays those that have nowhere else to go. */
+  private static final int OTHERS_DELAYED = 2;
+
   private final CoordinatorSettings settings;
   private int picks;
   private @Nullable Peer partner;
@@ -148,7 +151,9 @@ public final class ReplicaChoice {
     long wait = Math.max(peer.condition.waitNanos(now), peer.requests.delayNanos(now));
     long cost =
         switch (errand) {
-          case VERSION -> Math.max(wait, TURN_NANOS) * (1 + peer.readsInFlight(now));
+          case VERSION ->
+              Math.max(wait, TURN_NANOS) * (1 + peer.readsInFlight(now))
+                  + OTHERS_DELAYED * 1000L * peer.condition.load(now).loopMicros();
           case VALUE -> wait;
           case VALUE_FROM_DISK -> wait + peer.condition.diskNanos(now);
         };

@@ -233,8 +233,8 @@ public final class CatchUp {
       case Copying _ -> inTurn(shard.copyTurns(), this::copy);
       case Unfenced _ when awaitsRelief -> inTurn(shard.catchUpTurns(), this::relieve);
       case Unfenced _ -> inTurn(shard.fencingTurns(), this::fence);
-      case Sifting step -> inTurn(shard.listingTurns(), over -> sift(step.plan(), over));
-      case Listing step -> inTurn(shard.listingTurns(), over -> pull(step, over));
+      case Sifting step -> inListingTurn(over -> sift(step.plan(), over));
+      case Listing step -> inListingTurn(over -> pull(step, over));
       case Fetching step when awaitsConvoy -> joinConvoy(course(step.plan()).needed(), Work.REPAIR);
       case Fetching step -> {
         if (!wasWhole || !shard.isWinningVotes(behindSinceNanos)) {
@@ -251,11 +251,23 @@ public final class CatchUp {
     return () -> mine == partition.attempt();
   }
 
-  /** Runs one step, which must end by running the task that it is handed. */
   private void inTurn(Turns turns, Consumer<Runnable> step) {
+    if (round.pulled().isEmpty()) {
+      turns.take(begin(step));
+    } else {
+      turns.takeNext(begin(step));
+    }
+  }
+
+  private void inListingTurn(Consumer<Runnable> step) {
+    shard.listings().join(partition.id, !round.pulled().isEmpty(), begin(step));
+  }
+
+  /** Makes a job of one step, which must end by running the task that it is handed. */
+  private Consumer<Runnable> begin(Consumer<Runnable> step) {
     busy = true;
     BooleanSupplier wanted = thisAttempt();
-    Consumer<Runnable> job =
+    return
         release -> {
           Runnable over =
               () -> {
@@ -270,11 +282,6 @@ public final class CatchUp {
             over.run();
           }
         };
-    if (round.pulled().isEmpty()) {
-      turns.take(job);
-    } else {
-      turns.takeNext(job);
-    }
   }
 
   private void fence(Runnable over) {

@@ -28,7 +28,7 @@ public record ShardContext(
     MissingKeys.Budget missingBudget,
     Reservations.Budget reservationBudget,
     Turns fencingTurns,
-    Turns listingTurns,
+    ListingLine listings,
     Turns catchUpTurns,
     Turns copyTurns,
     Turns sealTurns,
@@ -60,7 +60,7 @@ public record ShardContext(
         new MissingKeys.Budget(settings.missingKeysBudget()),
         new Reservations.Budget(),
         new Turns(loop, 32),
-        new Turns(loop, 8),
+        new ListingLine(new Turns(loop, 8)),
         new Turns(loop, 12),
         // Tests have small pages and few partitions, and must reach convoys too.
         new Turns(loop, Math.min(12, settings.pageEntries())),
@@ -79,7 +79,7 @@ public record ShardContext(
    * cold code is better off voting late.
    */
   public boolean isWinningVotes(long behindSinceNanos) {
-    return (fencingTurns.isBusy() || listingTurns.isBusy())
+    return (fencingTurns.isBusy() || listings.isBusy())
         && now() - behindSinceNanos < 10 * settings.retryInterval().toNanos();
   }
 }

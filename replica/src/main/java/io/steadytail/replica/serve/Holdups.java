@@ -39,6 +39,7 @@ final class Holdups {
   static boolean mayVote(Link link, Partition partition, long id) {
     boolean votes = partition.votes();
     if (!votes) {
+      partition.shard.listings().onAsked(partition.id);
       decline(link, id, partition.isVoter() ? Reason.CATCHING_UP : Reason.NOT_VOTER);
     }
     return votes;
