@@ -1,5 +1,7 @@
 # The collector and the Redis port's tail
 
+G1 has since [become the default](hot-loops.md#g1-after-all), which supersedes the last section.
+
 **Problem.** Under pipelined load most seconds had a read p99 of 4 to 6 ms, and about one in five had 30 to 50. So nearly every 10 s window missed.
 
 **Cause.** ZGC's log and the slow reads matched. A young cycle came every 8 s and lasted 120 to 550 ms, though only 2 to 3 MB were alive. The slowest reads, of 40 to 50 ms, came just after its two changes of phase.
@@ -39,4 +41,4 @@ Read p99 of each 10 s window, in ms.
 ## Why it is not the default
 
 G1 was not measured through a lost node, where nobody can hedge round a pause, nor in `overload`, nor on more than two cores. On two, with 2,048 partitions, the two pauses that we looked at took 14 and 23 ms.
-A short flood of 16 KB values left at most 79 MB after a collection. So [the manual](../docs/redis-clients.md#keeping-reads-fast) gives it as a setting, and those runs should come next.
+A short flood of 16 KB values left at most 79 MB after a collection. So it was at first only a setting.
