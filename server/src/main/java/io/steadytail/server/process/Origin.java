@@ -100,12 +100,22 @@ final class Origin {
   /** The highest that a manifest starts with, or zero. */
   private static int formatOf(Path folder) throws IOException {
     int highest = 0;
+    IOException unread = null;
     for (String name : ManifestFiles.NAMES) {
       try (var in = new DataInputStream(Files.newInputStream(folder.resolve(name)))) {
         highest = Math.max(highest, Integer.reverseBytes(in.readInt()));
       } catch (NoSuchFileException | EOFException _) {
         // The store judges a manifest that is lost.
+      } catch (IOException cause) {
+        unread =
+            new IOException(
+                "the disk fails to read %s (%s)"
+                    .formatted(folder.resolve(name), cause.getMessage()),
+                cause);
       }
+    }
+    if (highest == 0 && unread != null) {
+      throw unread;
     }
     return highest;
   }

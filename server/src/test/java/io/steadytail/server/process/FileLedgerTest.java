@@ -3,6 +3,7 @@ package io.steadytail.server.process;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.steadytail.replica.Provenance;
@@ -62,6 +63,17 @@ class FileLedgerTest {
     Files.deleteIfExists(shard.resolve(FileLedger.FILE));
 
     assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void oneManifestThatCanBeReadIsEnough() throws Exception {
+    Files.write(shard.resolve("manifest-b"), new byte[] {5, 0, 0, 0});
+    mark();
+    Files.createDirectory(shard.resolve("manifest-a"));
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+
+    Files.delete(shard.resolve("manifest-b"));
+    assertThatIOException().isThrownBy(folder::provenance).withMessageContaining("manifest-a");
   }
 
   @Test
