@@ -38,6 +38,18 @@ class CopyPaceTest {
     assertThat(valuesPerSecond() * node.storeCpuNanos / 2e9).isBetween(0.09, 0.2);
   }
 
+  @Test
+  void itGoesOnAtItsFloorWhenRequestsLeaveItNoTime() {
+    node.writesPerSecond = 1_000;
+    node.readsPerSecond = 20_000;
+    node.diskShareOfReads = 0;
+    node.readCpuNanos = 56_000;
+    node.storeCpuNanos = 10_000;
+
+    // Requests take 60% of the two loops.
+    assertThat(valuesPerSecond()).isBetween(13_000.0, 16_000.0);
+  }
+
   private double valuesPerSecond() {
     node.valuesToStore = 1e9;
     node.run(1);
