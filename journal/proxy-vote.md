@@ -25,17 +25,30 @@ C then votes on reads for both (`ProxyVote`). The coordinator returns such a vot
 
 ## Why it is safe
 
-**No newer write is acknowledged without C.** A new term must be reserved at C, which ends its seal and the proxy. The ways round C are to replace or remove it. Both make its disk a lost one, and B's then counts as
-[lost too](../docs/internals/replica-states.md#whom-it-pulls-from), since only C could show that it is no snapshot. That takes `accept-loss`, which waits for C's lease to end.
+**Without an operator, no newer write is acknowledged without C.** A new term must be reserved at C, which ends its seal and the proxy. The ways round C are to replace or remove it. Both make its disk a lost one, and B's then counts as
+[lost too](../docs/internals/replica-states.md#whom-it-pulls-from), since only C could show that it is no snapshot. So B waits for `accept-loss`.
 B's disk counts again once B has fetched from C under a later fence, and C ends the proxy before it serves that. A farewell from before that fence is ignored.
+
+**After `accept-loss`, only A's second prevents a stale read.** The map has given up just one disk, so the command waits for no lease (`Clearance.isNeeded`). An old C that is merely cut off still has its lease and the proxy.
+But B can't vote until it has opened a new term and listed from A under it, and A saves a caller's fence before it answers. So by the first new write, A gives no second that counts for the old C:
+
+| A | Why its second is missing or doesn't count |
+|---|---|
+| Is catching up | It seconds only if it was left out in the latest term that it knows (`ProxyVote.stampToSecond`) |
+| Votes, or has been left out again | Its stamp shows the later fence, and the coordinator wants the same one as C's (`Stamp.combinesWith`, in `Proxy.allows`) |
+| Has restarted, perhaps on an old disk | It seconds nothing until enough peers have answered it for a fence, and so shown it theirs (`isEstablished`) |
+
+If A's disk is given up too, that makes two, and `accept-loss` does wait for their leases.
 
 **No later read goes back.** The proxy covers only what B's cursor shows it to hold. C lists what it has stored past that cursor, and notes each item that it takes afterwards. Its own expiry of a value that both hold is covered, since B would expire it too.
 
-**What A adds.** A read still hears from two of the key's nodes, each with a lease, and expiry still rests on two clocks. A's word also narrows the one hole, which is outside the promises.
+**What else A adds.** A read still hears from two of the key's nodes, each with a lease, and expiry still rests on two clocks. A's word also narrows the one hole, which is outside the promises.
 A block-level clone of C, taken after the farewell and started while C still runs, could go on with B. C would then serve old values until it or A heard of either.
 
 ## Wrong guesses
 
+- The first safety argument was that no newer write is acknowledged while C can answer, because going round C takes `accept-loss`, "which waits for C's lease to end". A's second passed for an extra.
+  On real processes, with the old C cut off and replaced, the command returned in 5 s, and writes were acknowledged while the old C still ran. No read was stale, but the two checks that prevent it had no break in `sim/teeth`.
 - The proxy first ended as soon as B asked to fetch. Clients take up to 400 ms to connect again, and their reads waited that long. C now puts the fetch off for 3 s, in which B already votes.
 - A read that had C's vote from just before the farewell never asked C again, and C gave no proxy vote while it saved B's new fence. With both faults `gray` failed 44 reads.
 

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
+import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
@@ -135,6 +138,72 @@ class SlowDiskScenariosTest extends Scene {
     b.start();
     dataOf(a).hang(false);
     assertWaitsAndVouchFor(b, c);
+  }
+
+  @Scenario
+  void aThirdThatKnowsOfALaterTermSecondsNoReplacedHolder() {
+    SimClient reader = readByProxyAndFreezeC();
+    stop(Gate.body(Body.PageRequest.class)).from(a);
+    replaceCAndWrite();
+
+    assertThat(rolesInARefusedRead(reader))
+        .contains(Held.Role.PROXY)
+        .doesNotContain(Held.Role.SECONDER);
+  }
+
+  @Scenario
+  void aSecondUnderALaterFenceDoesNotCountForAReplacedHolder() {
+    SimClient reader = readByProxyAndFreezeC();
+    replaceCAndWrite();
+    awaitWhole(a, b, c);
+    leaveOutA();
+
+    assertThat(rolesInARefusedRead(reader)).contains(Held.Role.PROXY, Held.Role.SECONDER);
+    dataOf(a).hang(false);
+  }
+
+  /** Returns a client that keeps its connection to the first C. */
+  private SimClient readByProxyAndFreezeC() {
+    put(KEY);
+    leaveOutA();
+    stopB();
+    SimClient reader = newClient();
+    saved(reader.get(KEY, true, PATIENT, NOTHING));
+    reader.loop().pause();
+    c.freezeAsTwin();
+    cluster.network().reset(c.name(), a.name());
+    return reader;
+  }
+
+  private void replaceCAndWrite() {
+    dataOf(a).hang(false);
+    b.start();
+    c.start();
+    assertWaitsAndVouchFor(b, c);
+    client = newClient();
+    put(KEY);
+  }
+
+  /** The first C thaws, and hears from no node. The reader reaches only it and A. */
+  private List<Held.Role> rolesInARefusedRead(SimClient reader) {
+    stop(message -> !(message instanceof Request || message instanceof Reply)).across(c);
+    stop(Request.class).from(reader).to(b);
+    List<Held.Role> roles = new ArrayList<>();
+    cluster
+        .network()
+        .addFilter(
+            (_, _, message, _) -> {
+              if (message instanceof Held held) {
+                roles.add(held.role());
+              }
+              return true;
+            });
+    c.thawTwin();
+    reader.loop().resume();
+
+    assertRefused(finish(reader.get(KEY, true, Duration.ofSeconds(1), NOTHING)));
+    c.killTwin();
+    return roles;
   }
 
   private void leaveOutA() {
