@@ -268,6 +268,7 @@ final class Connection extends ChannelInboundHandlerAdapter
       leave(Failures.STOOD_STILL, loop.nowNanos());
     }
     if (wrote) {
+      linger.onTraffic();
       output.flush();
     }
     if (wrote || !output.isIdle()) {

@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static io.steadytail.testkit.process.Shell.eventually;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.steadytail.transport.Authenticator;
 import java.io.EOFException;
@@ -40,6 +41,24 @@ class LeavingTest {
     } catch (EOFException | SocketException _) {
       assertThat(server.store.values.get("n")).asString().isEqualTo("" + answered);
     }
+  }
+
+  @Test
+  void aClientHasTimeToReadAReplyThatTookLong() throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    client.send("SET slow 1\r\n");
+    eventually(() -> assertThat(server.store.started).hasPositiveValue());
+    Thread.sleep(2100);
+    server.loop.execute(
+        () -> {
+          server.store.hold(false);
+          server.front.leave();
+        });
+    assertThat(client.rest()).isEqualTo("+OK\r\n");
+
+    // A closed socket would answer the first with a reset, which fails the second.
+    client.send("PING\r\n");
+    assertThatCode(() -> client.send("PING\r\n")).doesNotThrowAnyException();
   }
 
   @Test
