@@ -56,6 +56,21 @@ We first kept ZGC, at nice 17 with twelve workers (e16b280c). But a cycle also s
 G1's rows also have compact headers and huge pages, and their rebuilds ended within the last column. A small young generation pauses more than twice as often, since 4 ms of each pause is fixed.
 The earlier verdict against G1 came from a light load, at which a concurrent collector is free. Floods and large heaps have had only the short checks.
 
+## The result
+
+Commit f81f4038, without probes, in the short forms. The first row is from before this work.
+
+| Run | Core-seconds that the host withheld | Windows met | Worst p99 / p999 | Three copies, s |
+|---|---|---|---|---|
+| `lost` at a3c85099, three runs | | 12 of 24 | 8.1 / 16, 6.5 / 21, 7.1 / 12 | 53 to 56 |
+| `lost`, 2 million keys | 2 | 8 of 8 | 4.8 / 17 | 50 |
+| | 221 | 3 of 9 | 37 / 59 | 61 |
+| | 465 | 1 of 9 | 53 / 78 | 61 |
+| `rolling`, 500,000 keys | 9 | 27 of 27 | 4.3 / 10 | |
+| `pause`, then `storm` | 286 for both | 1 of 4, 2 of 7 | 52 / 83, 50 / 84 | |
+
+Where much was withheld, `lost` missed even before the kill. So three runs of three are still to be shown.
+
 ## What remains
 
 - Until the seal, half of the slow reads need a write-back. The crowd's threads also stall at the kill, once for 39 ms.
