@@ -85,3 +85,5 @@ Not built either: an unacknowledged third copy (by arithmetic 2% of a crowd's CP
 2. **Disagreement.** Near the limit 6 to 12% of reads take a second round, and they are the p99.
 3. **Commits.** Each is six operations of this disk, since ext4 without a journal writes the inode at every sync.
 4. **The metronome and the control loop,** each over 2% of a one-core node. The first could beat only when a loop is late. The second answers each client's question about the map alone, on cold code.
+
+With [G1 and the rest](hot-loops.md), the crowd's capacity on the quiet rig rose from 18,000, 15,600 and 20,700 a core (2effa186) to 20,600, 23,700 and 23,700 (fd2d419c). In turn with each, 0.3.0 held 13,600 to 15,700.
