@@ -69,7 +69,7 @@ Commit f81f4038, without probes, in the short forms. The first row is from befor
 | `rolling`, 500,000 keys | 9 | 27 of 27 | 4.3 / 10 | |
 | `pause`, then `storm` | 286 for both | 1 of 4, 2 of 7 | 52 / 83, 50 / 84 | |
 
-Where much was withheld, `lost` missed even before the kill. So three runs of three are still to be shown.
+Where much was withheld, `lost` missed even before the kill. On a host that withheld at most 3 core-seconds, 6697e5e1 then met every window in three runs of three, with a worst p99 of 3.8, 4.2 and 4.3. In turn with it, 0.3.0 had 160, 41 and 253.
 
 ## What remains
 
