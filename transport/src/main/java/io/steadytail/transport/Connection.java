@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.net.Bulky;
+import io.steadytail.protocol.net.LongHaul;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Unhurried;
 import java.util.UUID;
@@ -41,6 +42,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
 
   private boolean lastWasLarge;
   private boolean pieceDue;
+  private boolean isLongHaul;
 
   private boolean paused;
   private boolean closed;
@@ -124,6 +126,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements ValueR
       return false;
     }
     if (out.readableBytes() >= FLUSH_EARLY_BYTES) {
+      if (!isLongHaul && message instanceof LongHaul) {
+        isLongHaul = true;
+        Sockets.tuneIfFar(channel);
+      }
       flush();
     }
     return true;

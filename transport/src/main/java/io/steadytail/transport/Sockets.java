@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final AtomicBoolean WARNED = new AtomicBoolean();
+  private static final AtomicBoolean WARNED_OF_DISTANCE = new AtomicBoolean();
+  private static final long FAR_MICROS = 20_000;
 
   // Offsets in Linux's struct tcp_info. Netty's own copy of it ends before the second.
   private static final int TCPI_RTT = 68;
@@ -97,13 +99,8 @@ public final class Sockets {
   }
 
   static void tune(Channel channel, String congestionControl) {
-    byte[] name = congestionControl.getBytes(US_ASCII);
-    try { // NIO ignores the option.
-      channel
-          .config()
-          .setOption(
-              new RawUnixChannelOption("TCP_CONGESTION", 6, 13, name.length),
-              ByteBuffer.wrap(name));
+    try {
+      setCongestionControl(channel, congestionControl);
     } catch (ChannelException refusal) {
       if (!WARNED.getAndSet(true)) {
         LOG.warn(
@@ -119,5 +116,34 @@ public final class Sockets {
         .config()
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(4096, 4096, 64 << 10).maxMessagesPerRead(4));
+  }
+
+  /**
+   * For bursts of many bytes. Reno loses its window in each pause, and over a long link each burst
+   * would then take several round trips.
+   */
+  static void tuneIfFar(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().rtt() > FAR_MICROS) {
+      try {
+        setCongestionControl(channel, "bbr");
+      } catch (ChannelException refusal) {
+        if (!WARNED_OF_DISTANCE.getAndSet(true)) {
+          LOG.warn(
+              "This host refuses TCP's bbr, so the change feed is slow over long links: {}",
+              refusal.getMessage());
+        }
+      }
+    }
+  }
+
+  /** NIO ignores the option. */
+  private static void setCongestionControl(Channel channel, String algorithm) {
+    byte[] name = algorithm.getBytes(US_ASCII);
+    channel
+        .config()
+        .setOption(
+            new RawUnixChannelOption("TCP_CONGESTION", 6, 13, name.length), ByteBuffer.wrap(name));
   }
 }

@@ -2,7 +2,7 @@ package io.steadytail.protocol.feed;
 
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
-import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.LongHaul;
 import io.steadytail.protocol.quorum.Reply.Listed.State;
 import io.steadytail.protocol.quorum.Stamp;
 import java.time.Duration;
@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Between a consumer and one shard, about many of its partitions. A reply repeats the id. */
-public sealed interface FeedMessage extends Message {
+public sealed interface FeedMessage extends LongHaul {
   long id();
 
   /**
