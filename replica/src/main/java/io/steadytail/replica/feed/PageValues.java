@@ -38,6 +38,7 @@ final class PageValues {
   /** In the order of their numbers in the bulk read. */
   private final List<Wanted> wanted = new ArrayList<>();
 
+  private int cachedValues;
   private int unfinished;
 
   PageValues(ShardContext shard) {
@@ -51,10 +52,16 @@ final class PageValues {
     if (entry.valueBytes() <= LARGEST_BYTES) {
       wanted.add(new Wanted(partition, entry, page, page.size() - 1));
       store.replication().addValue(partition, entry.key(), bulk);
+      cachedValues += store.replication().isCached(partition, entry.key()) ? 1 : 0;
     }
   }
 
   void read(Runnable done) {
+    if (8L * cachedValues >= 7L * wanted.size()) {
+      // As for a consumer that keeps up. In bulk, it would read back all that the log takes in.
+      readTheRest(done);
+      return;
+    }
     List<Read> reads = new ArrayList<>();
     for (BulkRead.Read next = bulk.next(); next != null; next = bulk.next()) {
       BulkRead.Read read = next;
