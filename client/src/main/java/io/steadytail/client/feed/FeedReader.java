@@ -39,10 +39,14 @@ public final class FeedReader {
     void onEnd();
   }
 
-  /** Partitions that keep failing go apart, so that the others don't wait for them. */
-  private record Kind(ShardLinks.Shard source, boolean failing) {
+  /**
+   * Partitions that keep failing go apart, so that the others don't wait for them. Over a long
+   * link, so do those that keep up, since a backlog's rounds are long there.
+   */
+  private record Kind(ShardLinks.Shard source, boolean failing, boolean keepingUp) {
     static Kind of(Track track, Pass pass) {
-      return new Kind(track.shardOf(pass.source), track.misses() > 1);
+      ShardLinks.Shard source = track.shardOf(pass.source);
+      return new Kind(source, track.misses() > 1, source.isFar() && track.keepsUp());
     }
   }
 
@@ -167,7 +171,7 @@ public final class FeedReader {
   /** The partitions that have one shard for their source, and go through its log together. */
   private final class Group {
     private final @Nullable Kind kind;
-    private final Stride stride = new Stride();
+    private final Stride stride;
 
     /** Those that are not in a round. */
     private List<Track> tracks = new ArrayList<>();
@@ -186,6 +190,7 @@ public final class FeedReader {
 
     Group(@Nullable Kind kind) {
       this.kind = kind;
+      stride = new Stride(kind != null && kind.keepingUp);
     }
 
     void wake(long afterNanos) {

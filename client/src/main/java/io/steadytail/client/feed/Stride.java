@@ -18,12 +18,17 @@ final class Stride {
   private static final int LEAST_BYTES = 32 << 10;
   private static final long LONGEST = 1L << 40;
 
+  private final boolean toTheHead;
   private long sequences = 1024;
   private long rearmost;
   private int bytes = NEAR_BYTES / 4;
 
   /** How many rounds in a row have had room for all that they asked for. */
   private int roomyRounds;
+
+  Stride(boolean toTheHead) {
+    this.toTheHead = toTheHead;
+  }
 
   void begin(Collection<Pass> passes, boolean far) {
     rearmost = passes.stream().mapToLong(Pass::sequence).min().orElse(0);
@@ -37,7 +42,7 @@ final class Stride {
 
   /** Those in front go at half speed, so that a straggler rejoins them and can't stop them. */
   long endFor(Pass pass) {
-    return pass.sequence() > Long.MAX_VALUE - LONGEST
+    return toTheHead || pass.sequence() > Long.MAX_VALUE - LONGEST
         ? Long.MAX_VALUE
         : Math.max(rearmost + sequences, pass.sequence() + Math.ceilDiv(sequences, 2));
   }

@@ -30,6 +30,7 @@ final class Track {
   private int source = Member.NONE;
 
   private boolean behind;
+  private boolean keepsUp;
   private int misses;
   private int avoided = Member.NONE;
   private int passesToAvoid;
@@ -82,6 +83,11 @@ final class Track {
     return progress.listing() && !progress.places().isEmpty();
   }
 
+  /** Whether its last pass caught up. */
+  boolean keepsUp() {
+    return keepsUp;
+  }
+
   /** How many attempts in a row have come to nothing. */
   int misses() {
     return misses;
@@ -101,6 +107,7 @@ final class Track {
     step.progress.put(partition, progress);
     source = pass.catchesUp() ? Member.NONE : pass.source;
     behind = pass.staysBehind();
+    keepsUp = pass.catchesUp();
     misses = 0;
     passesToAvoid = Math.max(0, passesToAvoid - 1);
   }
