@@ -6,6 +6,7 @@ import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
 import io.steadytail.engine.WritableStore;
 import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -18,6 +19,7 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.catchup.Source;
 import io.steadytail.replica.change.Rounds;
 import io.steadytail.replica.feed.FeedDesk;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.AddressCheck.Finding;
@@ -229,6 +231,8 @@ public final class Shard implements ShardReplicas, Receiver {
         && partitionCount > 0
         && link.rights().include(Rights.NODE)) {
       onPeerMessage(link, fromPeer);
+    } else if (message instanceof Mirrored(long term, Request request)) {
+      desk.onRequest(new MirrorLink(link, term), request);
     }
   }
 

@@ -64,6 +64,7 @@ final class Seat implements Call.Caller {
         || declined == Reason.OLD_ERA
         || declined == Reason.TOO_OLD
         || declined == Reason.NOT_UPGRADED
+        || declined == Reason.READ_ONLY
         || declined == Reason.BAD_VERSION;
   }
 

@@ -8,11 +8,14 @@ import io.steadytail.protocol.feed.FeedMessage.Answers;
 import io.steadytail.protocol.feed.FeedMessage.Ask;
 import io.steadytail.protocol.feed.FeedMessage.Check;
 import io.steadytail.protocol.feed.FeedMessage.End;
+import io.steadytail.protocol.feed.FeedMessage.GateState;
+import io.steadytail.protocol.feed.FeedMessage.GateStates;
 import io.steadytail.protocol.feed.FeedMessage.Held;
 import io.steadytail.protocol.feed.FeedMessage.Hold;
 import io.steadytail.protocol.feed.FeedMessage.Listed;
 import io.steadytail.protocol.feed.FeedMessage.Page;
 import io.steadytail.protocol.feed.FeedMessage.Question;
+import io.steadytail.protocol.feed.FeedMessage.RaiseGates;
 import io.steadytail.protocol.feed.FeedMessage.Reached;
 import io.steadytail.protocol.feed.FeedMessage.Reason;
 import io.steadytail.protocol.feed.FeedMessage.Refused;
@@ -33,6 +36,8 @@ public final class FeedCodec implements Codec {
   private static final int HOLD = 146;
   private static final int HELD = 147;
   private static final int REFUSED = 148;
+  private static final int RAISE_GATES = 149;
+  private static final int GATE_STATES = 150;
 
   private static final Verdict[] VERDICTS = Verdict.values();
   private static final State[] STATES = State.values();
@@ -45,7 +50,7 @@ public final class FeedCodec implements Codec {
 
   @Override
   public boolean decodes(int type) {
-    return type >= ASK && type <= REFUSED;
+    return type >= ASK && type <= GATE_STATES;
   }
 
   @Override
@@ -67,6 +72,15 @@ public final class FeedCodec implements Codec {
       case Held held ->
           Wire.writeList(
               out.writeByte(HELD).writeLong(held.id()), held.partitions(), ByteBuf::writeInt);
+      case RaiseGates raise -> {
+        raise.gate().write(out.writeByte(RAISE_GATES).writeLong(raise.id()));
+        Wire.writeList(out, raise.partitions(), ByteBuf::writeInt);
+      }
+      case GateStates all ->
+          Wire.writeList(
+              out.writeByte(GATE_STATES).writeLong(all.id()),
+              all.states(),
+              FeedCodec::writeGateState);
       case Refused refused ->
           out.writeByte(REFUSED).writeLong(refused.id()).writeByte(refused.reason().ordinal());
     }
@@ -91,6 +105,10 @@ public final class FeedCodec implements Codec {
               atMost(Hold.MAX_KEEP.toMillis(), in.readLong(), "time to keep"),
               readList(in, Slots.COUNT, FeedCodec::readReached));
       case HELD -> new Held(id, Wire.readList(in, FeedCodec::readPartition));
+      case RAISE_GATES ->
+          new RaiseGates(
+              id, WriteGate.read(in), readList(in, Slots.COUNT, FeedCodec::readPartition));
+      case GATE_STATES -> new GateStates(id, Wire.readList(in, FeedCodec::readGateState));
       case REFUSED -> new Refused(id, readOneOf(Reason.values(), in));
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
@@ -124,9 +142,7 @@ public final class FeedCodec implements Codec {
   }
 
   private static void writeAnswer(ByteBuf out, Answer answer) {
-    Stamp stamp = answer.stamp();
-    out.writeInt(answer.partition());
-    out.writeInt(stamp.epoch()).writeLong(stamp.fence()).writeInt(stamp.era());
+    writeStamp(out.writeInt(answer.partition()), answer.stamp());
     out.writeInt(answer.purged()).writeLong(answer.loss()).writeLong(answer.nowMillis());
     Wire.writeList(out, answer.verdicts(), (to, verdict) -> to.writeByte(verdict.ordinal()));
     Page page = answer.page();
@@ -142,7 +158,7 @@ public final class FeedCodec implements Codec {
   private static Answer readAnswer(ByteBuf in) {
     return new Answer(
         readPartition(in),
-        new Stamp(in.readInt(), in.readLong(), in.readInt()),
+        readStamp(in),
         in.readInt(),
         in.readLong(),
         in.readLong(),
@@ -171,6 +187,32 @@ public final class FeedCodec implements Codec {
   private static Reached readReached(ByteBuf in) {
     return new Reached(
         readPartition(in), in.readInt(), atMost(Long.MAX_VALUE, in.readLong(), "time"));
+  }
+
+  private static void writeGateState(ByteBuf out, GateState state) {
+    writeStamp(out.writeInt(state.partition()), state.stamp());
+    state.gate().write(out);
+    out.writeLong(state.loss()).writeLong(state.nowMillis());
+    out.writeBoolean(state.quiet()).writeBoolean(state.sealed());
+  }
+
+  private static GateState readGateState(ByteBuf in) {
+    return new GateState(
+        readPartition(in),
+        readStamp(in),
+        WriteGate.read(in),
+        in.readLong(),
+        in.readLong(),
+        in.readBoolean(),
+        in.readBoolean());
+  }
+
+  private static void writeStamp(ByteBuf out, Stamp stamp) {
+    out.writeInt(stamp.epoch()).writeLong(stamp.fence()).writeInt(stamp.era());
+  }
+
+  private static Stamp readStamp(ByteBuf in) {
+    return new Stamp(in.readInt(), in.readLong(), in.readInt());
   }
 
   private static int readPartition(ByteBuf in) {

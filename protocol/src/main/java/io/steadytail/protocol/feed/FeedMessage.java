@@ -128,6 +128,31 @@ public sealed interface FeedMessage extends LongHaul {
   /** The partitions that took a {@link Hold}. */
   record Held(long id, List<Integer> partitions) implements FeedMessage {}
 
+  /**
+   * Raises the partitions' gates to this one, which takes an admin's rights unless it is the first.
+   * Answered by {@link GateStates}, once that is saved.
+   */
+  record RaiseGates(long id, WriteGate gate, List<Integer> partitions) implements FeedMessage {}
+
+  /** A partition that the shard can't vouch for has no state. */
+  record GateStates(long id, List<GateState> states) implements FeedMessage {}
+
+  /**
+   * One voter at one instant.
+   *
+   * @param loss the mark of the partition's last accepted loss, or zero
+   * @param quiet whether it is closed and whole, and knows of no unfinished write
+   * @param sealed whether it has a part in every write
+   */
+  record GateState(
+      int partition,
+      Stamp stamp,
+      WriteGate gate,
+      long loss,
+      long nowMillis,
+      boolean quiet,
+      boolean sealed) {}
+
   /** Nothing was done, or not all. */
   record Refused(long id, Reason reason) implements FeedMessage {}
 

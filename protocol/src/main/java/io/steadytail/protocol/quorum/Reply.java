@@ -199,6 +199,8 @@ public sealed interface Reply extends Message {
      */
     TOO_OLD,
     /** The command is off until the cluster version rises. */
-    NOT_UPGRADED
+    NOT_UPGRADED,
+    /** The partition's gate does not admit this writer (R16). */
+    READ_ONLY
   }
 }

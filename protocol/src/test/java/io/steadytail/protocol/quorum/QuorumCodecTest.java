@@ -207,7 +207,7 @@ class QuorumCodecTest {
     assertThat(names(Reply.Reason.values()))
         .startsWith(
             "NOT_VOTER CATCHING_UP ABSTAINS BUSY DISK_FULL INDEX_FULL OLD_ERA BAD_VERSION FORBIDDEN"
-                + " UNRESERVED TOO_OLD NOT_UPGRADED");
+                + " UNRESERVED TOO_OLD NOT_UPGRADED READ_ONLY");
     assertThat(names(Reply.Pending.Stage.values())).startsWith("QUEUED WORKING ASKING");
     assertThat(names(Reply.Listed.State.values())).startsWith("GONE LIVE UNSURE");
     assertThat(names(Request.Want.values())).startsWith("VERSION VALUE TO_WRITE TO_DELETE");

@@ -6,6 +6,7 @@ import io.steadytail.engine.Entry;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.KeptAnswers;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Reply.Reason;
@@ -13,6 +14,7 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.HeldRecords;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Ballot;
@@ -47,6 +49,10 @@ final class Proposer {
   private final byte[] key;
   private final Runnable idle;
   private final SequencedSet<Waiting> queue = new LinkedHashSet<>();
+
+  /** It admits every request in the queue. */
+  private WriteGate gate;
+
   private boolean closing;
   private boolean readWaits;
   private Version knownExpiry = Version.ABSENT;
@@ -64,6 +70,7 @@ final class Proposer {
     this.lanes = lanes;
     this.retries = new Retries(shard);
     this.key = key;
+    this.gate = partition.gate();
     this.idle = idle;
     // Deferred, so that the first round takes all the requests that are at hand.
     shard.loop().execute(this::next);
@@ -340,12 +347,36 @@ final class Proposer {
             step,
             retries.waits(lane),
             wantsThird,
-            carried,
+            votes -> {
+              if (step instanceof Body.Commit || !dismissThoseShutOut()) {
+                carried.accept(votes);
+              } else {
+                closing = true;
+                next();
+              }
+            },
             failed -> {
               boolean cutIn = step instanceof Body.Accept && failed.highestBid() > ballot.number();
               backOff(failed.highestBid() > 0, cutIn ? lane.stepNanos() : 0);
             });
     poll.send();
+  }
+
+  /**
+   * A vote brings its voter's gate. So a request is committed only if two replicas promised, and
+   * two accepted, while they admitted it (R16). Returns whether the round must be given up.
+   */
+  private boolean dismissThoseShutOut() {
+    if (gate.equals(partition.gate())) {
+      return false;
+    }
+    gate = partition.gate();
+    List<Waiting> shutOut = queue.stream().filter(each -> !partition.isOpenTo(each.link)).toList();
+    for (Waiting waiting : shutOut) {
+      queue.remove(waiting);
+      waiting.decline(MirrorLink.refusalFor(waiting.link));
+    }
+    return !shutOut.isEmpty();
   }
 
   private void backOff(boolean outbid, long rivalStepNanos) {

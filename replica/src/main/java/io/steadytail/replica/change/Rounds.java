@@ -8,6 +8,7 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import io.steadytail.replica.peer.Body;
@@ -143,6 +144,9 @@ public final class Rounds {
     }
     if (!partition.votes()) {
       return partition.isVoter() ? Reason.CATCHING_UP : Reason.NOT_VOTER;
+    }
+    if (!partition.isOpenTo(link)) {
+      return MirrorLink.refusalFor(link);
     }
     if (waitingBytes >= MOST_WAITING_BYTES) {
       shard.pacer().reportFull();

@@ -25,8 +25,9 @@ final class Waiting {
   /** How many rounds have gone on without its confirmation. */
   int misses;
 
+  final Link link;
+
   private final Loop loop;
-  private final Link link;
   private final long ticket;
   private final long deadlineNanos;
   private final Runnable onEnd;

@@ -3,10 +3,13 @@ package io.steadytail.replica.feed;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.FeedMessage.Answers;
 import io.steadytail.protocol.feed.FeedMessage.Ask;
+import io.steadytail.protocol.feed.FeedMessage.GateStates;
 import io.steadytail.protocol.feed.FeedMessage.Held;
 import io.steadytail.protocol.feed.FeedMessage.Hold;
+import io.steadytail.protocol.feed.FeedMessage.RaiseGates;
 import io.steadytail.protocol.feed.FeedMessage.Reason;
 import io.steadytail.protocol.feed.FeedMessage.Refused;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.replica.partition.ShardContext;
@@ -34,7 +37,10 @@ public final class FeedDesk {
   /** {@code held} is null until the shard has a map. */
   public void onMessage(Link link, FeedMessage message, @Nullable Partitions held) {
     switch (message) {
-      case Answers _, Held _, Refused _ -> {}
+      case Answers _, Held _, GateStates _, Refused _ -> {}
+      case RaiseGates raise
+          when !raise.gate().equals(WriteGate.FIRST) && !link.rights().include(Rights.ADMIN) ->
+          link.send(new Refused(raise.id(), Reason.FORBIDDEN));
       case Hold hold when !link.rights().include(Rights.WRITE) ->
           link.send(new Refused(hold.id(), Reason.FORBIDDEN));
       // It only asks whether the shard is alive.
@@ -45,7 +51,14 @@ public final class FeedDesk {
       }
       case Hold hold when held != null ->
           admit(link, hold, 0, 1L + hold.partitions().size(), done -> holds.take(held, hold, done));
-      case Ask _, Hold _ -> link.send(new Refused(message.id(), Reason.BUSY));
+      case RaiseGates raise when held != null ->
+          admit(
+              link,
+              raise,
+              0,
+              1L + raise.partitions().size(),
+              new GateRaising(shard, held, raise)::start);
+      case Ask _, Hold _, RaiseGates _ -> link.send(new Refused(message.id(), Reason.BUSY));
     }
   }
 

@@ -7,7 +7,9 @@ import io.steadytail.engine.Entry;
 import io.steadytail.engine.Integrity;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Replication;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Reply.Held.Role;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.ReplicaCounters.Event;
@@ -74,6 +76,7 @@ public final class Partition {
   private @Nullable Placement derivedFrom;
   private boolean voter;
   private long floor;
+  private WriteGate gate = WriteGate.FIRST;
 
   /** Its place among the members. A newcomer stands in its leaver's. */
   private int place;
@@ -176,6 +179,19 @@ public final class Partition {
   /** For the last moments before a stop. Writes that it has admitted go on. */
   public void stopAdmittingWrites() {
     admitsWrites = false;
+  }
+
+  public WriteGate gate() {
+    return gate;
+  }
+
+  /** Whether the gate lets a write begin that came on this link (R16). */
+  public boolean isOpenTo(Link writer) {
+    return gate.admits(MirrorLink.termOf(writer));
+  }
+
+  public boolean takesStoresOf(Link writer) {
+    return gate.admitsStore(MirrorLink.termOf(writer));
   }
 
   public long floor() {
@@ -479,6 +495,7 @@ public final class Partition {
       place = placement.members().indexOf(isNewcomer() ? placement.leaver() : shard.self());
     }
     floor = state.eras().floor();
+    gate = state.watermarks().gate();
     stamp = new Stamp(placement.epoch(), state.stampOf(state.fence()), state.eras().admission());
   }
 }

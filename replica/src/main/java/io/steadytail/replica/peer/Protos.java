@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Position;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.proto.FieldsProto;
 import java.util.ArrayList;
@@ -102,6 +103,11 @@ public final class Protos {
     if (!watermarks.consumers().equals(Consumers.NONE)) {
       out.setConsumers(write(watermarks.consumers()));
     }
+    if (!watermarks.gate().equals(WriteGate.FIRST)) {
+      ByteBuf gate = Unpooled.buffer();
+      watermarks.gate().write(gate);
+      out.setGate(ByteString.copyFrom(gate.nioBuffer()));
+    }
     return out.setCeiling(watermarks.ceiling())
         .setLapsed(watermarks.lapsed())
         .setLoss(write(watermarks.loss()))
@@ -110,6 +116,9 @@ public final class Protos {
 
   public static Watermarks read(FieldsProto.Watermarks watermarks) {
     return new Watermarks(
+        watermarks.getGate().isEmpty()
+            ? WriteGate.FIRST
+            : WriteGate.read(Unpooled.wrappedBuffer(watermarks.getGate().toByteArray())),
         watermarks.getCeiling(),
         watermarks.getLapsed(),
         read(watermarks.getLoss()),

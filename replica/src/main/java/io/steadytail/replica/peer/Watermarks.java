@@ -1,13 +1,17 @@
 package io.steadytail.replica.peer;
 
+import io.steadytail.protocol.feed.WriteGate;
+
 /**
- * What a replica saves of the versions that writes reserve (R1), of the last accepted loss, and of
- * the feed's consumers. All only rise, and spread.
+ * What a replica saves of the versions that writes reserve (R1), of the last accepted loss, of the
+ * feed's consumers, and of who may write (R16). All only rise, and spread.
  *
+ * @param gate comes first, so that until it is raised the hash is that of older releases
  * @param ceiling no counter above it has been reserved, so a start resumes from here
  * @param lapsed a coordinator's store at or below this counter is refused
  */
-public record Watermarks(long ceiling, long lapsed, AcceptedLoss loss, Consumers consumers) {
+public record Watermarks(
+    WriteGate gate, long ceiling, long lapsed, AcceptedLoss loss, Consumers consumers) {
   public static final Watermarks FIRST = new Watermarks(0, 0);
 
   /** Data from before reservations took its counters from clocks, which pass this in 2039. */
@@ -18,15 +22,20 @@ public record Watermarks(long ceiling, long lapsed, AcceptedLoss loss, Consumers
   }
 
   public Watermarks(long ceiling, long lapsed, AcceptedLoss loss) {
-    this(ceiling, lapsed, loss, Consumers.NONE);
+    this(WriteGate.FIRST, ceiling, lapsed, loss, Consumers.NONE);
   }
 
   public static Watermarks of(Consumers consumers) {
-    return new Watermarks(0, 0, AcceptedLoss.NONE, consumers);
+    return new Watermarks(WriteGate.FIRST, 0, 0, AcceptedLoss.NONE, consumers);
+  }
+
+  public static Watermarks of(WriteGate gate) {
+    return new Watermarks(gate, 0, 0, AcceptedLoss.NONE, Consumers.NONE);
   }
 
   public Watermarks inheriting(Watermarks peer) {
     return new Watermarks(
+        gate.orLater(peer.gate),
         Math.max(ceiling, peer.ceiling),
         Math.max(lapsed, peer.lapsed),
         loss.orLater(peer.loss),

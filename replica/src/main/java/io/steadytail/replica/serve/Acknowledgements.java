@@ -14,6 +14,7 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.ItemSource;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.util.ArrayDeque;
@@ -151,6 +152,9 @@ final class Acknowledgements {
     Item item = write.item();
     if (!link.rights().include(Rights.WRITE)) {
       return Reason.FORBIDDEN;
+    }
+    if (!partition.takesStoresOf(link)) {
+      return ifVoting(partition, MirrorLink.refusalFor(link));
     }
     if (!reserving.isPlausible(partition, item.key(), item.version())) {
       return Reason.BAD_VERSION;

@@ -9,6 +9,7 @@ import io.steadytail.protocol.quorum.Reply.Reason;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,8 @@ final class Reserving {
   void reserve(Link link, Partition partition, Request.Reserve reserve) {
     if (!link.rights().include(Rights.WRITE)) {
       Holdups.decline(link, reserve.id(), Reason.FORBIDDEN);
+    } else if (!partition.isOpenTo(link)) {
+      Holdups.decline(link, reserve.id(), MirrorLink.refusalFor(link));
     } else if (Holdups.mayVote(link, partition, reserve.id())) {
       vote(link, partition, reserve);
     }

@@ -13,6 +13,7 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.ScanMark;
 import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.replica.change.Rounds;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,8 @@ public final class Scans {
     Stamp stamp = partition.stampForReads();
     if (!partition.isWhole()) {
       Holdups.decline(link, scan.id(), Reason.CATCHING_UP);
+    } else if (scan.toDelete() && !partition.isOpenTo(link)) {
+      Holdups.decline(link, scan.id(), MirrorLink.refusalFor(link));
     } else if (scan.toDelete() && !partition.reservations.namesAllKeys()) {
       Holdups.decline(link, scan.id(), Reason.ABSTAINS);
     } else if (stamp == null || (scan.toDelete() && partition.isSaving())) {

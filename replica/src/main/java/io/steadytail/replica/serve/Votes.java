@@ -18,6 +18,7 @@ import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.ReplicaCounters;
 import io.steadytail.replica.ReplicaCounters.Event;
+import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
 import java.nio.ByteBuffer;
@@ -202,6 +203,10 @@ final class Votes {
       @Nullable Entry entry,
       Time now,
       long arrivedNanos) {
+    if (!partition.isOpenTo(link)) {
+      Holdups.decline(link, read.id(), MirrorLink.refusalFor(link));
+      return;
+    }
     Reason refusal =
         pacer.admitWrite()
             ? holdups.reasonFor(store.room(entry == null, read.want() == Want.TO_DELETE))

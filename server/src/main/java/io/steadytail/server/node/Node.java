@@ -15,6 +15,7 @@ import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.MemoryBudget;
 import io.steadytail.engine.Store;
 import io.steadytail.protocol.feed.FeedCodec;
+import io.steadytail.protocol.feed.MirroredCodec;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapCodec;
 import io.steadytail.protocol.map.MapSource;
@@ -80,7 +81,8 @@ public final class Node {
         new MapCodec(),
         new ControlCodec(),
         new RenewalCodec(),
-        new FeedCodec());
+        new FeedCodec(),
+        new MirroredCodec());
   }
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */

@@ -1,12 +1,11 @@
 package io.steadytail.server.node;
 
 import io.steadytail.core.ValueType;
-import io.steadytail.core.VersionRange;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Answers;
+import io.steadytail.protocol.net.ForwardingLink;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
-import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,40 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The link to a client whose release knows only strings. It is never shown another type's bytes.
  */
-record StringsOnlyLink(Link link) implements Link {
+record StringsOnlyLink(Link link) implements ForwardingLink {
   @Override
   public boolean send(Message message) {
     return link.send(withoutTypes(message));
-  }
-
-  @Override
-  public boolean hasRoomFor(long valueBytes) {
-    return link.hasRoomFor(valueBytes);
-  }
-
-  @Override
-  public boolean isUp() {
-    return link.isUp();
-  }
-
-  @Override
-  public boolean isReceiving() {
-    return link.isReceiving();
-  }
-
-  @Override
-  public Rights rights() {
-    return link.rights();
-  }
-
-  @Override
-  public VersionRange versions() {
-    return link.versions();
-  }
-
-  @Override
-  public void close() {
-    link.close();
   }
 
   private static Message withoutTypes(Message message) {

@@ -1,0 +1,101 @@
+package io.steadytail.protocol.feed;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Comparator;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Whose writes a partition admits (R16). Each replica keeps the highest gate that it has heard of.
+ *
+ * <p>A command first <i>claims</i> a new term in every partition. Only then may it change the role,
+ * which begins a generation. So a change outranks all that an interrupted command left behind, and
+ * every claim that a mirror may yet make under the old role.
+ *
+ * @param term its holder's requests are admitted, unless the role is primary
+ * @param source the cluster that a standby follows
+ * @param sourcesLoss the mark of the last accepted loss there that it may follow
+ */
+public record WriteGate(long generation, long term, Role role, UUID source, long sourcesLoss) {
+  /** What applications write under. */
+  public static final long NO_TERM = 0;
+
+  private static final UUID NO_SOURCE = new UUID(0, 0);
+
+  public static final WriteGate FIRST = new WriteGate(0, NO_TERM, Role.PRIMARY, NO_SOURCE, 0);
+
+  private static final int MOST_CHANGES_PER_CLAIM = 2;
+
+  private static final Comparator<WriteGate> BY_AGE =
+      Comparator.comparingLong(WriteGate::generation)
+          .thenComparingLong(WriteGate::term)
+          .thenComparing(WriteGate::role)
+          .thenComparing(WriteGate::source)
+          .thenComparingLong(WriteGate::sourcesLoss);
+
+  /** A role travels, and is saved, as its place in this list. */
+  public enum Role {
+    PRIMARY,
+    CLOSED,
+    STANDBY
+  }
+
+  /** The random part keeps apart two claims that start from one gate. */
+  public WriteGate claimed(RandomGenerator random) {
+    long next = term + MOST_CHANGES_PER_CLAIM + 1 + random.nextLong(1L << 36);
+    return new WriteGate(generation, next, role, source, sourcesLoss);
+  }
+
+  public WriteGate opened() {
+    return new WriteGate(term + 1, term + 1, Role.PRIMARY, NO_SOURCE, 0);
+  }
+
+  public WriteGate closed() {
+    return new WriteGate(term + 1, term + 1, Role.CLOSED, NO_SOURCE, 0);
+  }
+
+  public WriteGate following(UUID cluster, long itsLoss) {
+    return new WriteGate(term + 1, term + 1, Role.STANDBY, cluster, itsLoss);
+  }
+
+  public boolean follows(UUID cluster) {
+    return role == Role.STANDBY && source.equals(cluster);
+  }
+
+  /** Whether a write may begin under that term. */
+  public boolean admits(long writersTerm) {
+    return writersTerm == (role == Role.PRIMARY ? NO_TERM : term);
+  }
+
+  /** Closing lets the plain writes that have their versions end, so that none is left uncertain. */
+  public boolean admitsStore(long writersTerm) {
+    return writersTerm == (role == Role.STANDBY ? term : NO_TERM);
+  }
+
+  public WriteGate orLater(WriteGate other) {
+    return equals(other) || BY_AGE.compare(this, other) > 0 ? this : other;
+  }
+
+  /** The same in every process, which an enum's is not. It is part of a partition's sum. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(31 * generation + term);
+  }
+
+  public void write(ByteBuf out) {
+    out.writeLong(generation).writeLong(term).writeByte(role.ordinal());
+    out.writeLong(source.getMostSignificantBits()).writeLong(source.getLeastSignificantBits());
+    out.writeLong(sourcesLoss);
+  }
+
+  public static WriteGate read(ByteBuf in) {
+    long generation = in.readLong();
+    long term = in.readLong();
+    int role = in.readUnsignedByte();
+    if (generation < 0 || term < generation || term > 1L << 62 || role >= Role.values().length) {
+      throw new IllegalArgumentException("impossible write gate");
+    }
+    var source = new UUID(in.readLong(), in.readLong());
+    return new WriteGate(generation, term, Role.values()[role], source, in.readLong());
+  }
+}
