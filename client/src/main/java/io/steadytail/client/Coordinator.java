@@ -128,6 +128,13 @@ public final class Coordinator implements Operations {
     Scan.start(context, cursor, count, toDelete, background, deadlineNanos, noted(outcome, false));
   }
 
+  /** A step of a {@link #scan} that lists no key of a later partition than the cursor's. */
+  public void scanWithinPartition(
+      long cursor, boolean toDelete, long deadlineNanos, Outcome<ScanPage> outcome) {
+    Scan.startWithinPartition(
+        context, cursor, toDelete, background, deadlineNanos, noted(outcome, false));
+  }
+
   @Override
   public boolean seemsDown(int nodeId) {
     return context.routes().seemsDown(nodeId);

@@ -74,6 +74,11 @@ public final class FeedCursor {
             .map(Instant::ofEpochMilli);
   }
 
+  /** The partitions whose keys have yet to be listed to the end. */
+  public List<Integer> listing() {
+    return partitions().stream().filter(partition -> of(partition).listing()).toList();
+  }
+
   /** The part of it that covers some partitions. */
   public FeedCursor only(IntPredicate partitions) {
     var part = new TreeMap<>(byPartition);

@@ -31,6 +31,11 @@ public final class FeedStep {
     return caughtUp;
   }
 
+  /** The mark of the last accepted loss in any of its partitions, or zero. */
+  public long lastLoss() {
+    return progress.values().stream().mapToLong(Progress::loss).max().orElse(0);
+  }
+
   /** About how much of the heap it keeps. */
   public long bytes() {
     long bytes = (long) OBJECT_BYTES * (events.size() + progress.size());

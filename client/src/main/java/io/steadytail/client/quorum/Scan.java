@@ -37,6 +37,7 @@ public final class Scan implements Outcome<Listing.Page> {
 
   private long position;
   private int listings;
+  private int mostListings = MOST_LISTINGS;
 
   private Scan(
       Context context,
@@ -67,6 +68,20 @@ public final class Scan implements Outcome<Listing.Page> {
     new Scan(context, cursor, count, toDelete, background, deadlineNanos, outcome).next();
   }
 
+  /** A page of as many keys as can be had at once, all from the cursor's partition. */
+  public static void startWithinPartition(
+      Context context,
+      long cursor,
+      boolean toDelete,
+      boolean background,
+      long deadlineNanos,
+      Outcome<ScanPage> outcome) {
+    context.counters.add(Count.SCANS);
+    var scan = new Scan(context, cursor, MOST_KEYS, toDelete, background, deadlineNanos, outcome);
+    scan.mostListings = 1;
+    scan.next();
+  }
+
   private void next() {
     long partition = Long.divideUnsigned(position, Keys.END);
     int partitions = context.routes.partitions();
@@ -74,7 +89,7 @@ public final class Scan implements Outcome<Listing.Page> {
       outcome.failed(Failure.REFUSED, "there is no cluster map yet");
     } else if (partitions > 0 && partition >= partitions) {
       outcome.succeeded(pageUpTo(0));
-    } else if (position != 0 && (keys.size() >= wanted || listings >= MOST_LISTINGS)) {
+    } else if (position != 0 && (keys.size() >= wanted || listings >= mostListings)) {
       outcome.succeeded(pageUpTo(ScanCursor.at(position)));
     } else {
       list(ScanMark.startOf(position % Keys.END));

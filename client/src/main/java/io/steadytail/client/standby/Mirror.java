@@ -1,0 +1,316 @@
+package io.steadytail.client.standby;
+
+import io.steadytail.client.Coordinator;
+import io.steadytail.client.Expiry;
+import io.steadytail.client.ForbiddenException;
+import io.steadytail.client.RefusedException;
+import io.steadytail.client.feed.FeedCursor;
+import io.steadytail.client.feed.FeedEvent;
+import io.steadytail.client.feed.FeedOptions;
+import io.steadytail.client.feed.FeedReader;
+import io.steadytail.client.feed.FeedStep;
+import io.steadytail.client.feed.Survey;
+import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.feed.WriteGate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a standby equal to its source (R16).
+ *
+ * <p>Invariant: no key of the standby goes back. The mirror reads the source only after it has
+ * claimed the standby. Whatever an earlier mirror can still store was read before that, and has a
+ * version that this one's writes outrank (R1, C3).
+ */
+public final class Mirror {
+  private static final long MOST_BYTES_AHEAD = 24 << 20;
+  private static final int INTERVALS_PER_SAVE = 10;
+  private static final int INTERVALS_PER_LOOK = 30;
+
+  /**
+   * How a mirror is doing.
+   *
+   * @param asOfMillis as a {@link Checkpoint}'s
+   * @param copying how many of the source's partitions are being listed or swept
+   * @param stalled how many of them can't be read
+   */
+  public record Status(long changes, long asOfMillis, int copying, int stalled) {}
+
+  private final Site source;
+  private final Site standby;
+  private final FeedOptions feed;
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private @Nullable Run run;
+
+  /**
+   * It has both sites to itself.
+   *
+   * @param keep for how long the source keeps deletes while no mirror runs
+   */
+  public Mirror(Site source, Site standby, Duration keep) {
+    this.source = source;
+    this.standby = standby;
+    feed = FeedOptions.all().named(nameFor(standby.id()), keep).withInterval(source.interval);
+  }
+
+  /** Under which a standby's mirrors read the feed. */
+  public static String nameFor(UUID standby) {
+    return "standby-" + standby.toString().substring(0, 8);
+  }
+
+  /** Takes over from any other mirror. The future only ever fails, with the reason for stopping. */
+  public CompletableFuture<Boolean> start() {
+    watch(
+        Roles.claim(standby, this::checkFollows)
+            .thenCompose(
+                claim ->
+                    standby
+                        .checkpoint()
+                        .thenAccept(saved -> begin(claim.gate(), claim.survey(), saved))));
+    return end;
+  }
+
+  /** Null until it has claimed the standby. */
+  public @Nullable Status status() {
+    return run == null ? null : run.status();
+  }
+
+  private void begin(WriteGate own, Survey survey, Checkpoint saved) {
+    checkHolds(own, survey.gate());
+    run = new Run(own, survey.losses(), saved.ifTrueOf(source.id(), survey));
+    run.start();
+  }
+
+  private void checkFollows(WriteGate gate) {
+    Roles.require(
+        gate.follows(source.id()),
+        Roles.describe(standby, gate) + ", not a standby of " + source.id());
+  }
+
+  private void checkHolds(WriteGate own, WriteGate found) {
+    checkFollows(found);
+    Roles.require(found.equals(own), "another mirror or command has taken the standby over");
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // This is where failures end up.
+  private void watch(CompletableFuture<?> work) {
+    work.whenComplete(
+        (result, failure) -> {
+          if (failure != null) {
+            stop(failure);
+          }
+        });
+  }
+
+  private void stop(Throwable why) {
+    if (end.isDone()) {
+      return;
+    }
+    if (run != null) {
+      run.reader.close();
+    }
+    source.close();
+    standby.close();
+    end.completeExceptionally(why);
+  }
+
+  private void repeat(int intervals, Supplier<CompletableFuture<?>> work) {
+    standby.loop.schedule(
+        intervals * standby.interval.toNanos(),
+        () -> {
+          if (!end.isDone()) {
+            watch(work.get().thenRun(() -> repeat(intervals, work)));
+          }
+        });
+  }
+
+  /** A step of the feed, while the standby lacks some of it or of an earlier one. */
+  private static final class Unapplied {
+    final FeedStep step;
+    final long bytes;
+    int writesLeft = 1;
+
+    /** What a checkpoint may say once this is applied. */
+    long drained;
+
+    Unapplied(FeedStep step) {
+      this.step = step;
+      bytes = step.bytes();
+    }
+  }
+
+  /** The work under one term. */
+  private final class Run implements FeedReader.Sink {
+    final FeedReader reader;
+
+    private final WriteGate gate;
+    private final long losses;
+    private final Coordinator writer;
+    private final Writes writes;
+    private final Sweeps sweeps;
+    private final Drain drain;
+    private final Predicate<byte[]> isData = Checkpoint.isData(source.id(), standby.id());
+    private final Queue<Unapplied> steps = new ArrayDeque<>();
+
+    private FeedCursor applied;
+    private long asOfMillis;
+    private long drained;
+    private long bytesAhead;
+    private long changes;
+
+    Run(WriteGate gate, long losses, Checkpoint saved) {
+      this.gate = gate;
+      this.losses = losses;
+      writer = standby.holderOf(gate);
+      writes = new Writes(standby, writer);
+      sweeps = new Sweeps(source, standby, writer, writes, Mirror.this::watch);
+      boolean resumes = saved.generation() == gate.generation();
+      FeedOptions options = feed.from(resumes ? saved.cursor() : null);
+      applied = FeedCursor.start(source.map(), options);
+      asOfMillis = saved.asOfMillis();
+      drained = resumes ? saved.drained() : 0;
+      drain = new Drain(source, drained);
+      reader =
+          new FeedReader(
+              source.loop, source.network, source.maps, source.client, options, applied, this);
+      saved.unswept().forEach(sweeps::add);
+    }
+
+    void start() {
+      reader.holds.report(this::onReported);
+      reader.start();
+      repeat(INTERVALS_PER_SAVE, this::save);
+      repeat(INTERVALS_PER_LOOK, () -> standby.gates.look().thenAccept(this::checkStandby));
+      repeat(1, drain::look);
+    }
+
+    Status status() {
+      Set<Integer> copying = new HashSet<>(sweeps.unfinished());
+      copying.addAll(applied.listing());
+      return new Status(changes, asOfMillis(), copying.size(), reader.stalledPartitions());
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return bytesAhead < MOST_BYTES_AHEAD;
+    }
+
+    @Override
+    public void take(FeedStep step) {
+      if (step.lastLoss() > gate.sourcesLoss() || step.events().stream().anyMatch(Run::isLoss)) {
+        stop(
+            new RefusedException(
+                "a loss was accepted at the source, so the standby may hold the last copies: promote it, or back it up and run 'steadytail standby resync'"));
+        return;
+      }
+      var unapplied = new Unapplied(step);
+      steps.add(unapplied);
+      bytesAhead += unapplied.bytes;
+      for (FeedEvent event : step.events()) {
+        if (event instanceof FeedEvent.Put put) {
+          write(unapplied, put.partition(), put.key(), put);
+        } else if (event instanceof FeedEvent.Delete delete) {
+          write(unapplied, delete.partition(), delete.key(), null);
+        }
+      }
+      sweeps.onPasses(step.partitions());
+      unapplied.drained = drain.after(step);
+      onWritten(unapplied);
+    }
+
+    @Override
+    public void onEnd() {
+      throw new IllegalStateException("a mirror's feed has no end");
+    }
+
+    private static boolean isLoss(FeedEvent event) {
+      return event instanceof FeedEvent.Relist relist && relist.cause() == FeedEvent.Cause.LOSS;
+    }
+
+    private void write(Unapplied step, int partition, byte[] key, FeedEvent.@Nullable Put put) {
+      if (isData.test(key)) {
+        step.writesLeft++;
+        changes++;
+        sweeps.onEvent(partition, key);
+        writes.add(key, put, () -> onWritten(step));
+      }
+    }
+
+    private void onWritten(Unapplied step) {
+      if (--step.writesLeft > 0) {
+        return;
+      }
+      while (!steps.isEmpty() && steps.element().writesLeft == 0) {
+        pass(steps.remove());
+      }
+      standby.loop.execute(reader::resume);
+    }
+
+    private void pass(Unapplied done) {
+      bytesAhead -= done.bytes;
+      applied = applied.after(List.of(done.step));
+      for (FeedEvent event : done.step.events()) {
+        if (event instanceof FeedEvent.Relist) {
+          sweeps.add(event.partition());
+        }
+      }
+      if (done.drained != drained) {
+        drained = done.drained;
+        watch(save()); // Applications wait for this.
+      }
+    }
+
+    private long asOfMillis() {
+      if (sweeps.unfinished().isEmpty()) {
+        asOfMillis = applied.asOf().map(Instant::toEpochMilli).orElse(asOfMillis);
+      }
+      return asOfMillis;
+    }
+
+    private CompletableFuture<?> save() {
+      FeedCursor cursor = applied;
+      List<Integer> unswept = sweeps.unfinished();
+      byte[] key = Checkpoint.keyIn(standby.id());
+      byte[] value =
+          new Checkpoint(
+                  gate.generation(),
+                  losses,
+                  asOfMillis(),
+                  unswept.isEmpty() ? drained : 0,
+                  unswept,
+                  cursor)
+              .toBytes();
+      return standby
+          .<Boolean>insist(
+              (deadline, outcome) -> writer.put(key, value, Expiry.NEVER, deadline, outcome))
+          .thenRun(() -> reader.holds.acknowledge(cursor));
+    }
+
+    private void checkStandby(Survey now) {
+      Roles.require(
+          now.losses() == losses,
+          "a loss was accepted at the standby: start the mirror again, and it copies everything");
+      checkHolds(gate, now.gate());
+    }
+
+    private void onReported(FeedMessage.@Nullable Reason refusal) {
+      if (refusal == FeedMessage.Reason.FORBIDDEN) {
+        stop(
+            new ForbiddenException(
+                "a mirror needs the right to write at the source, to have deletes kept"));
+      } else if (refusal != null) {
+        stop(new RefusedException("the source has too many named consumers: forget one"));
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package io.steadytail.client.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.steadytail.client.Coordinator;
+import io.steadytail.client.RefusedException;
+import io.steadytail.client.feed.FeedEvent;
+import io.steadytail.client.feed.Survey;
+import io.steadytail.protocol.feed.WriteGate;
+import io.steadytail.protocol.feed.WriteGate.Role;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * An operator's changes to a cluster's role (R16). One that is interrupted may have changed some
+ * partitions only, and is finished by running it again. A refusal is a {@link RefusedException}.
+ */
+public final class Roles {
+  /** A gate with a term of one's own, and what the cluster showed when it had saved that. */
+  record Claim(WriteGate gate, Survey survey) {}
+
+  private Roles() {}
+
+  /** Makes an empty cluster a standby. */
+  public static CompletableFuture<?> mark(Site source, Site standby) {
+    Consumer<WriteGate> check =
+        gate ->
+            require(
+                gate.role() != Role.STANDBY || gate.follows(source.id()), describe(standby, gate));
+    return lookAtSource(source, standby)
+        .thenCompose(
+            ofSource ->
+                standby
+                    .gates
+                    .look()
+                    .thenCompose(
+                        found -> {
+                          check.accept(found.gate());
+                          return found.gate().follows(source.id())
+                              ? set(standby, found.gate())
+                              : markIfEmpty(source, ofSource, standby, check);
+                        }));
+  }
+
+  /** Makes a standby copy everything again, even if its source has lost writes. */
+  public static CompletableFuture<?> resync(Site source, Site standby) {
+    return follow(
+        source, standby, gate -> require(gate.follows(source.id()), describe(standby, gate)));
+  }
+
+  /**
+   * Makes a standby a primary, which no mirror can write to.
+   *
+   * @param force whether to do so even if it has never held all of its source
+   * @return how far it had got
+   */
+  public static CompletableFuture<Checkpoint> promote(Site standby, boolean force) {
+    return standby
+        .gates
+        .look()
+        .thenCompose(
+            found ->
+                progressOf(standby, found)
+                    .thenCompose(
+                        saved -> {
+                          require(
+                              force || saved.isComplete() || found.gate().role() != Role.STANDBY,
+                              "no mirror has finished a copy into this standby, so keys may be missing: --force promotes it all the same");
+                          return open(standby, Role.CLOSED).thenApply(opened -> saved);
+                        }));
+  }
+
+  /** Refuses all writes from now on. */
+  public static CompletableFuture<?> close(Site site) {
+    return claim(site, unless(site, Role.STANDBY))
+        .thenCompose(claim -> set(site, claim.gate.closed()));
+  }
+
+  /** Undoes {@link #close}. */
+  public static CompletableFuture<?> open(Site site) {
+    return open(site, Role.STANDBY);
+  }
+
+  private static CompletableFuture<Survey> open(Site site, Role refused) {
+    return claim(site, unless(site, refused)).thenCompose(claim -> set(site, claim.gate.opened()));
+  }
+
+  /**
+   * Makes a closed cluster a standby, though it holds keys.
+   *
+   * @param unmirrored is given every change of the old cluster's that the source may lack
+   * @param save must make those durable, or throw
+   */
+  public static CompletableFuture<?> rejoin(
+      Site source, Site old, Consumer<FeedEvent> unmirrored, Runnable save) {
+    return lookAtSource(source, old)
+        .thenCompose(
+            ofSource -> source.checkpoint().thenApply(saved -> saved.ifTrueOf(old.id(), ofSource)))
+        .thenCompose(
+            saved ->
+                old.gates
+                    .look()
+                    .thenCompose(
+                        found -> {
+                          Supplier<CompletableFuture<?>> saving =
+                              () ->
+                                  old.readFeed(saved.cursor(), each -> true, unmirrored)
+                                      .thenRun(save);
+                          return found.gate().follows(source.id())
+                              ? set(old, found.gate())
+                              : saveAndFollow(source, old, found.gate(), saving);
+                        }))
+        .thenCompose(marked -> dropCheckpoint(source));
+  }
+
+  /** How far a standby has got. Any other cluster has got nowhere. */
+  public static CompletableFuture<Checkpoint> progressOf(Site site, Survey survey) {
+    return site.checkpoint().thenApply(saved -> saved.ifTrueOf(survey.gate().source(), survey));
+  }
+
+  public static String describe(Site site, WriteGate gate) {
+    String role =
+        switch (gate.role()) {
+          case PRIMARY -> "a primary";
+          case CLOSED -> "closed to writes";
+          case STANDBY -> "a standby of " + gate.source();
+        };
+    return "cluster " + site.id() + " is " + role;
+  }
+
+  /** Takes a new term, which shuts out its last holder, unless {@code check} throws. */
+  static CompletableFuture<Claim> claim(Site site, Consumer<WriteGate> check) {
+    return site.gates
+        .look()
+        .thenCompose(
+            found -> {
+              check.accept(found.gate());
+              WriteGate own = found.gate().claimed(site.loop.random());
+              return set(site, own).thenApply(survey -> new Claim(own, survey));
+            });
+  }
+
+  static CompletableFuture<Survey> set(Site site, WriteGate gate) {
+    return site.gates
+        .raise(gate)
+        .thenCompose(
+            survey ->
+                survey.gate().generation() == gate.generation()
+                    ? completedFuture(survey)
+                    // Perhaps only one replica has it. The next command must be sure to find it.
+                    : site.gates
+                        .raise(survey.gate())
+                        .thenApply(
+                            spread -> {
+                              throw new RefusedException(
+                                  "another command came between: " + describe(site, spread.gate()));
+                            }));
+  }
+
+  static CompletableFuture<Boolean> dropCheckpoint(Site primary) {
+    byte[] key = Checkpoint.keyIn(primary.id());
+    return primary.insist((deadline, outcome) -> primary.client.delete(key, deadline, outcome));
+  }
+
+  static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new RefusedException(otherwise);
+    }
+  }
+
+  static Consumer<WriteGate> unless(Site site, Role refused) {
+    return gate -> require(gate.role() != refused, describe(site, gate));
+  }
+
+  /** The first scan disturbs nobody. The second is behind the gate, and so misses no write. */
+  private static CompletableFuture<Survey> markIfEmpty(
+      Site source, Survey ofSource, Site standby, Consumer<WriteGate> check) {
+    String notEmpty =
+        "cluster " + standby.id() + " holds keys, and only an empty one can be marked";
+    return isEmpty(standby, standby.client, false)
+        .thenAccept(empty -> require(empty, notEmpty))
+        .thenCompose(empty -> claim(standby, check))
+        .thenCompose(
+            claim -> {
+              WriteGate closed = claim.gate.closed();
+              WriteGate marked = closed.following(source.id(), ofSource.lastLoss());
+              WriteGate undone = claim.gate.role() == Role.PRIMARY ? closed.opened() : closed;
+              return set(standby, closed)
+                  .thenCompose(survey -> isEmpty(standby, standby.holderOf(closed), true))
+                  .thenCompose(empty -> set(standby, empty ? marked : undone));
+            })
+        .thenApply(
+            survey -> {
+              require(survey.gate().follows(source.id()), notEmpty);
+              return survey;
+            });
+  }
+
+  private static CompletableFuture<Boolean> isEmpty(
+      Site site, Coordinator through, boolean toDelete) {
+    return site.scan(through, 0, site.partitions() - 1, toDelete, List::isEmpty);
+  }
+
+  private static CompletableFuture<Survey> saveAndFollow(
+      Site source, Site old, WriteGate closed, Supplier<CompletableFuture<?>> save) {
+    require(
+        closed.role() == Role.CLOSED,
+        describe(old, closed) + ", and only a closed cluster can rejoin");
+    Consumer<WriteGate> check =
+        gate ->
+            require(
+                gate.generation() == closed.generation(),
+                "another command came between: " + describe(old, gate));
+    return old.gates
+        .awaitQuiet(closed)
+        .thenAccept(quiet -> check.accept(quiet.gate()))
+        .thenCompose(quiet -> save.get())
+        .thenCompose(saved -> follow(source, old, check));
+  }
+
+  private static CompletableFuture<Survey> follow(
+      Site source, Site standby, Consumer<WriteGate> check) {
+    return lookAtSource(source, standby)
+        .thenCompose(
+            ofSource ->
+                claim(standby, check)
+                    .thenCompose(
+                        claim ->
+                            set(standby, claim.gate.following(source.id(), ofSource.lastLoss()))));
+  }
+
+  private static CompletableFuture<Survey> lookAtSource(Site source, Site standby) {
+    return source
+        .gates
+        .look()
+        .thenApply(
+            survey -> {
+              require(!source.id().equals(standby.id()), "a cluster can't be its own standby");
+              require(
+                  survey.gate().role() == Role.PRIMARY,
+                  "the source must be a primary, but " + describe(source, survey.gate()));
+              return survey;
+            });
+  }
+}

@@ -1,0 +1,134 @@
+package io.steadytail.client.standby;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.steadytail.client.RefusedException;
+import io.steadytail.client.feed.Survey;
+import io.steadytail.protocol.feed.WriteGate;
+import io.steadytail.protocol.feed.WriteGate.Role;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * A planned switch: a primary and its standby swap roles, and no acknowledged write is lost. A
+ * mirror must be running.
+ *
+ * <p>Invariant: the two never take writes at once. The old primary may be opened again only until
+ * it has been made a standby, and the new one is opened only after that.
+ */
+public final class Switchover {
+  private final Site old;
+  private final Site next;
+  private final Duration timeout;
+  private long closedNanos;
+
+  /**
+   * @param timeout how long writes may stop before it gives up, and opens the old primary again
+   */
+  public Switchover(Site old, Site next, Duration timeout) {
+    this.old = old;
+    this.next = next;
+    this.timeout = timeout;
+    closedNanos = old.loop.nowNanos();
+  }
+
+  /** Returns for how long it stopped writes. Run again, it finishes an interrupted switch. */
+  public CompletableFuture<Duration> run() {
+    return old.gates
+        .look()
+        .thenCompose(ofOld -> next.gates.look().thenCompose(ofNext -> begin(ofOld, ofNext)))
+        .thenCompose(
+            opened -> {
+              Duration stopped = Duration.ofNanos(old.loop.nowNanos() - closedNanos);
+              return Roles.dropCheckpoint(next).thenApply(dropped -> stopped);
+            });
+  }
+
+  private CompletableFuture<Survey> begin(Survey ofOld, Survey ofNext) {
+    if (ofOld.gate().follows(next.id())) {
+      return resume(ofOld.gate(), ofNext);
+    }
+    checkFollows(ofNext.gate());
+    return within(
+            awaitCheckpoint(ofNext, saved -> saved.asOfMillis() > ofOld.nowMillis(), deadline()))
+        .thenCompose(fresh -> Roles.claim(old, Roles.unless(old, Role.STANDBY)))
+        .thenCompose(claim -> closeAndSwap(claim.gate(), ofNext));
+  }
+
+  private CompletableFuture<Survey> closeAndSwap(WriteGate before, Survey ofNext) {
+    WriteGate closed = before.closed();
+    closedNanos = old.loop.nowNanos();
+    long deadlineNanos = deadline();
+    CompletableFuture<Roles.Claim> ready =
+        Roles.set(old, closed)
+            .thenCompose(
+                survey ->
+                    awaitCheckpoint(
+                        ofNext, saved -> saved.drained() == closed.generation(), deadlineNanos))
+            .thenCompose(drained -> Roles.claim(next, this::checkFollows))
+            .thenApply(
+                claim -> {
+                  Roles.require(
+                      claim.survey().losses() == ofNext.losses(),
+                      "a loss was accepted at the standby");
+                  return claim;
+                });
+    return within(ready)
+        .exceptionallyCompose(
+            failure ->
+                Roles.set(old, before.role() == Role.PRIMARY ? closed.opened() : closed)
+                    .thenCompose(undone -> CompletableFuture.failedFuture(failure)))
+        .thenCompose(
+            claim ->
+                Roles.set(old, closed.following(next.id(), claim.survey().lastLoss()))
+                    .thenCompose(demoted -> Roles.set(next, claim.gate().opened())));
+  }
+
+  /** Each may now be the other's standby, and only the checkpoint says which way it was going. */
+  private CompletableFuture<Survey> resume(WriteGate demoted, Survey ofNext) {
+    return next.checkpoint()
+        .thenAccept(
+            saved ->
+                Roles.require(
+                    saved.ifTrueOf(old.id(), ofNext).drained() + 1 == demoted.generation(),
+                    Roles.describe(old, demoted) + " already"))
+        .thenCompose(checked -> Roles.set(old, demoted))
+        .thenCompose(survey -> Roles.claim(next, Roles.unless(next, Role.CLOSED)))
+        .thenCompose(claim -> Roles.set(next, claim.gate().opened()));
+  }
+
+  private void checkFollows(WriteGate gate) {
+    Roles.require(
+        gate.follows(old.id()), Roles.describe(next, gate) + ", not a standby of " + old.id());
+  }
+
+  private CompletableFuture<Checkpoint> awaitCheckpoint(
+      Survey ofNext, Predicate<Checkpoint> wanted, long deadlineNanos) {
+    if (old.loop.nowNanos() - deadlineNanos >= 0) {
+      return CompletableFuture.failedFuture(tooSlow());
+    }
+    return Roles.progressOf(next, ofNext)
+        .thenCompose(
+            saved ->
+                wanted.test(saved)
+                    ? completedFuture(saved)
+                    : next.pause(next.interval.dividedBy(2))
+                        .thenCompose(over -> awaitCheckpoint(ofNext, wanted, deadlineNanos)));
+  }
+
+  private long deadline() {
+    return old.loop.nowNanos() + timeout.toNanos();
+  }
+
+  private <T> CompletableFuture<T> within(CompletableFuture<T> work) {
+    old.loop.schedule(timeout.toNanos(), () -> work.completeExceptionally(tooSlow()));
+    return work;
+  }
+
+  private RefusedException tooSlow() {
+    return new RefusedException(
+        "the standby did not catch up in %d ms, so the roles are as they were: see that a mirror runs, and that both clusters are healthy"
+            .formatted(timeout.toMillis()));
+  }
+}
