@@ -26,6 +26,16 @@ public final class SignInOptions {
       description = "Holds the user's password (default: $" + PASSWORD_VARIABLE + ").")
   private @Nullable Path passwordFile;
 
+  /** For a second cluster, whose options have other names. */
+  public static SignInOptions of(
+      @Nullable Path authority, @Nullable String user, @Nullable Path passwordFile) {
+    var options = new SignInOptions();
+    options.authority = authority;
+    options.user = user;
+    options.passwordFile = passwordFile;
+    return options;
+  }
+
   /** What the options say, and {@code usual} for what they leave out. */
   public Access access(Access usual) {
     if (user == null && passwordFile != null) {
