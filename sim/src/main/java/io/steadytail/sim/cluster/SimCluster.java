@@ -56,8 +56,13 @@ public final class SimCluster {
   private boolean mayFork;
 
   public SimCluster(long seed, Blueprint blueprint) {
+    this(new SimWorld(seed), blueprint);
+  }
+
+  /** It has a network of its own, in a world that another cluster may share. */
+  public SimCluster(SimWorld world, Blueprint blueprint) {
     this.blueprint = blueprint;
-    world = new SimWorld(seed);
+    this.world = world;
     network = new SimNetwork(world);
     history = new History(world);
     expiries = new Expiries(world, clocks);

@@ -1,0 +1,467 @@
+package io.steadytail.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.client.Expiry;
+import io.steadytail.client.feed.FeedEvent;
+import io.steadytail.client.standby.Checkpoint;
+import io.steadytail.client.standby.Roles;
+import io.steadytail.client.standby.Switchover;
+import io.steadytail.client.standby.Verification;
+import io.steadytail.cluster.join.SpareMap;
+import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.feed.Mirrored;
+import io.steadytail.protocol.feed.WriteGate.Role;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Rights;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.Body;
+import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.Regions;
+import io.steadytail.sim.cluster.Regions.App;
+import io.steadytail.sim.cluster.Regions.Job;
+import io.steadytail.sim.cluster.SimCluster;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** East is the primary, and west its standby. Each has one partition. */
+class StandbyScenariosTest {
+  private static final String KEY = "fare";
+
+  private Regions regions;
+  private SimCluster east;
+  private SimCluster west;
+  private App inEast;
+  private App inWest;
+
+  @BeforeEach
+  void found(RepetitionInfo repetition) {
+    var world = new SimWorld(repetition.getCurrentRepetition());
+    regions = new Regions(world, Blueprint.onePartition(), Blueprint.onePartition());
+    east = regions.east;
+    west = regions.west;
+    inEast = regions.app(east);
+    inWest = regions.app(west);
+  }
+
+  @Scenario
+  void aStandbyServesReadsAndRefusesWritesUntilItIsPromoted() {
+    done(inEast.put(KEY, 1));
+    Job mirror = markAndMirror();
+    west.members().forEach(SimNode::cutPower);
+    west.members().forEach(SimNode::start);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+    assertRefusesWrites(inWest);
+
+    done(inEast.put(KEY, 2));
+    long acknowledgedMillis = regions.world.wallMillis();
+    regions.awaitCaughtUp(west);
+    assertThat(((Checkpoint) promote().await()).asOfMillis()).isGreaterThan(acknowledgedMillis);
+    done(inEast.put(KEY, 3));
+    assertThat(mirror.refusal()).contains("is a primary");
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
+    done(inWest.putHash(KEY, 4));
+  }
+
+  @Scenario
+  void swappedOptionsDoNoHarm() {
+    done(inEast.put(KEY, 1));
+
+    assertThat(regions.start(west, east, Roles::mark).refusal()).contains("holds keys");
+    assertThat(regions.start(west, west, Roles::mark).refusal()).contains("its own standby");
+    assertThat(regions.mirror(west, east).refusal()).contains("is a primary");
+    assertThat(regions.start(west, east, Roles::resync).refusal()).contains("is a primary");
+    assertThat(rejoin(new ArrayList<>()).refusal()).contains("only a closed cluster");
+    markAndMirror();
+    assertThat(swap(west, east).refusal()).contains("already");
+
+    assertThat(done(inEast.get(KEY))).isEqualTo(1);
+    done(inEast.put(KEY, 2));
+    assertRefusesWrites(inWest);
+  }
+
+  @Scenario
+  void aClusterWithAWriteOnItsWayIsNotEmpty() {
+    Gate stores = stop(west, Request.Write.class);
+    var put = inWest.put(KEY, 1);
+    stores.awaitCatch();
+
+    assertThat(regions.start(east, west, Roles::mark).refusal()).contains("holds keys");
+    stores.deliver();
+    done(put);
+    done(inWest.put(KEY, 2));
+  }
+
+  @Scenario
+  void onlyAnAdminChangesARole() {
+    west.network().setRights("job3", Rights.WRITE);
+
+    assertThat(regions.start(west, Roles::close).refusal()).contains("admin");
+    done(inWest.put(KEY, 1));
+  }
+
+  @Scenario
+  void aReplacedMirrorCannotBringBackAPurgedKey() {
+    Job first = markAndMirror();
+    stop(west, FeedMessage.RaiseGates.class).from(first);
+    Gate writes = stop(west, Mirrored.class).from(first);
+    done(inEast.put(KEY, 1));
+    pass(100);
+    stop(east, FeedMessage.class).from(first);
+    regions.mirror(east, west);
+    done(inEast.delete(KEY));
+    regions.awaitCaughtUp(west);
+    awaitPurge(west);
+
+    writes.deliver();
+    pass(1000);
+
+    assertThat(first.result).isNotDone();
+    assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
+  }
+
+  @Scenario
+  void aReplicaThatMissedThePromotionProposesNothingForAMirror() {
+    done(inEast.putHash(KEY, 1));
+    Job mirror = markAndMirror();
+    SimNode last = west.members().getLast();
+    stop(west, FeedMessage.RaiseGates.class).from(mirror);
+    Gate toLast = new Gate(west, mirrored(Request.Change.class)).to(last);
+    new Gate(west, mirrored(Request.Change.class)).to(west.members().subList(0, 2).toArray());
+    done(inEast.putHash(KEY, 2));
+    pass(1500); // Its attempts now last long enough.
+    stop(west, FeedMessage.RaiseGates.class).to(last);
+    Gate news = new Gate(west, Gate.exchange(call -> !isOfARound(call.body())));
+    promote().await();
+    done(inWest.put(KEY, 3));
+
+    toLast.awaitCatch().deliver();
+    pass(100);
+    news.lift();
+    pass(500);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(3);
+  }
+
+  @Scenario
+  void aLateClaimCannotUndoAPromotion() {
+    markAndMirror().kill();
+    List<Job> late = Stream.generate(() -> regions.mirror(east, west)).limit(4).toList();
+    Gate claims =
+        new Gate(
+                west,
+                message ->
+                    message instanceof FeedMessage.RaiseGates raise && raise.gate().term() > 0)
+            .from(late.toArray());
+    pass(100);
+    promote().await();
+
+    claims.awaitCatch().deliver();
+
+    late.forEach(mirror -> assertThat(mirror.refusal()).contains("is a primary"));
+    done(inWest.put(KEY, 1));
+  }
+
+  @Scenario
+  void aCheckpointPassesNoWriteThatTheStandbyLacks() {
+    Job first = markAndMirror();
+    Gate writes = new Gate(west, mirrored(Request.Change.class));
+    done(inEast.putHash(KEY, 1));
+    pass(500);
+    first.kill();
+    writes.awaitCatch().lift();
+
+    mirror();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aMissedDeleteIsSweptEvenIfThatIsInterrupted() {
+    missADelete();
+    Gate scans = stop(east, Request.Scan.class);
+    Job interrupted = regions.mirror(east, west);
+    scans.awaitCatch();
+    pass(500);
+    interrupted.kill();
+    scans.lift();
+
+    mirror();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
+    assertThat(done(inWest.get("other"))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aSweepSparesAKeyThatWasWrittenAfterItsScan() {
+    missADelete();
+    Gate pages = stop(east, Reply.Keys.class);
+    regions.mirror(east, west);
+    pages.awaitCatch();
+    pass(5);
+    done(inEast.put(KEY, 2));
+    pass(80);
+
+    pages.deliver();
+    regions.awaitCaughtUp(west);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
+  }
+
+  @Scenario
+  void aSwitchWaitsForAWriteThatIsStoredOnOneReplica() {
+    markAndMirror();
+    // The feed reads the other two.
+    SimNode[] others = {east.withId(1), east.withId(3)};
+    Gate repair = new Gate(east, Gate.body(Body.ListChanges.class));
+    new Gate(east, Gate.RESERVATIONS).to(others[0]);
+    Gate stores = stop(east, Request.Write.class).to((Object[]) others);
+    var put = inEast.put(KEY, 1);
+    stores.awaitCatch();
+
+    Job swap = swap(east, west);
+    Gate demotion = stopRaising(Role.STANDBY);
+    pass(600);
+    stores.deliver();
+    done(put);
+    repair.lift();
+    demotion.deliver();
+    swap.await();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aConditionalWriteThatHasOnlyItsPromisesIsNotAcknowledgedAfterASwitch() {
+    done(inEast.putHash(KEY, 1));
+    markAndMirror();
+    Gate confirmations = stop(east, Request.Confirm.class);
+    var late = inEast.putHash(KEY, 2);
+    confirmations.awaitCatch();
+
+    swap(east, west).await();
+    confirmations.deliver();
+
+    assertThatThrownBy(() -> done(late)).hasMessageContaining("read-only");
+  }
+
+  @Scenario
+  void aSwitchCanBeReversed() {
+    done(inEast.put(KEY, 1));
+    markAndMirror();
+    swap(east, west).await();
+    assertRefusesWrites(inEast);
+    done(inWest.delete(KEY));
+    done(inWest.put("other", 2));
+
+    regions.mirror(west, east);
+    swap(west, east).await();
+
+    assertRefusesWrites(inWest);
+    assertThat(done(inEast.get(KEY))).isEqualTo(Regions.ABSENT);
+    assertThat(done(inEast.get("other"))).isEqualTo(2);
+  }
+
+  @Scenario
+  void aSwitchWhoseMirrorDiesOpensTheSourceAgain() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    mirror.kill();
+    closing.deliver();
+    pass(50);
+    assertRefusesWrites(inEast);
+
+    assertThat(swap.refusal()).contains("did not catch up");
+
+    done(inEast.put(KEY, 1));
+    assertRefusesWrites(inWest);
+  }
+
+  @Scenario
+  void theOldPrimaryRejoinsOnceItsUnmirroredWritesAreSaved() {
+    done(inEast.put("mirrored", 1));
+    pass(300);
+    markAndMirror().kill();
+    done(inEast.put("unmirrored", 2));
+    promote().await();
+    done(inWest.put("later", 3));
+    regions.start(east, Roles::close).await();
+    assertRefusesWrites(inEast);
+
+    List<FeedEvent> saved = new ArrayList<>();
+    rejoin(saved).await();
+    regions.mirror(west, east);
+    regions.awaitCaughtUp(east);
+
+    assertThat(saved)
+        .map(event -> new String(((FeedEvent.Put) event).key(), UTF_8))
+        .containsOnly("unmirrored");
+    assertThat(Stream.of("mirrored", "unmirrored", "later").map(key -> done(inEast.get(key))))
+        .containsExactly(1, Regions.ABSENT, 3);
+  }
+
+  @Scenario
+  void aMirrorStopsAtALossInTheSourceEvenBeforeItsFirstCheckpoint() {
+    done(inEast.putHash(KEY, 1));
+    regions.start(east, west, Roles::mark).await();
+    Gate checkpoints = new Gate(west, mirrored(Request.Write.class));
+    Job first = regions.mirror(east, west);
+    pass(500);
+
+    lose(east, east.members());
+
+    assertThat(first.refusal()).contains("a loss was accepted at the source");
+    checkpoints.lift();
+    assertThat(regions.mirror(east, west).refusal()).contains("a loss was accepted at the source");
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+
+    regions.start(east, west, Roles::resync).await();
+    mirror();
+    assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
+  }
+
+  @Scenario
+  void aLossInTheStandbyVoidsItsCheckpoint() {
+    done(inEast.put(KEY, 1));
+    Job first = markAndMirror();
+
+    lose(west, west.members().subList(0, 2));
+
+    assertThat(first.refusal()).contains("a loss was accepted at the standby");
+    assertThat(promote().refusal()).contains("--force");
+    mirror();
+    promote().await();
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void verificationNamesEachKindOfDifference() {
+    Stream.of("same", "value", "type", "expiry", "extra").forEach(key -> done(inEast.put(key, 1)));
+    markAndMirror().kill();
+    done(inEast.put("value", 2));
+    done(inEast.putHash("type", 1));
+    done(inEast.put("expiry", 1, 0, new Expiry.After(3_600_000)));
+    done(inEast.delete("extra"));
+    done(inEast.put("missing", 1));
+
+    Verification.Report report = verify();
+
+    assertThat(report.mirrored()).isFalse();
+    assertThat(report.examples())
+        .map(key -> new String(key, UTF_8))
+        .containsExactlyInAnyOrder("value", "type", "expiry", "extra", "missing");
+    mirror();
+    assertThat(verify()).isEqualTo(new Verification.Report(5, 0, 0, List.of(), true));
+  }
+
+  private Verification.Report verify() {
+    return (Verification.Report)
+        regions.start(east, west, (from, to) -> new Verification(from, to).run()).await();
+  }
+
+  private Job markAndMirror() {
+    regions.start(east, west, Roles::mark).await();
+    return mirror();
+  }
+
+  private Job mirror() {
+    Job mirror = regions.mirror(east, west);
+    regions.awaitCaughtUp(west);
+    return mirror;
+  }
+
+  private Job promote() {
+    return regions.start(west, site -> Roles.promote(site, false));
+  }
+
+  private Job swap(SimCluster old, SimCluster next) {
+    return regions.start(
+        old, next, (from, to) -> new Switchover(from, to, Duration.ofSeconds(2)).run());
+  }
+
+  private Job rejoin(List<FeedEvent> saved) {
+    return regions.start(west, east, (from, to) -> Roles.rejoin(from, to, saved::add, () -> {}));
+  }
+
+  private void missADelete() {
+    regions.keep = Duration.ofMillis(1);
+    done(inEast.put(KEY, 1));
+    done(inEast.put("other", 1));
+    markAndMirror().kill();
+    done(inEast.delete(KEY));
+    awaitPurge(east);
+    regions.keep = Duration.ofHours(1);
+  }
+
+  private void lose(SimCluster cluster, List<SimNode> nodes) {
+    for (SimNode node : nodes) {
+      node.crash();
+      node.disks().stream().skip(1).forEach(disk -> disk.wipeAllBut(SpareMap.FILE));
+      node.start();
+    }
+    regions.world.await(() -> nodes.stream().allMatch(StandbyScenariosTest::waitsForOperator));
+    cluster.operator().acceptLoss(nodes);
+    regions.world.await(() -> cluster.members().stream().allMatch(SimNode::isWhole));
+  }
+
+  private static boolean waitsForOperator(SimNode node) {
+    return node.behind().stream()
+        .anyMatch(copy -> copy.stage() == ShardStatus.Stage.WAITING_FOR_OPERATOR);
+  }
+
+  private void awaitPurge(SimCluster cluster) {
+    regions.world.await(
+        () ->
+            cluster.members().stream()
+                .allMatch(node -> node.storeOf(0).get(0, KEY.getBytes(UTF_8)) == null));
+  }
+
+  private void assertRefusesWrites(App app) {
+    for (var write : List.of(app.put(KEY, 9), app.putHash(KEY, 9), app.delete(KEY))) {
+      assertThatThrownBy(() -> done(write)).hasMessageContainingAll("REFUSED", "read-only");
+    }
+  }
+
+  private Gate stopRaising(Role role) {
+    return new Gate(
+        east,
+        message -> message instanceof FeedMessage.RaiseGates raise && raise.gate().role() == role);
+  }
+
+  private static Gate stop(SimCluster cluster, Class<? extends Message> kind) {
+    return new Gate(cluster, kind::isInstance);
+  }
+
+  private static Predicate<Message> mirrored(Class<? extends Request> kind) {
+    return message -> message instanceof Mirrored mirrored && kind.isInstance(mirrored.request());
+  }
+
+  private static boolean isOfARound(Body body) {
+    return body instanceof Body.Step
+        || body instanceof Body.Promise
+        || body instanceof Body.Voted
+        || body instanceof Body.Outbid;
+  }
+
+  private <T> T done(CompletableFuture<T> call) {
+    return regions.await(call);
+  }
+
+  private void pass(int millis) {
+    regions.world.runFor(Duration.ofMillis(millis));
+  }
+}
