@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import io.steadytail.core.Loop;
 import io.steadytail.engine.Store;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.replica.feed.Holds;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Peer;
@@ -30,6 +31,7 @@ final class StatusSweep {
   final List<ShardStatus.Behind> behind = new ArrayList<>();
   final Contact contact = Contact.full();
   final Map<String, Long> feedLagMillis = new TreeMap<>();
+  WriteGate gate = WriteGate.FIRST;
   long membersDigest;
   int whole;
   int sealed;
@@ -88,6 +90,7 @@ final class StatusSweep {
       noteContact(partition);
       holds.addLags(partition, feedLagMillis);
     }
+    gate = gate.orLater(partition.gate());
     Store.PartitionSize size = partition.shard.store().size(partition.id);
     values += size.values();
     tombstones += size.tombstones();

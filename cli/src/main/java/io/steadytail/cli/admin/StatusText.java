@@ -33,6 +33,7 @@ final class StatusText {
     if (status.clusterName() != null) {
       lines.add("Cluster: " + status.clusterName());
     }
+    role(status).ifPresent(lines::add);
     lines.addAll(table(status));
     status.nodes().stream().flatMap(StatusText::shedding).forEach(lines::add);
     hottestKey(status).ifPresent(lines::add);
@@ -56,6 +57,20 @@ final class StatusText {
       lines.add("- and " + (problems.size() - PROBLEMS_SHOWN) + " more: see --json");
     }
     return lines;
+  }
+
+  /** A node may have missed the last change. A primary's role goes without saying. */
+  private static Optional<String> role(ClusterStatus status) {
+    return status.nodes().stream()
+        .map(node -> figure(node, "gate"))
+        .max(Comparator.comparingLong(gate -> gate.path("generation").asLong(0)))
+        .map(
+            gate ->
+                switch (gate.path("role").asString("")) {
+                  case "CLOSED" -> "Role: closed to writes";
+                  case "STANDBY" -> "Role: read-only standby of " + gate.path("source").asString();
+                  default -> null;
+                });
   }
 
   private static List<String> table(ClusterStatus status) {

@@ -45,6 +45,7 @@ class StandbyIT {
     east.redis(1, "ZADD", "scores", 1.5, "m");
     assertThat(east.run("standby", "mark", "--from", west.seed()).failed()).contains("holds keys");
     west.run("standby", "mark", "--from", east.seed()).succeeded();
+    assertThat(west.run("status").succeeded()).contains("Role: read-only standby of ");
     assertThat(west.run("standby", "promote").failed()).contains("--force");
     Process first = mirror(east, west);
     awaitReply(west, String.valueOf(large.length), "STRLEN", "large");
@@ -69,6 +70,8 @@ class StandbyIT {
     assertThat(west.redis(1, "SET", "text", "3")).contains("OK");
 
     east.run("standby", "close").succeeded();
+    assertThat(east.run("status").succeeded()).contains("Role: closed to writes");
+    assertThat(west.run("status").succeeded()).doesNotContain("Role");
     assertThat(east.redis(1, "INCR", "text")).contains("read-only");
     Path saved = dir.resolve("unmirrored.json");
     east.run("standby", "rejoin", "--from", west.seed(), "--save", saved).succeeded();

@@ -1,6 +1,7 @@
 package io.steadytail.server.node;
 
 import io.steadytail.engine.EngineStats;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.scheduler.SchedulerStats;
@@ -25,7 +26,8 @@ public record Figures(
     SchedulerStats scheduler,
     List<Hot> hotKeys,
     List<String> unreadableKeys,
-    Map<String, Long> feedLagMillis) {
+    Map<String, Long> feedLagMillis,
+    WriteGate gate) {
   private static final int HOT_KEYS_SHOWN = 5;
 
   /**
@@ -60,7 +62,8 @@ public record Figures(
             .flatMap(shard -> shard.unreadableKeys().stream())
             .map(Figures::printable)
             .toList(),
-        ShardStatus.feedLagMillis(shards));
+        ShardStatus.feedLagMillis(shards),
+        shards.stream().map(ShardStatus::gate).reduce(WriteGate.FIRST, WriteGate::orLater));
   }
 
   /** As `redis-cli` reads it between double quotes. */

@@ -10,6 +10,7 @@ import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.Contact;
@@ -274,6 +275,7 @@ class ObserverTest {
             0,
             0,
             Map.of("search", 1500L),
+            WriteGate.FIRST,
             new ReplicaCounters(),
             null,
             sickness);
