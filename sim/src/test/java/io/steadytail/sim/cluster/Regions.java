@@ -37,7 +37,6 @@ import java.util.regex.Pattern;
  */
 public final class Regions {
   public static final int ABSENT = 0;
-  public static final Duration INTERVAL = Duration.ofMillis(10);
 
   private static final Pattern NUMBER = Pattern.compile("<(\\d+)>");
 
@@ -47,6 +46,9 @@ public final class Regions {
 
   /** How long a source keeps deletes for the mirrors that start from now on. */
   public Duration keep = Duration.ofHours(1);
+
+  /** The pace of the jobs that start from now on. */
+  public Duration interval = Duration.ofMillis(10);
 
   private int processes;
 
@@ -94,7 +96,7 @@ public final class Regions {
       var maps = new MapFollower(loop, network, cluster.seeds());
       var first = new CompletableFuture<ClusterMap>();
       maps.subscribe(first::complete);
-      return first.thenApplyAsync(_ -> new Site(loop, network, maps, INTERVAL), loop::execute);
+      return first.thenApplyAsync(_ -> new Site(loop, network, maps, interval), loop::execute);
     }
 
     private Job run(CompletableFuture<?> work) {

@@ -106,6 +106,27 @@ class StandbyScenariosTest {
   }
 
   @Scenario
+  void aReplicaThatMissedTheClosingCannotSayThatAClusterIsEmpty() {
+    SimNode reserver = west.withId(1);
+    SimNode unaware = west.withId(3);
+    Gate reservations = new Gate(west, Gate.RESERVATIONS).to(west.withId(2), unaware);
+    var put = inWest.put(KEY, 1);
+    pass(500);
+    Gate raising = stop(west, FeedMessage.RaiseGates.class).to(unaware);
+    Gate news = new Gate(west, Gate.exchange(_ -> true)).to(unaware);
+    Gate scans = new Gate(west, mirrored(Request.Scan.class)).to(reserver);
+
+    Job mark = regions.start(east, west, Roles::mark);
+    pass(500);
+    Stream.of(raising, news, scans).forEach(Gate::lift);
+    new Gate(west, mirrored(Request.Scan.class)).to(unaware);
+
+    assertThat(mark.refusal()).contains("holds keys");
+    reservations.deliver();
+    done(put);
+  }
+
+  @Scenario
   void onlyAnAdminChangesARole() {
     west.network().setRights("job3", Rights.WRITE);
 
@@ -154,6 +175,25 @@ class StandbyScenariosTest {
     pass(500);
 
     assertThat(done(inWest.get(KEY))).isEqualTo(3);
+  }
+
+  @Scenario
+  void aPromotedStandbyStoresNothingThatAMirrorHadReserved() {
+    markAndMirror();
+    Gate stores =
+        new Gate(
+            west,
+            message ->
+                message instanceof Mirrored(_, Request.Write write)
+                    && new String(write.item().key(), UTF_8).equals(KEY));
+    done(inEast.put(KEY, 1));
+    stores.awaitCatch();
+    promote().await();
+
+    stores.deliver();
+    pass(500);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
   }
 
   @Scenario
@@ -219,6 +259,74 @@ class StandbyScenariosTest {
     regions.awaitCaughtUp(west);
 
     assertThat(done(inWest.get(KEY))).isEqualTo(2);
+  }
+
+  @Scenario
+  void aSweepSparesAKeyThatTheSourceLostBeforeItsScan() {
+    missADelete();
+    SimNode survivor = east.withId(3); // The feed's pages come from it.
+    Gate scans = stop(east, Request.Scan.class);
+    Job first = regions.mirror(east, west);
+    scans.awaitCatch();
+    Gate repair = new Gate(east, Gate.body(Body.ListChanges.class));
+    stop(east, Request.Write.class).to(survivor);
+    done(inEast.put("last copy", 1));
+    pass(500);
+    first.kill();
+    regions.interval = Duration.ofSeconds(1); // Its calls then outlast the loss.
+    Job second = regions.mirror(east, west);
+    Gate pages = stop(east, FeedMessage.Answers.class).from(survivor).to(second).awaitCatch();
+
+    repair.lift();
+    lose(east, List.of(east.withId(1), east.withId(2)));
+    scans.deliver();
+    pass(5000);
+    pages.deliver();
+
+    assertThat(second.refusal()).contains("a loss was accepted at the source");
+    assertThat(done(inEast.get("last copy"))).isEqualTo(Regions.ABSENT);
+    assertThat(done(inWest.get("last copy"))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aSwitchDoesNotCountAPassThatBeganBeforeTheSourceWasQuiet() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    Gate page = stop(east, FeedMessage.Answers.class).from(east.withId(3)).awaitCatch();
+    Gate laterPasses = stop(east, FeedMessage.Ask.class);
+    done(inEast.put(KEY, 1));
+    closing.deliver();
+    pass(100);
+
+    page.deliver();
+    pass(150);
+    laterPasses.deliver();
+    swap.await();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aWriteWhoseReservationsWereForgottenIsNotAcknowledgedAfterTheDrain() {
+    markAndMirror();
+    Gate stores = stop(east, Request.Write.class);
+    var late = inEast.put(KEY, 1);
+    stores.awaitCatch();
+    Gate reservations = stop(east, Request.Reserve.class);
+    east.members().forEach(SimNode::crash);
+    east.members().forEach(SimNode::start);
+    regions.awaitCaughtUp(west);
+    Job swap = swap(east, west);
+    Gate demotion = stopRaising(Role.STANDBY).awaitCatch();
+    assertThat(late).isNotDone();
+
+    reservations.deliver();
+    stores.deliver();
+
+    assertThatThrownBy(() -> done(late)).hasMessageContaining("UNCERTAIN");
+    demotion.deliver();
+    swap.await();
   }
 
   @Scenario

@@ -31,10 +31,12 @@ import java.util.random.RandomGenerator;
  */
 final class StandbyRun {
   private static final int KEYS = 10;
+  private static final int MOST_NODES = 5;
 
   private final SimWorld world;
   private final RandomGenerator random;
   private final Regions regions;
+  private final boolean moves;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Regions.Job> mirrors = new ArrayList<>();
   private final Map<SimCluster, Regions.App> apps = new LinkedHashMap<>();
@@ -46,7 +48,9 @@ final class StandbyRun {
   private int writers = KEYS;
   private int switches;
 
-  StandbyRun(long seed) {
+  /** With {@code moves}, nodes also join and drain, and most often during a switch. */
+  StandbyRun(long seed, boolean moves) {
+    this.moves = moves;
     world = new SimWorld(seed);
     random = world.newRandom();
     regions = new Regions(world, blueprint(), blueprint());
@@ -72,6 +76,9 @@ final class StandbyRun {
     keepAMirrorRunning();
     repeat(1200, this::disturbNode);
     repeat(900, this::disturbMirror);
+    if (moves) {
+      repeat(2000, this::changeMembers);
+    }
     for (int round = 0; round < 2; round++) {
       world.runFor(Duration.ofSeconds(3));
       trySwitch();
@@ -105,6 +112,10 @@ final class StandbyRun {
 
   /** The command may be killed at any point, and is then run again. */
   private void trySwitch() {
+    if (moves) {
+      changeMembers();
+      world.runUntil(this::isMoving, Duration.ofSeconds(2));
+    }
     switching = true;
     Regions.Job job = startSwitch();
     if (random.nextBoolean()
@@ -229,6 +240,21 @@ final class StandbyRun {
               () -> cluster.network().mend(node.name(), other));
       default -> wipe(cluster, node);
     }
+  }
+
+  private void changeMembers() {
+    SimCluster cluster = anyCluster();
+    if (cluster.members().size() > 3 && random.nextInt(3) > 0) {
+      cluster.operator().suggestDrain(anyNode(cluster), anyNode(cluster));
+    } else if (cluster.members().size() < MOST_NODES) {
+      cluster.addNode();
+    }
+  }
+
+  private boolean isMoving() {
+    return apps.keySet().stream()
+        .flatMap(cluster -> cluster.map().placements().stream())
+        .anyMatch(placement -> placement.holders().size() > 3);
   }
 
   /** With a second fault in its cluster, a lost disk may need an operator. */
