@@ -105,5 +105,19 @@ final class LongOutage {
       Thread.sleep(node == down.getLast() ? 3_000 : 8_000);
     }
     outages.stutter(nodes.subList(0, 3));
+    if (down.contains(other)) {
+      acceptLoss(victim, other);
+    }
+  }
+
+  /**
+   * No disk is left that could tell the one with all writes from a snapshot, so the guarantees ask
+   * for the operator. They also say that no write is lost, which the record must still show.
+   */
+  private void acceptLoss(Server victim, Server other) throws IOException, InterruptedException {
+    operator.awaitProblem(other + " restarted while a third node was left out", () -> {});
+    String said =
+        cluster.admin("accept-loss", "--yes", "--force", victim.toString(), other.toString());
+    recorder.note(Note.Kind.INFO, "accept-loss said: " + said);
   }
 }
