@@ -49,7 +49,7 @@ final class ShardRoute implements Route {
         });
     String seed = ports.anySeed();
     if (startAfresh || ThreadLocalRandom.current().nextInt(TURNS_PER_RELOAD) == 0) {
-      connectionTo(seed).clusterSlots().ifPresent(table::load);
+      connectionTo(seed).clusterSlots().ifPresent(this::load);
     }
 
     Map<String, List<Integer>> byPort = new LinkedHashMap<>();
@@ -71,6 +71,17 @@ final class ShardRoute implements Route {
         });
     startAfresh = answers.stream().anyMatch(answer -> answer.outcome().isFailure());
     return answers;
+  }
+
+  /** A port without slots may have died. Its idle connection would fail long after it is back. */
+  private void load(List<?> slots) {
+    table.load(slots);
+    connections.forEach(
+        (address, connection) -> {
+          if (!table.names(address)) {
+            connection.close();
+          }
+        });
   }
 
   private Answer follow(Request request, Answer first) {

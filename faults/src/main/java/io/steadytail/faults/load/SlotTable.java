@@ -17,6 +17,10 @@ final class SlotTable {
     return ports[JedisClusterCRC16.getSlot(key)];
   }
 
+  boolean names(String port) {
+    return Arrays.asList(ports).contains(port);
+  }
+
   /** Takes a reply to {@code CLUSTER SLOTS}, which must name each slot once. */
   void load(List<?> ranges) {
     int next = 0;
