@@ -66,9 +66,23 @@ public final class DiskCap implements AutoCloseable {
     for (var held : homes.entrySet()) {
       if (held.getKey().isAlive()) {
         move(held.getKey(), held.getValue());
+        moveChildren(held.getKey(), held.getValue());
       }
     }
     deleteOnceEmpty();
+  }
+
+  /** One that started meanwhile, such as a node's process for scripts, began in the group. */
+  private static void moveChildren(ProcessHandle parent, Path to) throws IOException {
+    for (ProcessHandle child : parent.descendants().toList()) {
+      try {
+        move(child, to);
+      } catch (IOException e) {
+        if (child.isAlive()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** The kernel may still count a process for a moment after it has ended. */
