@@ -27,7 +27,14 @@ final class Follower {
   /** Each turn records this share of the copy, and the last turn all of it. */
   private static final int TURNS_PER_SWEEP = 100;
 
-  private record Held(int partition, Version version, long number) {}
+  /** Catching up brings every write, but an expiry comes only once a node has swept the key. */
+  private static final long EXPIRY_LAG_MILLIS = 5_000;
+
+  private record Held(int partition, Version version, long number, long expiresAtMillis) {
+    boolean expiresWithin(long fromMillis, long toMillis) {
+      return expiresAtMillis > fromMillis && expiresAtMillis <= toMillis;
+    }
+  }
 
   private final Recorder recorder;
   private final Workload workload;
@@ -54,6 +61,7 @@ final class Follower {
   /** Returns whether it caught up. */
   boolean takeTurn(ClientSettings settings, BooleanSupplier goOn, boolean last) {
     long start = recorder.now();
+    long startMillis = System.currentTimeMillis();
     FeedCursor from = cursor == null ? null : FeedCursor.fromBytes(cursor);
     try (var feed = ChangeFeed.open(settings, options.from(from).untilCaughtUp())) {
       while (!feed.hasEnded()) {
@@ -71,7 +79,12 @@ final class Follower {
     int step = last ? 1 : TURNS_PER_SWEEP;
     for (int i = turns++ % step; i < keys.size(); i += step) {
       Held held = copy.get(keys.get(i));
-      read(keys.get(i), held == null ? Op.ABSENT : held.number, start, "feed-copy");
+      // A consumer hides such a value by its expiry time. Later, its event must have come.
+      long number =
+          held == null || held.expiresWithin(startMillis - EXPIRY_LAG_MILLIS, startMillis)
+              ? Op.ABSENT
+              : held.number;
+      read(keys.get(i), number, start, "feed-copy");
     }
     return true;
   }
@@ -88,8 +101,11 @@ final class Follower {
 
   private void apply(FeedEvent event, long start) {
     switch (event) {
-      case FeedEvent.Put put -> take(put.partition(), put.key(), put.version(), put.value(), start);
-      case FeedEvent.Delete gone -> take(gone.partition(), gone.key(), gone.version(), null, start);
+      case FeedEvent.Put put ->
+          take(
+              put.partition(), put.key(), put.version(), put.value(), put.expiresAtMillis(), start);
+      case FeedEvent.Delete gone ->
+          take(gone.partition(), gone.key(), gone.version(), null, 0, start);
       case FeedEvent.Relist relist -> {
         copy.values().removeIf(held -> held.partition == relist.partition());
         setbacks += relist.cause() == FeedEvent.Cause.START ? 0 : 1;
@@ -99,11 +115,18 @@ final class Follower {
   }
 
   private void take(
-      int partition, byte[] name, Version version, byte @Nullable [] value, long start) {
+      int partition,
+      byte[] name,
+      Version version,
+      byte @Nullable [] value,
+      long expiresAtMillis,
+      long start) {
     changes++;
     String key = new String(name, UTF_8);
     boolean plain = !calls.owns(key) && !ledgers.owns(key);
-    var held = new Held(partition, version, plain ? Values.numberOf(key, value) : Op.ABSENT);
+    var held =
+        new Held(
+            partition, version, plain ? Values.numberOf(key, value) : Op.ABSENT, expiresAtMillis);
     Held before = copy.put(key, held);
     if (before != null && !version.isAtLeast(before.version)) {
       recorder.note(
