@@ -35,6 +35,7 @@ final class SlotRouting implements RedisRouting {
   private final Map<InetSocketAddress, Server> servers = new HashMap<>();
   private final AtomicLong reloadedNanos = new AtomicLong(System.nanoTime());
   private volatile Server[] bySlot = {};
+  private List<Range> adopted = List.of();
   private int reloads;
 
   private record Server(RedisPool readers, RedisPool writers) {}
@@ -129,7 +130,12 @@ final class SlotRouting implements RedisRouting {
     return loaded;
   }
 
+  /** A crowd's clients share one heap and a few cores, which their new tables would keep busy. */
   private void adopt(List<Range> ranges) {
+    if (ranges.equals(adopted)) {
+      return;
+    }
+    adopted = ranges;
     int count = (int) ranges.stream().map(Range::address).distinct().count();
     Server[] table = new Server[Slots.COUNT];
     for (Range range : ranges) {
