@@ -14,14 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Untimed passes over all of this generator's keys, in a closed loop. */
 public final class Sweep {
-  private static final int IN_FLIGHT = 1024;
+  private static final int READS_IN_FLIGHT = 256;
+  private static final int LEAST_WRITES_IN_FLIGHT = 1024;
+  private static final int MOST_WRITES_IN_FLIGHT = 4096;
+
+  /** Each write waits for a commit, so it takes more small ones to keep the nodes busy. */
+  private static final int BYTES_IN_FLIGHT = 256 << 10;
+
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Requests requests;
   private final Workload workload;
   private final Draws draws;
-  private final Semaphore room = new Semaphore(IN_FLIGHT);
+  private final int writesInFlight;
+  private final Semaphore room;
   private final Queue<Integer> retries = new ConcurrentLinkedQueue<>();
   private volatile long lastSuccessNanos = System.nanoTime();
   private volatile String lastFailure = "";
@@ -30,6 +37,9 @@ public final class Sweep {
     this.requests = requests;
     this.workload = requests.workload();
     draws = new Draws(workload, new SplittableRandom(workload.seed));
+    long fitting = (long) (BYTES_IN_FLIGHT / workload.meanValueBytes());
+    writesInFlight = Math.clamp(fitting, LEAST_WRITES_IN_FLIGHT, MOST_WRITES_IN_FLIGHT);
+    room = new Semaphore(writesInFlight);
   }
 
   /** Writes each key once, retrying until that succeeds. */
@@ -63,7 +73,7 @@ public final class Sweep {
   public Window readBack(int stride) throws InterruptedException {
     Tally tally = new Tally();
     for (int key = workload.generator; key < workload.keys; key += workload.generators * stride) {
-      while (tally.unfinished(Kind.READ) >= IN_FLIGHT / 4) {
+      while (tally.unfinished(Kind.READ) >= READS_IN_FLIGHT) {
         Thread.sleep(1);
       }
       tally.begin(Kind.READ);
@@ -78,8 +88,8 @@ public final class Sweep {
   private void finish() throws InterruptedException {
     do {
       retryFailed();
-      room.acquire(IN_FLIGHT);
-      room.release(IN_FLIGHT);
+      room.acquire(writesInFlight);
+      room.release(writesInFlight);
     } while (!retries.isEmpty());
   }
 
