@@ -1,5 +1,7 @@
 # Making copies cheap
 
+[What holds a rebuild back](rebuild-limits.md) goes on with the sources' pace.
+
 ## The problem
 
 [Convoys](convoy.md) took the disk's reads out of a rebuild, but it still ran at 47 MB/s or 114,000 small keys a second. The aim was 450 MB/s and a million keys into four cores.

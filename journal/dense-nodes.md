@@ -1,5 +1,7 @@
 # Dense nodes
 
+[What holds a rebuild back](rebuild-limits.md) has the cause of the failed requests, and newer times for opening.
+
 ## The problem
 
 We had shown 6 million keys and 6 GB on a node. Real fleets hold 100 million keys and up to 2 TB. By reading, five things grew with the data:
