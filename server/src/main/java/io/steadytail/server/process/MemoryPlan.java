@@ -22,6 +22,9 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
   /** The JVM's code and threads, and the usual buffers. */
   private static final long OWN_BYTES = 192 * MIB;
 
+  /** The process for scripts that is always there. More start only if scripts queue. */
+  private static final long LUA_BYTES = 40 * MIB;
+
   private static final long LEAST_DATA_BYTES = 32 * MIB;
 
   /** The size that a heap starts with and keeps to, and the size that it never passes. */
@@ -87,7 +90,7 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
 
   private static long room(long totalBytes, long heapBytes) {
     long slackBytes = totalBytes / 16; // For floods, and for what the kernel holds.
-    return totalBytes - heapBytes - OWN_BYTES - slackBytes;
+    return totalBytes - heapBytes - OWN_BYTES - LUA_BYTES - slackBytes;
   }
 
   /** What to tell the operator, if this is less than was asked for. */

@@ -36,6 +36,14 @@ class MemoryPlanTest {
   }
 
   @Test
+  void aSmallContainerKeepsRoomForTheJvmAndForLua() throws IOException {
+    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(512 << 20, 160 << 20);
+
+    long dataMib = (plan.cacheBytes() + plan.indexBytes() * 5 / 4) >> 20;
+    assertThat(dataMib).isLessThanOrEqualTo(512 - 160 - 512 / 16 - 192 - 40);
+  }
+
+  @Test
   void theHeapGrowsWithTheCacheButNeverAtItsCost() {
     assertThat(heapMib(GIB / 4, 64 * GIB)).isEqualTo(480);
     assertThat(heapMib(GIB, 64 * GIB)).isEqualTo(1024);
