@@ -77,6 +77,8 @@ class ScriptsTest {
     assertChangesNothing("redis.pcall('set', 'other', 1)", "only one key");
     assertChangesNothing("redis.pcall('del', KEYS[1], 'other')", "only one key");
     assertChangesNothing("redis.pcall('publish', 'news', 1)", "no publish and subscribe");
+    assertChangesNothing("redis.call('move', KEYS[1], 1)", "no other databases");
+    assertChangesNothing("redis.call('wait', 1, 0)", "not allowed from script");
     assertChangesNothing("redis.pcall('flushall')", "not allowed from script");
     assertChangesNothing("redis.pcall('append', KEYS[1], ('x'):rep(2^20))", "at most 1 MiB");
     assertChangesNothing("return ('x'):rep(2^21)", "over 2 MiB");

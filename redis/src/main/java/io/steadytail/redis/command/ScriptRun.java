@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScriptRun {
 
+  private static final String NOT_ALLOWED = "ERR This command is not allowed from script";
+
   private final CommandTable table;
   private final byte[] key;
   private final Invocation invocation;
@@ -94,7 +96,9 @@ public final class ScriptRun {
   private Resp dispatch(Arguments words) {
     String name = words.keyword(0);
     Command command = table.find(name);
-    if (command == null) {
+    if (name.equals("wait") || name.equals("waitaof")) {
+      throw Rejected.unlikeRedis(NOT_ALLOWED);
+    } else if (command == null) {
       throw new Rejected("ERR Unknown command called from script");
     } else if (!command.accepts(words.count())) {
       throw new Rejected("ERR Wrong number of args calling command from script");
@@ -113,7 +117,7 @@ public final class ScriptRun {
               : Resp.array(
                   Resp.of(Long.toString(nowMillis / 1000)),
                   Resp.of(Long.toString(nowMillis % 1000 * 1000)));
-      default -> throw Rejected.unlikeRedis("ERR This command is not allowed from script");
+      default -> throw Rejected.unlikeRedis(NOT_ALLOWED);
     };
   }
 

@@ -35,6 +35,7 @@ enum Unsupported {
       "setbit getbit bitcount bitpos bitfield bitfield_ro bitop setrange"),
   SKETCHES("HyperLogLogs", "pfadd pfcount pfmerge"),
   INTERNALS("dumps, encodings or times of access", "dump restore migrate object touch"),
+  DATABASES("other databases", "move swapdb"),
   OLD_NAMES("SUBSTR; use GETRANGE", "substr"),
   FUNCTIONS("functions; use EVAL", "fcall fcall_ro function");
 
