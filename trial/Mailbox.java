@@ -1,0 +1,33 @@
+package io.steadytail.redis.route;
+
+import io.steadytail.core.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tasks from one loop to another, in order. All that one turn posts costs one wake-up. */
+final class Mailbox {
+  private final Loop from;
+  private final Loop to;
+  private final Runnable send = this::send;
+  private List<Runnable> posted = new ArrayList<>();
+
+  Mailbox(Loop from, Loop to) {
+    this.from = from;
+    this.to = to;
+  }
+
+  /** On the sending loop only. */
+  void post(Runnable task) {
+    if (posted.isEmpty()) {
+      from.execute(send);
+    }
+    posted.add(task); if(io.steadytail.core.K.mail>0&&posted.size()>=io.steadytail.core.K.mail) send();
+  }
+
+  private void send() {
+    if(posted.isEmpty()) return;
+    List<Runnable> batch = posted;
+    posted = new ArrayList<>();
+    to.execute(() -> batch.forEach(Runnable::run));
+  }
+}

@@ -1,0 +1,357 @@
+package io.steadytail.client.quorum;
+
+import io.steadytail.client.Count;
+import io.steadytail.client.Expiry;
+import io.steadytail.client.Operations.Failure;
+import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.tail.Call;
+import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.client.tally.Basis;
+import io.steadytail.client.tally.Permit;
+import io.steadytail.client.tally.Votes;
+import io.steadytail.core.Invariant;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
+import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Reply.Held;
+import io.steadytail.protocol.quorum.Reply.Reason;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.protocol.quorum.Request.Want;
+import io.steadytail.protocol.quorum.Stamped;
+import io.steadytail.protocol.quorum.Time;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A put or a delete (R1): have two voters reserve a version above all that they know of the key,
+ * and then store it on two.
+ *
+ * <p>The item and its era are fixed once. Choosing again could make one value take effect twice.
+ *
+ * <p>A write that failed may sit on the third replica, or still be in the network. Every later one
+ * learns of its reservation, and outranks it. For that, a delete always stores a tombstone.
+ */
+public final class Write extends Operation<Boolean> {
+  private static final int BULKY_BYTES = 64 << 10;
+
+  /** It usually takes two, but can't know that when it is admitted. */
+  private static final int MOST_STEPS = 3;
+
+  private static final int STORES_IN_FLIGHT = 1024;
+
+  private enum Phase {
+    /** Two voters each reserve the key's next version. The write takes the higher. */
+    PROPOSING,
+    /** Only if they differed, or a fence has moved since: two must reserve that very version. */
+    RESERVING,
+    STORING
+  }
+
+  private final long writer;
+  private final byte[] key;
+  private final byte @Nullable [] value;
+  private final Expiry expiry;
+  private final boolean prompt;
+  private final Votes<Held> versions = new Votes<>();
+  private final Permit permit = new Permit();
+  private final Votes<Stamped> acknowledgements = new Votes<>();
+
+  /** Only for a large value, once its version is reserved. */
+  private @Nullable Copies copies;
+
+  /** The voters that it last asked for anything, which may hold a reservation. */
+  private @Nullable Seats asked;
+
+  /** Whether it asked others before it started over. */
+  private boolean askedOthers;
+
+  private @Nullable Item item;
+  private int era;
+  private boolean existed;
+  private boolean sent; long t1,t2;
+
+  private Write(
+      Context context,
+      byte[] key,
+      byte @Nullable [] value,
+      Expiry expiry,
+      boolean background,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    super(context, Slots.of(key), background, deadlineNanos, outcome);
+    writer = context.newWriter();
+    this.key = key;
+    this.value = value;
+    this.expiry = expiry;
+    prompt = outcome.holdsUpReads();
+  }
+
+  /** A null value deletes. */
+  public static void start(
+      Context context,
+      byte[] key,
+      byte @Nullable [] value,
+      Expiry expiry,
+      boolean background,
+      long deadlineNanos,
+      Outcome<Boolean> outcome) {
+    context.counters.add(Count.WRITES);
+    new Write(context, key, value, expiry, background, deadlineNanos, outcome)
+        .start(context.loop.nowNanos());
+  }
+
+  @Override
+  int bytes() {
+    return value == null ? 0 : value.length;
+  }
+
+  @Override
+  boolean isBulky() {
+    return copies != null;
+  }
+
+  @Override
+  int weight() {
+    return MOST_STEPS;
+  }
+
+  @Override
+  boolean storesSmallValue() {
+    return bytes() < BULKY_BYTES;
+  }
+
+  @Override
+  boolean mayHaveApplied() {
+    return sent;
+  }
+
+  @Override
+  Votes<?> votes() {
+    return switch (phase()) {
+      case PROPOSING -> versions;
+      case RESERVING -> permit.votes();
+      case STORING -> acknowledgements;
+    };
+  }
+
+  @Override
+  void forgetVotes() {
+    context.heldWrites.forget(this);
+    versions.clear();
+    permit.clear();
+    acknowledgements.clear();
+  }
+
+  @Override
+  void record(Seats seats, Seat seat, Reply reply, long now) {
+    if (item == null && reply instanceof Held held) {
+      weighProposal(seats, seat, held, now);
+    } else if (item != null && reply instanceof Reply.Reserved reserved) {
+      countReservation(seat.index, reserved, now);
+    } else if (item != null && reply instanceof Reply.Stored stored) {
+      acknowledge(seat, stored, now);
+    } else if (item != null && copies != null && reply instanceof Held held) {
+      if (standsForAStore(held, item.version())) {
+        acknowledge(seat, held, now);
+      } else {
+        copies.lacks(seat);
+      }
+    }
+  }
+
+  @Override
+  void plan(Seats seats, long now) {
+    if (phase() == Phase.PROPOSING) {
+      planProposals(seats, now);
+    } else if (Integer.bitCount(votes().voted()) >= 2 || permit.isDisputed()) {
+      retryStamps(seats, now);
+    } else {
+      for (Seat seat : seats.all) {
+        if (votes().of(seat.index) == null && seat.isFree(now)) {
+          boolean isFirst = seat.asks == 0 && phase() == Phase.STORING;
+          askToVote(seats, seat, isFirst ? Count.FIRST_REQUESTS : cause, now);
+        }
+      }
+    }
+    seats.probeSilent(key, now);
+  }
+
+  @Override
+  Request voteRequest(long id, boolean hedge, long now) {
+    Want want = value == null ? Want.TO_DELETE : Want.TO_WRITE;
+    return item == null
+        ? new Request.Read(
+            id, key, want, false, background, budgetMicros(now), Request.Read.ANY_WAIT, writer)
+        : new Request.Reserve(id, key, item.version(), budgetMicros(now));
+  }
+
+  @Override
+  Kind voteKind() {
+    return phase() == Phase.PROPOSING ? Kind.VERSION : Kind.UNTIMED;
+  }
+
+  @Override
+  boolean mayHedge(Call call) {
+    return phase() == Phase.PROPOSING && super.mayHedge(call);
+  }
+
+  @Override
+  boolean askToVote(Seats seats, Seat seat, Count why, long now) {
+    if (copies != null && copies.tryResume(seat)) {
+      return true;
+    }
+    boolean unreserved = seat.declined == Reason.UNRESERVED;
+    if (copies != null && copies.mayHold(seat) && seat.declined != Reason.ABSTAINS && !unreserved) {
+      long id = seat.peer.nextId();
+      var version = new Request.Read(id, key, Want.VERSION, false, background, budgetMicros(now));
+      return seats.send(seat, version, Kind.VERSION, why, now);
+    }
+    // A silent voter may have moved to the disputed fence, and asking costs less than the value.
+    boolean doubted = permit.isDisputed() && seat.unanswered > 0;
+    if (item != null && permit.allows(seat.index) && !unreserved && !doubted) {
+      return store(seats, seat, item, why, now);
+    }
+    askedOthers |= asked != null && asked != seats;
+    asked = seats;
+    return super.askToVote(seats, seat, why, now);
+  }
+
+  @Override
+  boolean hedge(Seats seats, Seat seat, int diskMicros, long now) {
+    return askToVote(seats, seat, Count.WRITE_HEDGES, now);
+  }
+
+  /** A reservation that is left to lapse holds up the key's conditional writes for seconds. */
+  @Override
+  void onFailure() {
+    if (asked == null || sent) {
+      return;
+    }
+    for (Seat seat : asked.all) {
+      if (item != null || seat.asks > (seat.declined == null ? 0 : 1) || askedOthers) {
+        seat.peer.release(key, writer);
+      }
+    }
+  }
+
+  private Phase phase() {
+    return item == null ? Phase.PROPOSING : permit.isGranted() ? Phase.STORING : Phase.RESERVING;
+  }
+
+  private void planProposals(Seats seats, long now) {
+    if (versions.quorum() != 0 && hasWaitedForClocks(now)) {
+      fail(Failure.REFUSED, Time.DISPUTED);
+    } else if (asked != null
+        || !context.heldWrites.holds(seats, seats.storeMoreThan(STORES_IN_FLIGHT, now))) {
+      gather(seats, now);
+    } else if (isHalfwayToDeadline(now)) {
+      fail(Failure.REFUSED, "the replicas are overloaded: too many writes wait for them");
+    }
+  }
+
+  private void weighProposal(Seats seats, Seat seat, Held held, long now) {
+    versions.put(seat.index, held);
+    if (versions.quorum() == 0) {
+      return;
+    }
+    seats.avoidOutvoted(now);
+    Basis basis = Basis.of(versions, elapsedNanos(now));
+    if (!awaitsTheTime(basis)) {
+      chooseVersion(seats, basis, now);
+    } else if (basis.time().settled()) {
+      askAgainSoon(EXPIRING, now);
+    }
+  }
+
+  private boolean store(Seats seats, Seat seat, Item stored, Count why, long now) {
+    var write = new Request.Write(seat.peer.nextId(), stored, era, permit.fence(), prompt);
+    boolean taken = seats.send(seat, write, Kind.UNTIMED, why, now);
+    sent |= taken;
+    if (taken && copies != null) {
+      copies.sent(seat);
+    }
+    return taken;
+  }
+
+  /**
+   * A vote shows only what is durable (R2). But once a store would be too old, a higher version may
+   * come from a conditional write that never saw this one (C9).
+   */
+  private boolean standsForAStore(Held held, Version own) {
+    return held.version().equals(own)
+        || (held.version().isAtLeast(own) && held.stamp().admits(era));
+  }
+
+  private void acknowledge(Seat seat, Stamped vote, long now) {
+    acknowledgements.put(seat.index, vote);
+    if (acknowledgements.quorum() != 0) {
+      io.steadytail.core.K.t(7,now-t2); succeed(existed);
+    } else {
+      countReservation(seat.index, vote, now);
+    }
+  }
+
+  /** A write that begins after this finds the version, so the caller is asked for only now. */
+  private void countReservation(int voter, Stamped vote, long now) {
+    if (permit.add(voter, vote) && mayGoOn(now)) {
+      long fence = permit.votes().one().stamp().fence();
+      if (!sent) {
+        // The third needs the value, and no reservation. A large one takes other links.
+        copies = bytes() >= BULKY_BYTES ? new Copies() : null;
+        startOver();
+      }
+      t2=now; if(now!=t1)io.steadytail.core.K.t(6,now-t1); permit.grant(fence);
+    }
+  }
+
+  /** Fails it if not. */
+  private boolean mayGoOn(long now) {
+    if (!isAwaited()) {
+      fail(Failure.REFUSED, Outcome.GONE);
+    }
+    return !isDone() && (sent || hasTimeFor(1, now));
+  }
+
+  /** A life starts at the time, and a delete answers whether the key existed (R7). */
+  private boolean awaitsTheTime(Basis basis) {
+    return value == null
+        ? basis.expiring()
+        : expiry instanceof Expiry.After && !basis.time().settled();
+  }
+
+  private void chooseVersion(Seats seats, Basis basis, long now) {
+    Invariant.check(item == null && !sent, "a write has one version");
+    if (basis.counter() < 0) {
+      fail(Failure.REFUSED, "the key's version can't be raised");
+      return;
+    }
+    Version version = new Version(basis.counter(), writer, 0);
+    item = new Item(key, version, expiresAtMillis(basis.time().millis()), value);
+    era = basis.era(); t1=now; io.steadytail.core.K.t(5,elapsedNanos(now));
+    existed = basis.existed();
+    if (atWorkNanos(now) > leftNanos(now) / 2 && !seats.route.requests.areLimited(now)) {
+      // One more step tells a pause that is over from a queue, while the write can still be
+      // refused.
+      startOver();
+    }
+    for (int voter = 0; voter < 3 && !permit.isGranted(); voter++) {
+      Held proposal = versions.of(voter);
+      if (proposal != null && proposal.reserved().equals(version)) {
+        countReservation(voter, proposal, now);
+      }
+    }
+    if (!isDone() && !permit.isGranted() && mayGoOn(now)) {
+      cause = Count.RESERVATIONS;
+    }
+  }
+
+  /** Never zero, which would mean "never". */
+  private long expiresAtMillis(long nowMillis) {
+    return switch (expiry) {
+      case Expiry.Never never -> Item.NEVER;
+      case Expiry.At(long unixMillis) -> Math.max(1, unixMillis);
+      case Expiry.After(long millis) ->
+          Math.max(1, nowMillis + Math.min(millis, Long.MAX_VALUE - Math.max(0, nowMillis)));
+    };
+  }
+}
