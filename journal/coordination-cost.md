@@ -1,5 +1,7 @@
 # What coordinating an operation costs
 
+[A later page](redis-tail.md) traces the crowd's stalls, and supersedes the guess about reloads and the crowd's account.
+
 **Problem.** The aims were 15,000 ops/s a core for 256 Redis cluster clients, 45,000 pipelined, 35 µs in a Java crowd's clients, and a write p99 of 4 ms.
 
 **Result. All four were missed.**
