@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -12,14 +13,16 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts the folders that released versions left behind when all three nodes were killed: format 1
- * from 01d2cac (0.1.0), format 2 from fa83151, format 3 from b245f88, and format 4 from 0.3.0.
- * Their maps fix their ports.
+ * from 01d2cac (0.1.0), format 2 from fa83151, format 3 from b245f88, format 4 from 0.3.0, and
+ * format 5 from 0.4.0, by {@code compat/keep-release}. Their maps fix their ports.
  */
 class ReleasedDataTest {
   @TempDir Path dir;
@@ -48,6 +51,67 @@ class ReleasedDataTest {
       cluster.awaitHealthy();
       checkContents(port, rides);
     }
+  }
+
+  @Test
+  void format5KeepsItsCollectionsAndItsConsumersPlace() throws Exception {
+    int port = 27670;
+    unpack(Path.of("releases", "format-5.zip"));
+    try (var cluster = new TestCluster(dir)) {
+      cluster.run("up").succeeded();
+      cluster.awaitHealthy();
+      assertThat(cluster.run("status").succeeded()).contains("Consumer search");
+      Path cursor = dir.resolve("search.cursor");
+      assertThat(
+              cluster.run("changes", "--name", "search", "--cursor", cursor, "--once").succeeded())
+          .contains("\"delete\",\"key\":\"rider:50\"", "\"put\",\"key\":\"rider:199\"", "busy")
+          .doesNotContain("relist");
+      checkContents(port, 41);
+      checkCollections(port);
+
+      cluster.run("down").succeeded();
+      Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));
+      cluster.run("up").succeeded();
+      cluster.awaitHealthy();
+      checkContents(port, 41);
+      checkCollections(port);
+    }
+  }
+
+  @Test
+  void aReleasedChainOfBackupsIsRestored() throws Exception {
+    unpack(Path.of("releases", "format-5.zip"));
+    try (var cluster = new TestCluster(dir.resolve("new"))) {
+      cluster.up("--set", "partitions=16");
+      cluster.run("restore", dir.resolve("full.backup"), dir.resolve("later.backup")).succeeded();
+      checkContents(cluster.port, 41);
+      checkCollections(cluster.port);
+    }
+  }
+
+  /** 0.3.0 made it from the folders of format 4. */
+  @Test
+  void aBackupOfTheFirstFormatIsRestored() {
+    try (var cluster = new TestCluster(dir.resolve("new"))) {
+      cluster.up("--set", "partitions=16");
+      cluster.run("restore", Path.of("releases", "0.3.0.backup").toAbsolutePath()).succeeded();
+      checkContents(cluster.port, 41);
+    }
+  }
+
+  private static void checkCollections(int port) {
+    assertThat(redis(port, "hmget driver:7 state trips")).containsExactly("busy", "3");
+    assertThat(redis(port, "smembers zone:north"))
+        .containsExactlyInAnyOrder("driver:7", "driver:8");
+    assertThat(redis(port, "zrange ratings 0 -1 withscores"))
+        .containsExactly("driver:8", "3", "driver:7", "4.5");
+    assertThat(redis(port, "hincrby driver:7 trips 1")).containsExactly("4");
+    assertThat(redis(port, "hincrby driver:7 trips -1")).containsExactly("3");
+  }
+
+  private static List<String> redis(int port, String command) {
+    Object[] words = ("redis-cli -p " + port + " " + command).split(" ", -1);
+    return Shell.run(words).succeeded().lines().toList();
   }
 
   private static void checkContents(int port, long rides) {
