@@ -1,0 +1,64 @@
+# Checking 0.4.0 before its release
+
+`faults/all` had not been run whole since 0.3.0. We ran it, opened every released format, followed the upgrade's runbook, and ran the product as a new user would.
+
+The machine had 32 cores, and other work kept its load average mostly between 150 and 550. That is a fair test of safety. It is a poor one of "planned changes fail no request", and none of latency.
+
+## Every set, once
+
+At 56234b2b, with the new seed 40417 and the default lengths, 17 of 24 sets held, in 25,959,043 operations and 278 faults. [The table](../docs/internals/fault-tests.md#results) has each set.
+No write was lost, and no read or event of the feed was wrong. The seven failures had five causes.
+
+### Four were the tests'
+
+Another helper (a model), which wrote none of these changes, read and accepted each.
+
+| Set | What happened | Cause | Change |
+|---|---|---|---|
+| `tls` | Nothing was served for five minutes | `away` drew the case that now [needs `accept-loss`](../docs/guarantees.md): one node away, a second restarted, the third's disk put back. `status` said so, and the test waited for it to heal | The test demands that status, runs the command, and still demands every write |
+| `pressure`, `rolling`, `traffic` | "An expired value was read", four times | All four were in the test consumer's own copy, 0.3 to 0.5 s after the expiry. Catching up promises every earlier write, and an expiry is none | The copy hides a value by its `expiresAt` for 5 s, and must by then have had the event. This is looser than before by those 5 s |
+| `pressure` | It ended after 278 s, since a disk cap's cgroup was busy | Probably a node's process for scripts, which began under the cap. The group was empty when we looked, so this is a guess | Children leave the cap with their parent |
+| `rotation` | A put met a closed connection | It failed in 2 ms, 3 s before any node had read a new file. A node had been killed 78 s earlier, and the test's client kept idle connections to ports without slots. We infer that it was one of those | It closes them when it reloads the slots |
+
+We could have made the feed wait for expiries when it catches up. A copy must honour `expiresAt` between its polls in any case, so that would have spared no consumer anything.
+
+### Planned changes failed requests
+
+| Set | Failed requests |
+|---|---|
+| `crashes` | 24 in one drained restart |
+| `rotation` | One refusal for overload |
+| `rolling` | 911, and about 3,900 of the older build's clients. Another 300 nodes ran on the machine for six minutes of it |
+| `lifecycle` | 389 in growing, 555 in shrinking, 129 in the restarts and 46 with a zone away. It ran to its end, and growing took 284 s of the 300 allowed |
+
+These were refusals for overload, and timeouts. Nodes logged that their loops had stood still for 250 to 1,500 ms, and some requests failed before any fault or change.
+So we put them down to [the lack of CPU](bugs/moves-starve-conditional-writes.md). These runs can't show that nothing else is behind them.
+
+Two things that no promise covers are worth a look on a quiet machine:
+
+- After all three nodes were stopped, starved nodes served almost nothing for 100 s, while they caught up. Catching up is paced as background work, though no request can succeed without it.
+- About 4 s after it began to serve, a restarted node often logged that its disk doesn't answer, and rejoined 2 s later.
+
+## Released data
+
+- The folders of formats 1 to 4 open whole, and rebuild a node (`ReleasedDataTest`). `upgrade-1` to `upgrade-4` held.
+- The builds of formats 2, 3 and 4 each backed up their kept folders. 56234b2b restored each with the same keys and values, and the same ones expiring. All three wrote the backup's format 1, so we keep only 0.3.0's file.
+- `compat/keep-release` made format 5 at 2c894106. It has a hash, a set, a sorted set, a script's write, a named consumer that is behind, and a full and an incremental backup. It has no standby.
+
+## The runbook
+
+We followed [From 0.3.0](../docs/upgrading.md#from-030) from fa5aa184 to 56234b2b, with three nodes, a gateway and 202,000 keys. `bench load` ran before and after, and a Redis client kept a model of its writes, deletes and counters.
+
+| Step | Result |
+|---|---|
+| The upgrade | Down for 58 s. No wrong answer, and every key was read back. The first load had 2,889 writes refused for overload |
+| Back by a backup, and back by the copies | The model and the count of keys matched, both times |
+| `upgrade finish` under load | No request failed. Hashes and scripts were refused by name before it, and worked after it |
+| 0.3.0 on an upgraded folder | It stops, and every file is unchanged |
+
+One thing misled. After this upgrade `status` says that "any node can go back to the older release", which is not true of 0.3.0. The runbook now says so.
+
+## As a new user
+
+From a fresh clone of 56234b2b, and from its archive unpacked elsewhere, we ran the README's commands, a hash and a script. Then `bench load` ran at 3,000 operations a second while a node was killed, wiped and rebuilt.
+Both times no request failed, no answer was wrong, and all 100,000 keys were read back. The archive has no `bench`, so the load came from the clone.
