@@ -86,17 +86,17 @@ Commits marked † ran on a **quicker host**, whose disk read in 0.06 to 0.1 ms,
 
 | Scenario | Commit | Tail, undisturbed | Tail, all | Windows met, of all | Its own conditions | Verdict | Without |
 |---|---|---|---|---|---|---|---|
-| [`steady`](../docs/charts/steady.svg), 30 minutes | 1fdb22e | 3.0 / 10.8 | same | 181 of 181 | Debt level, disk 1.88x live data, written 1.70x ingested, 1,297 MiB | held | |
-| [`steady --uniform-writes`](../docs/charts/steady-uniform-writes.svg), 30 minutes | 2a4c2d2 † | 1.5 / 5.7 | same | 181 of 181 | Debt level, disk 1.86x live data, written 1.96x ingested, 1,290 MiB | held | |
-| [`debt`](../docs/charts/debt.svg) | 7a4334a | 3.3 / 5.6 | same | 45 of 45 | 19 GiB of debt and 336 runs a node; p99 2.3 ms early and 1.9 late; drained in 114 s | held | No throttle: 32,564 failed reads |
-| [`storm`](../docs/charts/storm.svg), 10 minutes down | 7a4334a | 4.1 / 17.8 | same | 72 of 72 | Votes in 11 s, whole in 63 s, moved 0.92x what it missed | held | No throttle: 5,387 failed reads |
-| [`lost`](../docs/charts/lost.svg) | 3218eb9 | 4.0 / 9.7 | same | 20 of 20 | Three copies in 122 s, copied 1.01x | held | |
-| [`grow`](../docs/charts/grow.svg) | 077c9e5 | 3.9 / 12.7 | 3.9 / 13.3 | 39 of 39 | Joined in 249 s and left in 86, moving 1.01x and 1.03x the least | held | |
-| [`pause`](../docs/charts/pause.svg) | 3218eb9 | 3.5 / 5.7 | same | 33 of 33 | No failed read | held | Fixed order: 22.5 / 68 |
-| [`brownout`](../docs/charts/brownout.svg) | b94bfaf † | 2.1 / 4.4 | same | 26 of 26 | One disk: no failed read. All: hedges 0.12%, 1.08 value requests a read, 100,006 good reads/s against 100,018 unhedged | held; goodput is judged to 1% | No hedge budget, uniform keys: 6.8% hedges |
-| [`rolling`](../docs/charts/rolling.svg) | b94bfaf † | 3.2 / 5.5 | same | 28 of 28 | No failed request | held | |
-| [`hotkey`](../docs/charts/hotkey.svg) | b94bfaf † | 2.2 / 3.7 | same | 31 of 31 | The hot key itself 2.1 / 3.1 | held | |
-| [`big`](../docs/charts/big.svg), on its own rig | b59ebbd † | 1.4 / 3.5 | same | 31 of 31 | One disk read a value; data 4.2x memory; 1,226 MiB of 1,280 | held | |
+| [`steady`](charts/steady.svg), 30 minutes | 1fdb22e | 3.0 / 10.8 | same | 181 of 181 | Debt level, disk 1.88x live data, written 1.70x ingested, 1,297 MiB | held | |
+| [`steady --uniform-writes`](charts/steady-uniform-writes.svg), 30 minutes | 2a4c2d2 † | 1.5 / 5.7 | same | 181 of 181 | Debt level, disk 1.86x live data, written 1.96x ingested, 1,290 MiB | held | |
+| [`debt`](charts/debt.svg) | 7a4334a | 3.3 / 5.6 | same | 45 of 45 | 19 GiB of debt and 336 runs a node; p99 2.3 ms early and 1.9 late; drained in 114 s | held | No throttle: 32,564 failed reads |
+| [`storm`](charts/storm.svg), 10 minutes down | 7a4334a | 4.1 / 17.8 | same | 72 of 72 | Votes in 11 s, whole in 63 s, moved 0.92x what it missed | held | No throttle: 5,387 failed reads |
+| [`lost`](charts/lost.svg) | 3218eb9 | 4.0 / 9.7 | same | 20 of 20 | Three copies in 122 s, copied 1.01x | held | |
+| [`grow`](charts/grow.svg) | 077c9e5 | 3.9 / 12.7 | 3.9 / 13.3 | 39 of 39 | Joined in 249 s and left in 86, moving 1.01x and 1.03x the least | held | |
+| [`pause`](charts/pause.svg) | 3218eb9 | 3.5 / 5.7 | same | 33 of 33 | No failed read | held | Fixed order: 22.5 / 68 |
+| [`brownout`](charts/brownout.svg) | b94bfaf † | 2.1 / 4.4 | same | 26 of 26 | One disk: no failed read. All: hedges 0.12%, 1.08 value requests a read, 100,006 good reads/s against 100,018 unhedged | held; goodput is judged to 1% | No hedge budget, uniform keys: 6.8% hedges |
+| [`rolling`](charts/rolling.svg) | b94bfaf † | 3.2 / 5.5 | same | 28 of 28 | No failed request | held | |
+| [`hotkey`](charts/hotkey.svg) | b94bfaf † | 2.2 / 3.7 | same | 31 of 31 | The hot key itself 2.1 / 3.1 | held | |
+| [`big`](charts/big.svg), on its own rig | b59ebbd † | 1.4 / 3.5 | same | 31 of 31 | One disk read a value; data 4.2x memory; 1,226 MiB of 1,280 | held | |
 | `overload`, on [its own rig](#overload) | b94bfaf | 2.5 / 5.4 | same | 8 of 8 | Shed in order; goodput above capacity | held | |
 
 The short forms (`--form short`) ran three times each at b94bfaf. That host had grown busy by then, and at times withheld over a core from the VM. Each cell is the worst of the three.
@@ -114,7 +114,7 @@ on the other cores, and five windows missed. In the second, one survivor's loops
 The aim of 2 / 5 ms in every window is **missed**, except by `big`. Calm windows have a p99 of 1.3 to 1.7 on the quicker host, and 1.8 to 3.0 on the other, where most of it is spent waiting for the virtual disk. Under background work the
 worst p99 is 1.3 to 2 times the calm one, against an aim of 1.5. [The journal](replica-away.md) has what it took to hold the tail while a replica is away.
 
-![Read tails, background work, debt and hedges while a node is killed and catches up](../docs/charts/storm.svg)
+![Read tails, background work, debt and hedges while a node is killed and catches up](charts/storm.svg)
 
 ### With uniform keys
 
@@ -161,10 +161,10 @@ bin/steadytail bench overload --generator-cores 5 --threads 4 --distribution uni
 
 | Bound by | Served / offered / goodput, ops/s | 40 ms spans of refusing that were out of order | Tail, before and from 10 s after | Memory, MiB |
 |---|---|---|---|---|
-| [CPU](../docs/charts/half-slice/overload.svg) | 228,000 / 456,000 / 385,000 | 0 of 753 | 2.6 / 4.5 | 1,280 |
+| [CPU](charts/half-slice/overload.svg) | 228,000 / 456,000 / 385,000 | 0 of 753 | 2.6 / 4.5 | 1,280 |
 | CPU | 279,000 / 558,000 / 430,000 | 0 of 693 | 1.8 / 3.6 | 1,282 |
 | CPU | 279,000 / 558,000 / 421,000 | 0 of 758 | 1.8 / 4.2 | 1,281 |
-| [The disk's cap](../docs/charts/half-slice/overload-disk.svg) | 39,000 / 79,000 / 45,000 | 0 of 837 | 2.6 / 5.1 | 747 |
+| [The disk's cap](charts/half-slice/overload-disk.svg) | 39,000 / 79,000 / 45,000 | 0 of 837 | 2.6 / 5.1 | 747 |
 | CPU, at b94bfaf on a slower host | 196,000 / 391,000 / 338,000 | 0 of 720 | 2.5 / 5.4 | 1,300 |
 | The disk's cap, at 831fb9a | 39,000 / 79,000 / 45,000 | 0 of 849 | 1.7 / 9.4 | 741 |
 
@@ -198,7 +198,7 @@ Slice rig, with a tenth of the keys read in lookups of 30. The gateway has 6 cor
 
 | Client | Form | `steady` | `pause` | `storm` |
 |---|---|---|---|---|
-| Gateway, on the quicker host (6009581) | full | not run | [2.9 / 4.0; 4.0](../docs/charts/gateway-pause.svg); 33 of 33 | [3.0 / 8.0; 4.0](../docs/charts/gateway-storm.svg); 71 of 71 |
+| Gateway, on the quicker host (6009581) | full | not run | [2.9 / 4.0; 4.0](charts/gateway-pause.svg); 33 of 33 | [3.0 / 8.0; 4.0](charts/gateway-storm.svg); 71 of 71 |
 | Gateway, on that host once it was busy (b94bfaf) | short | **7.0** / 10.9; 9.0; 18 of 19 | not run | not run |
 | Gateway, on the slower host (4a66b16) | short | **5.1** / 9.2; 7.2; 18 of 19 | **7.0** / 19.5; **12.4**; 9 of 13 | **7.6** / 17.3; **11.3**; 7 of 12 |
 | Java, on the slower host (a693e70) | short | not run | 4.5 / 9.7; 8.8; 13 of 13 | not run |
@@ -407,3 +407,96 @@ The figures above are of release 0.2.0. In 0.3.0 a write takes one more round tr
 | | d4e9afa | 15.7, 14.5, 14.4 | 12.3, 11.6, 11.8 | 4.1, 3.1, 3.0 | 14.6, 13.6, 12.4 |
 
 The commands are those above, with `--keys 300000 --rate RATE --warm-up 15 --hold 20 --trials 1 --within 45`. So with the crowd 0.3.0 **misses** the objective at 220,000 in two runs of three. Its highest rates have not been measured.
+
+## Before the last runs of 0.4.0
+
+The manual gave these until [the release's own runs](figures-of-0.4.0.md) replaced them. The builds fd2d419c, 6697e5e1 and f81f4038 lie between 0.3.0 and 0.4.0.
+
+### The crowd in short holds
+
+On the Side-by-side rig with the crowd, in turn with release 0.3.0, whose generator was given the same pinned threads. Holds lasted only 20 to 30 s, and the host withheld more CPU in 0.3.0's runs. CPU is that of the higher rates, which missed. 0.3.0 began at `--rate 216000`.
+
+| Build | ops/s held | For each server core | CPU µs/op, server + client |
+|---|---|---|---|
+| fd2d419c | **248,000,** 284,000, 284,000 | **20,600,** 23,700, 23,700 | 33 to 35 + 40 to 42 |
+| 0.3.0 | 163,000, 188,000, 163,000 | 13,600, 15,700, 13,600 | 49 to 57 + 55 to 61 |
+
+```sh
+rig="bin/steadytail bench capacity --form short --no-search --cores 0-30"
+$rig --keys 500000 --warm-up 15 --hold 20 --within 95 --rate 327000 --step 0.87
+```
+
+The target of 32,000 a core is **missed.** A dense client, Cassandra and Valkey were last measured [with earlier releases](#capacity-of-020-and-030).
+
+### During failures
+
+On the Slice, with the crowd. `pause` freezes a node and cuts it off. `lost` destroys one and rebuilds its copies. `rolling` restarts each in turn.
+
+| Scenario | Build | Windows met | Tail | Failed requests |
+|---|---|---|---|---|
+| `pause` | b32af83 | 12 of 12 | 4.1 / 8.1, 3.0 / 6.9, 2.7 / 5.5 | none |
+| | 0.1.0 | 0 of 12 | 28 / 51, 30 / 76, 22 / 41 | |
+| `lost`: three copies again in 49 to 52 s | 6697e5e1 | 23 of 23 | 3.8 / 10, 4.2 / 14, 4.3 / 16 | none |
+| In turn with it: 51 to 53 s | 0.3.0 | 13 of 24 | 160 / 239, 41 / 125, 253 / 338 | none |
+| `rolling` | f81f4038 | 27 of 27 | 4.3 / 10 | none |
+| `conditional` | 11936da | **1 of 19** | **481 / 664, 247 / 381, 151 / 258** | **2,035, 925**, 0 |
+
+Part of the gain in `pause` is the rig's, since 0.1.0's had a costlier network. `conditional` starts only once the filling's dropped writes are repaired, so it can't be compared with earlier runs.
+
+`conditional` adds 2,000 increments a second from 256 more clients, kills and restarts a node, and then has them all increment one key. Nodes and generator are then nearly full, and it **misses** its aims.
+An increment's p99 was 21 to 28 ms in calm and 46 to 67 with the failure, against 20. One key took 11,000, 8,700 and 3,600 a second, against 5,000. Every increment counted once.
+
+```sh
+bin/steadytail bench pause --form short --time-scale 0.3 --cores 0-30
+bin/steadytail bench lost --form short --time-scale 0.5 --cores 0-30 --keys 2000000
+bin/steadytail bench rolling --form short --time-scale 0.3 --cores 0-30 --keys 500000
+bin/steadytail bench conditional --form short --time-scale 0.5 --cores 0-30 --keys 1500000
+```
+
+At f81f4038, `pause` and `storm` [missed the objective](hot-loops.md#the-result), in one run on a host that withheld cores. So did `lost` there, twice. The other scenarios have run with a crowd only [on noisy 8-core VMs](crowd-slice.md#scenarios-on-a-quarter-slice).
+With uniform keys and full cores, [one rebuild in three failed reads](replacing-a-node.md#every-run-with-uniform-keys).
+
+### Pipelines
+
+On the Side-by-side rig, pipelined to the nodes' own ports, in holds of 20 s. The builds ran on two VMs of one kind, so not in turn.
+
+| Build | ops/s | Read p99 | CPU µs/op, server + client |
+|---|---|---|---|
+| 2fe1da8 | 230,000, 230,000, 270,000 | 4.7, 4.7, 4.9 | 35 to 40 + 7 |
+| 0.1.0 | 170,000 held, the only rate tried | 4.2, 4.6, 4.2 | 56 + 9.4 |
+
+```sh
+$rig --via redis --generator-cores 8 --threads 4 --connections 24 --write-connections 12 --warm-up 25 --hold 20 --rate 270000 --step 0.85
+```
+
+The aim of 400,000 is **missed**: that rate is served in full, but with a p99 of 10 to 14 ms.
+Replies leave in order, so a read waits behind any write, large value or disk read on its connection. Give writes connections of their own. A Redis client can't hedge, and what it sent to a dead or frozen node fails, unless it uses a gateway.
+[Shards' ports, `MGET` and gateways](#through-the-redis-protocol) held more than plain pipelines in earlier builds. [The journal](redis-cost.md) has their cost now.
+
+### Other limits
+
+| Subject | Figure | Machine |
+|---|---|---|
+| [One Java client's CPU](crowd-slice.md#a-real-client) | 90 to 140 µs a call at 5,000 ops/s, and 200 to 310 at 500. Blocking calls cost up to 14% more than in 0.1.0 | 8-core VM |
+| A dense client's threads | Each serves 100,000 to 200,000 calls a second, and refuses more. Four failed at 800,000 ops/s | 8 and 32 cores |
+| [A restart with 20 million keys](dense-cost.md#a-restart) | 14 to 17 s and 1.8 GiB, against 0.1.0's 20 to 22 s | 8-core VM |
+| [Cores a node](#by-cores-a-node) | Eight served no more than four, with the generator nearly full | 32 cores, an earlier build |
+
+### What TLS costs
+
+100-second runs at 60,000 ops/s on three 8-core virtual machines, at commit 68db4fd, with and without `--tls`:
+
+```sh
+bin/steadytail bench steady --clients 1 --form short --time-scale 0.5 --nodes 3 --generator-cores 2 --threads 1 --keys 2000000 --rate 60000 --tls
+```
+
+Cells are the worst undisturbed window's read p99 / p999 in ms, and the servers' CPU for an operation.
+
+| Machine | Plain | TLS |
+|---|---|---|
+| A quiet one | 1.8 / 4.5, 25 µs | 2.3 / 6.8, 31 µs |
+| A noisy one, two runs each | 6.3 / 13, 42 µs; 20 / 35, 52 µs | 6.9 / 18, 42 µs; 7.3 / 14, 40 µs |
+| A noisier one | 9.4 / 26, 51 µs | 58 / 96, 56 µs |
+
+On the quiet machine TLS cost a fifth more CPU and half a millisecond of p99, and the read objective held in every window. On the others it was
+missed with and without TLS. A node used 25 to 80 MiB more memory. The tail during a restart has not been measured on these rigs.

@@ -4,7 +4,7 @@
 for each core of a gateway. [Six designs](redis-capacity.md#six-more-designs-and-where-the-cost-lies) had gained nothing.
 
 **Result.** A node's CPU for an operation fell by 8 to 11%, and one stall is gone. On a quiet twelve-core rig, pipelines at 7b91629 were served in full at 400,000 ops/s, for 27 µs each, but **missed** the objective in
-three runs of three, with a p99 of 10.5 to 14.2 ms. At 340,000 it was 7.1 to 8.0. The other three aims were not judged there for this entry, and none is shown to be met. [Performance](../docs/performance.md#through-the-redis-protocol) has the current figures.
+three runs of three, with a p99 of 10.5 to 14.2 ms. At 340,000 it was 7.1 to 8.0. The other three aims were not judged there for this entry, and none is shown to be met. [Past figures](past-figures.md#pipelines) has the current figures.
 
 Unless it says otherwise, a figure is from a slow 8-core virtual machine: three nodes of two shards on two cores each, 300,000 cached keys, and `bench load --via redis` with the standard mix on the other
 two cores. Pipelines had 12 connections and 6 more for writes, and unpipelined runs had 192. Designs took turns every second, by switches in an uncommitted build, and a figure is the median of 7 to 15 seconds.
