@@ -183,6 +183,25 @@ class DisputedClockScenariosTest extends Scene {
   }
 
   @Scenario
+  void norIfEachHasReadItsFastClockBeforeItVotes() {
+    c.crash();
+    pass(300);
+    stop(PeerMessage.Pong.class);
+    pass(200);
+    a.setClockErrorMillis(DAY_MILLIS);
+    pass(50);
+    Gate late = stop(Request.Read.class).to(b);
+    Operation put = startPut(new Expiry.After(HOUR_MILLIS));
+    pass(5);
+    a.setClockErrorMillis(0);
+    b.setClockErrorMillis(DAY_MILLIS);
+    pass(50);
+    late.deliver();
+
+    assertRefused(finish(put));
+  }
+
+  @Scenario
   void aValueIsNotReadAfterItsTimeBecauseNewsOfTheClocksIsLate() {
     saved(startPut(new Expiry.After(130)));
     pass(40);
