@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.sim.cluster.Coverage;
 import io.steadytail.sim.run.SeedRun;
+import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,6 +63,14 @@ class SeedsTest {
   @Test
   void conditionalWritesKeepEveryPromiseWhileMembersChange() {
     assertThat(reachedBy(150, true, true)).contains("map: moves finished", "replica: rounds");
+  }
+
+  /** A removed node runs on without a map. Its copy counts, but is never pulled. */
+  @Test
+  void anAcceptedLossEndsTheWaitAfterControlFoldersWerePutBack() throws Exception {
+    KnownBug.expectFailure(
+        "stage=WAITING_FOR_OPERATOR",
+        () -> assertThat(SeedRun.of(530_016_726, true, true, false).failure()).isNull());
   }
 
   @Test
