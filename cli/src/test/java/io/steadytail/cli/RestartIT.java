@@ -131,7 +131,12 @@ class RestartIT {
     for (int key = 0; key < 4; key++) {
       assertThat(cluster.redis(key % 2 * 2, "get", key)).startsWith("REFUSED");
     }
-    cluster.up();
+    Shell up = cluster.run("up", "--port", cluster.port);
+    if (up.status() != 0) {
+      // The writes took long enough for node 2 to be left out, so node 1 could be a snapshot.
+      assertThat(up.output()).contains("node-1 restarted while a third node was left out");
+      cluster.run("accept-loss", "--yes", "--force", "node-0", "node-1").succeeded();
+    }
     cluster.awaitHealthy();
     cluster.kill(1);
     expect(KEYS, "new");
