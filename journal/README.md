@@ -49,6 +49,9 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What testers and seeds found in the cures of 0.4.0](checks-of-the-cures.md)
 - [Reading the cleaner, the planner and the scheduler for faults](safety-review.md)
 - [What the code assumes of others](assumptions.md)
+- [The independent check of 0.4.0](independent-check-0.4.0.md)
+- [Fault tests, old formats and the archive of 0.4.0](release-check.md)
+- [Seeds and breaks before 0.4.0](sweeps-of-0.4.0.md)
 - [What testers and quiet runs found in the speed work of 0.4.0](checks-of-the-speed-work.md)
 
 ## The client and the network
@@ -97,6 +100,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Backup as a quorum scan](backup.md)
 - [The change feed](change-feed.md)
 - [Backups on the feed](backups-on-the-feed.md)
+- [A standby cluster](standby.md)
+- [What holds a rebuild back](rebuild-limits.md)
 - [Rebuilding in a convoy](convoy.md)
 - [Making copies cheap](cheap-copying.md)
 - [Pacing copies by idle time](copy-pace.md)
@@ -135,6 +140,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Limits that come with the Redis protocol](redis-limits.md)
 - [Which node a cluster client is sent to](slots-on-holders.md)
 - [A crowd of Redis cluster clients](redis-crowd.md)
+- [The Redis ports' slow reads](redis-tail.md)
 
 ## Measurements
 
@@ -147,6 +153,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [What sixty machines taught](fleet.md)
 - [Sixty machines with dense clients](fleet-dense.md)
 - [A crowd on sixty machines](fleet-crowd.md)
+- [Every run behind the figures of 0.4.0](figures-of-0.4.0.md)
 - [Past figures](past-figures.md)
 - [Giving Cassandra its best chance](cassandra-tuning.md)
 - [Our engine against RocksDB](rocksdb.md)

@@ -73,6 +73,14 @@ class SeedsTest {
         () -> assertThat(SeedRun.of(530_016_726, true, true, false).failure()).isNull());
   }
 
+  /** The damaged disk drops an unacknowledged write before its peers have fetched it. */
+  @Test
+  void anAcceptedLossKeepsAValueThatOnlyTheDamagedDiskHolds() throws Exception {
+    KnownBug.expectFailure(
+        "accept-loss lost cold11",
+        () -> assertThat(SeedRun.of(500_046_784, false, false, false).failure()).isNull());
+  }
+
   @Test
   void recordingMessagesDoesNotChangeARun() {
     assertThat(SeedRun.of(3, true, true).digest()).isEqualTo(SeedRun.of(3, true).digest());
