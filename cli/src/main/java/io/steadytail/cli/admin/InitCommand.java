@@ -27,7 +27,8 @@ public final class InitCommand implements Subcommand {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "How long the nodes may take to start (default: ${DEFAULT-VALUE}).")
+      description =
+          "How long the nodes may take to start, and then to join (default: ${DEFAULT-VALUE}).")
   private int waitSeconds = 30;
 
   @Override

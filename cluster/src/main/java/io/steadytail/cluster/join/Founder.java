@@ -38,6 +38,7 @@ public final class Founder {
   private final Loop loop;
   private final Network network;
   private final CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+  private Duration confirmationPatience = SURVEY_PATIENCE;
 
   public Founder(Loop loop, Network network) {
     this.loop = loop;
@@ -45,7 +46,8 @@ public final class Founder {
   }
 
   /**
-   * Waits for the nodes to start. It may be called once, from any thread.
+   * Waits for the nodes to start, and as long again for them to confirm. It may be called once,
+   * from any thread.
    *
    * @param partitions null to go by the nodes' settings
    */
@@ -58,6 +60,7 @@ public final class Founder {
         && (Integer.bitCount(partitions) != 1 || partitions < 0 || partitions > Slots.COUNT)) {
       fail("the number of partitions must be a power of two, up to " + Slots.COUNT);
     } else {
+      confirmationPatience = Collections.max(List.of(patience, SURVEY_PATIENCE));
       loop.execute(() -> gather(distinct, partitions, loop.nowNanos() + patience.toNanos()));
     }
     return result;
@@ -161,7 +164,7 @@ public final class Founder {
         .insisting()
         .ask(
             endpoints,
-            SURVEY_PATIENCE,
+            confirmationPatience,
             survey -> {
               Map<Endpoint, Description> answers = survey.answers();
               answers.values().removeIf(node -> node.clusterId() == null);

@@ -109,6 +109,29 @@ class FoundingTest {
   }
 
   @Test
+  void initWaitsForASlowNodeToConfirmAsLongAsForItToStart() {
+    Datacentre centre = new Datacentre(1, SMALL);
+    SimLoop loop = centre.world.newLoop();
+    long slowUntil = loop.nowNanos() + Duration.ofSeconds(20).toNanos();
+    centre.network.addFilter(
+        (from, to, message, _) ->
+            !(message instanceof Description answer
+                && answer.clusterId() != null
+                && from.host().equals("node-2")
+                && to.host().equals("init")
+                && loop.nowNanos() - slowUntil < 0));
+    centre.build(3).forEach(Machine::start);
+
+    CompletableFuture<ClusterMap> map =
+        new Founder(loop, centre.network.attach(loop, "init"))
+            .found(centre.seeds(), 8, Duration.ofSeconds(30));
+    centre.world.await(map::isDone);
+
+    assertThat(map.join().members()).hasSize(3);
+    assertThat(loop.nowNanos() - slowUntil).isPositive();
+  }
+
+  @Test
   void aLateCharterDoesNotMakeWipedDisksGood() {
     Datacentre centre = new Datacentre(1, SMALL);
     List<Charter> charters = new ArrayList<>();
