@@ -42,9 +42,20 @@ At 12,000 writes a second the consumer lagged by 2 to 4 s. A source reads two by
 
 A restore is still ordinary writes. It ran at 68 MB/s on the last row's cluster, where a plain client with 1,500 writes in flight got 80.
 
+## Later changes, whose gains are not measured
+
+These came from reading the code. All figures above are from before them.
+
+| Change | Reason |
+|---|---|
+| The floor rises by what clients write | At 12,000 writes a second, the old one held a consumer back. A backup under load may now cost reads more |
+| A backup syncs its file at checkpoints, in the background | The last sync could have the whole file to write |
+| A restore takes each group of shards' keys in turn, with 448 writes under way for each | A backup has one shard's keys for 4 MiB on end, so one shard of each node worked at a time |
+
+`bench/backup` times both commands. Its only run, before these changes, had two cores a node and an overloaded host: 14 MB/s for the backup and 30 for the restore. That is no baseline.
+
 ## What is left
 
 - A source has one page under way. With two, its disk and the confirmation would overlap.
-- A consumer that keeps up needs a floor that follows the rate of writes, or its values from memory.
 - The aim for a restore needs a write that carries many keys.
 - A reply of 4 MiB is encoded in one turn of the node's loop.

@@ -56,10 +56,37 @@ Paced writes at the standby fell 9 MB behind once it served the probes. So they 
 
 **The target of 2 s at the Slice's 20,000 writes a second is not shown.** That rig needs 24 cores for its two clusters. On eight, before these changes, the mirror copied about 1,000 keys a second at that rate, and never caught up.
 
+### Against the roofline
+
+A round is four round trips: the partner's list, the source's page, the confirmation, and reads of keys that changed meanwhile. A write that just misses one waits for two, so the worst lag can't be under 0.64 s.
+A page holds 4 MiB, so one source gives at most 13 MB/s. One bare connection carried 23 MB/s over the rig's link.
+
+The load is as above, but each process now has a core of its own, so these rows don't compare exactly with those. Each figure is one run of 25 s.
+
+| Change | Probes, median | The worst partition, median | At most |
+|---|---|---|---|
+| Cached values are copied as they are listed, and read again without paying for the disk. A long round has no pause after it. The floor follows the writes. These were not measured apart | 1.16, 0.92 s | 2.38, 1.55 s | 8.66, 2.61 s |
+| Also, a far partition that keeps up takes its source from all three replicas, and leaves that group only after eight short passes | 0.45 s | 0.71 s | 1.02 s |
+
+In the first row a round took 0.9 to 1.4 s: 0.14 for the list, 0.5 for the page, 0.2 for the confirmation and 0.3 for some 170 single reads. The standby then wrote it in 0.13 s.
+Pages were full. A partition that found no room joined the backlog, whose stride starts at 1,024 entries, and took 3 s to return. That probably explains the spikes.
+More sources had made [backups](backups-on-the-feed.md) slower, since they split the reads of a log. Fresh values are cached, so that does not apply here.
+
+The second row is a few lines in `Track`. It came too late for the fault tests, and is not in the release.
+
+## What the fault tests found
+
+None lost a write in a switch. All were on the way back, or in a command that was interrupted.
+
+- `rejoin` read from the mirror's cursor, though a partition that awaits its sweep lacks deletes from before that. Its file said nothing of them. Those partitions are now listed in full.
+- Both status commands showed the highest gate, so half a closing passed for a whole one. `rejoin` then waited for ever.
+- The old mirror renewed its hold after a switch. My first cure dropped the hold of any mirror whose source was a standby of the other. That also struck the new mirror, if it started during the switch.
+
 ## What is left
 
-- Keys that were written again are read singly, on a connection that still uses Reno. That is 0.5 s of each round.
-- With one shard on each of three nodes, one shard is the source for every partition.
-- A mirror that has fallen out of the cache reads the log at the floor for moves, 10 MB/s. A busy node can take in as much, so the floor should follow the writes.
+- The second row above, and then a run at 20,000 writes a second.
+- Keys that were written again are read singly, on a connection that still uses Reno.
+- `--verify` starts a new reader for each group of partitions, and each takes about 16 rounds to grow its stride. Over 80 ms that is 3 to 4 s a group.
+- A reader has 16 rounds under way at most, which is too few for the shards of a large cluster over a long link.
 - The way back after a switch could start from a cursor, if a closed replica refused proposals.
 - A mirror has one loop. Terms by range of slots would let several share a standby.
