@@ -2,7 +2,7 @@
 
 Pacing by the round trip is superseded by [idle-clients.md](idle-clients.md).
 
-[The earlier fleets](fleet.md) had 20 dense clients on TCP. This page is about the first ones with a crowd and datagrams. The figures that stand are in [docs/fleet.md](../docs/fleet.md).
+[The earlier fleets](fleet.md) had 20 dense clients on TCP. This page is about the first ones with a crowd and datagrams. Their figures are on [their own page](fleet-past-figures.md), and [a later fleet](fleet-zones.md) supersedes them.
 All machines have 4 cores. Each figure is from one run, and times are in ms.
 
 ## Six machines could not show the problem
