@@ -11,7 +11,7 @@ No write was lost, and no read or event of the feed was wrong. The seven failure
 
 ### Four were the tests'
 
-Another helper (a model), which wrote none of these changes, read and accepted each.
+An independent tester (a model), which wrote none of these changes, read and accepted each.
 
 | Set | What happened | Cause | Change |
 |---|---|---|---|
@@ -39,6 +39,40 @@ Two things that no promise covers are worth a look on a quiet machine:
 - After all three nodes were stopped, starved nodes served almost nothing for 100 s, while they caught up. Catching up is paced as background work, though no request can succeed without it.
 - About 4 s after it began to serve, a restarted node often logged that its disk doesn't answer, and rejoined 2 s later.
 
+## Second runs
+
+These had the standby, the mended tests and the same seed. The load average was 80 to 290. None lost a write or gave a wrong answer.
+
+| Set | Commit | Operations | Result |
+|---|---|---|---|
+| `tls` | 7f2b3cb7 | 972,941 | Held, through the same `accept-loss` case |
+| `pressure` | 71810894 | 4,198,908 | Held |
+| `crashes` | 71810894 | 1,040,754 | **Failed.** One `PERSIST` was refused after 0.9 s in a drained restart. We did not trace it further |
+| `rolling` | 2c894106 | 1,621,183 | **Failed.** 3,660 requests, three quarters of them in the first zone's step, and 14,117 of the older clients'. Another 876 had failed before the upgrade began |
+| `lifecycle` | 36cdeadc | 1,651,451 | **Failed.** 732 in growing and 12 in shrinking. As the machine grew quieter, none failed in six restarts or with a zone away |
+
+So `crashes`, `rolling` and `lifecycle` held in neither run, and neither run had quiet cores. `rotation` and `traffic` were not run again after their tests were mended.
+The other sets ran only at 56234b2b, before the standby's gate on writes.
+
+## The scripts of known bugs
+
+Fourteen scripts show bugs that this release set out to cure. Twelve passed at 56234b2b.
+
+- That of a cache beyond memory looks for the word "memory". The node does shrink the cache and say so, but names its shards' limit, which is lower. A copy that demands this warning from both the log and `server --check` passes.
+- That of the read repair which revives a failed write **gave no verdict.** It rebuilds one of three nodes while another is dead, and an empty disk now waits for a majority. A copy with two spare nodes and one partition
+  did not show the bug on 0.3.0, so it is no substitute. On this release, that copy's first writes failed before any fault.
+
+Two more scripts show open bugs of overload. We ran 2c894106 and 0.3.0 in turn, on cores that other work also used.
+
+| Script | Nodes' cores | This release | 0.3.0 |
+|---|---|---|---|
+| Requests that fail while four nodes join three | 1 | 2,153 of 8,355, and 2,591 of 9,465 | 833 of 9,999, and 177 of 13,605 |
+| | 24 | 7 of 101,502 | 0 of 158,601 |
+| Writes that a flood leaves uncertain | 1 | 0, with 34,881 saved | 133, with 18,527 saved |
+| | 24 | 101, with 167,785 saved | Not run |
+
+**A join on starved cores fails more requests than it did in 0.3.0.** Nearly all are refusals. We did not find which change did that. The code that a node now runs to warm itself as it starts is the first suspect.
+
 ## Released data
 
 - The folders of formats 1 to 4 open whole, and rebuild a node (`ReleasedDataTest`). `upgrade-1` to `upgrade-4` held.
@@ -60,5 +94,7 @@ One thing misled. After this upgrade `status` says that "any node can go back to
 
 ## As a new user
 
-From a fresh clone of 56234b2b, and from its archive unpacked elsewhere, we ran the README's commands, a hash and a script. Then `bench load` ran at 3,000 operations a second while a node was killed, wiped and rebuilt.
-Both times no request failed, no answer was wrong, and all 100,000 keys were read back. The archive has no `bench`, so the load came from the clone.
+At 56234b2b and again at 71810894, from a fresh clone and from its archive unpacked elsewhere, we ran the README's commands, a hash and a script. Then `bench load` ran at 3,000 operations a second while a node was killed, wiped and rebuilt.
+In all four runs no request failed, no answer was wrong, and all 100,000 keys were read back. The archive has no `bench`, so the load came from the clone.
+
+`examples/check` passed at a5060023, with both example applications.
