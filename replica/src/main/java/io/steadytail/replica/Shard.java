@@ -182,7 +182,7 @@ public final class Shard implements ShardReplicas, Receiver {
         sweep.tombstones,
         sweep.liveBytes,
         sweep.feedLagMillis,
-        sweep.gate,
+        sweep.gates,
         shard.counters().snapshot(),
         shortage(sweep.values, sweep.tombstones),
         fitness.sickness());

@@ -6,6 +6,7 @@ import io.steadytail.protocol.map.Placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param contact which peers it is out of touch with
  * @param behind all the others, and copies that are kept until others are whole
  * @param feedLagMillis by the name of each of the feed's consumers, its worst lag here
- * @param gate the latest of its partitions' (R16)
+ * @param gates of the whole ones (R16)
  * @param shortage null while there is room for any write
  * @param sickness why the shard steps aside, if it does (R12)
  */
@@ -35,7 +36,7 @@ public record ShardStatus(
     long tombstones,
     long liveBytes,
     Map<String, Long> feedLagMillis,
-    WriteGate gate,
+    Set<WriteGate> gates,
     ReplicaCounters counters,
     @Nullable Shortage shortage,
     Trouble sickness) {

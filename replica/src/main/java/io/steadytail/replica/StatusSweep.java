@@ -8,6 +8,7 @@ import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.WatchedClock;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ final class StatusSweep {
   final List<ShardStatus.Behind> behind = new ArrayList<>();
   final Contact contact = Contact.full();
   final Map<String, Long> feedLagMillis = new TreeMap<>();
-  WriteGate gate = WriteGate.FIRST;
+  final Set<WriteGate> gates = new LinkedHashSet<>();
   long membersDigest;
   int whole;
   int sealed;
@@ -89,8 +90,8 @@ final class StatusSweep {
     if (partition.isWhole() && partition.isVoter()) {
       noteContact(partition);
       holds.addLags(partition, feedLagMillis);
+      gates.add(partition.gate());
     }
-    gate = gate.orLater(partition.gate());
     Store.PartitionSize size = partition.shard.store().size(partition.id);
     values += size.values();
     tombstones += size.tombstones();

@@ -59,18 +59,26 @@ final class StatusText {
     return lines;
   }
 
-  /** A node may have missed the last change. A primary's role goes without saying. */
+  /** A primary's goes without saying. */
   private static Optional<String> role(ClusterStatus status) {
-    return status.nodes().stream()
-        .map(node -> figure(node, "gate"))
-        .max(Comparator.comparingLong(gate -> gate.path("generation").asLong(0)))
-        .map(
-            gate ->
-                switch (gate.path("role").asString("")) {
-                  case "CLOSED" -> "Role: closed to writes";
-                  case "STANDBY" -> "Role: read-only standby of " + gate.path("source").asString();
-                  default -> null;
-                });
+    List<String> roles =
+        status.nodes().stream()
+            .flatMap(node -> figure(node, "gates").valueStream())
+            .map(StatusText::roleOf)
+            .distinct()
+            .sorted()
+            .toList();
+    return roles.size() > 1
+        ? Optional.of("Role: partly " + String.join(", partly ", roles))
+        : roles.stream().filter(role -> !role.equals("primary")).map("Role: "::concat).findAny();
+  }
+
+  private static String roleOf(JsonNode gate) {
+    return switch (gate.path("role").asString()) {
+      case "CLOSED" -> "closed to writes";
+      case "STANDBY" -> "read-only standby of " + gate.path("source").asString();
+      default -> "primary";
+    };
   }
 
   private static List<String> table(ClusterStatus status) {

@@ -22,7 +22,7 @@ final class ChangesFile implements AutoCloseable {
     this.file = file;
     folder = file.toAbsolutePath().resolveSibling(".");
     if (Files.exists(file)) {
-      throw new CommandFailure(file + " already exists");
+      throw new CommandFailure(file + " already exists: keep it, and name another file");
     } else if (!Files.isDirectory(folder)) {
       throw new CommandFailure("the folder of " + file + " does not exist");
     }

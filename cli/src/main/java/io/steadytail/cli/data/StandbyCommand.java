@@ -12,6 +12,7 @@ import io.steadytail.client.standby.Mirror;
 import io.steadytail.client.standby.Roles;
 import io.steadytail.client.standby.Site;
 import io.steadytail.client.standby.Switchover;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
 import io.steadytail.server.config.Values;
 import java.io.IOException;
@@ -119,11 +120,18 @@ public final class StandbyCommand implements Subcommand {
               description = "A new file for those writes, as lines of JSON.")
           Path file)
       throws IOException {
-    try (var changes = new ChangesFile(file);
-        var sites = new Sites()) {
+    try (var sites = new Sites()) {
       Site old = sites.connect(cluster);
       Site source = sites.connect(from);
-      sites.await(() -> Roles.rejoin(source, old, changes::add, changes::finish));
+      WriteGate gate = sites.await(old.gates::look).gate();
+      if (gate.follows(sites.onLoop(source::id))) {
+        System.out.println("It is a standby already, so nothing is saved: keep any earlier file.");
+        sites.await(() -> Roles.finishRejoining(source, old, gate));
+      } else {
+        try (var changes = new ChangesFile(file)) {
+          sites.await(() -> Roles.rejoin(source, old, changes::add, changes::finish));
+        }
+      }
       printRole(sites, old);
       forgetMirror(ConsumerOptions.settingsOf(cluster), sites.onLoop(source::id));
     }
@@ -168,6 +176,10 @@ public final class StandbyCommand implements Subcommand {
   private static Survey printRole(Sites sites, Site site) {
     Survey survey = sites.await(site.gates::look);
     System.out.println("The " + sites.onLoop(() -> Roles.describe(site, survey.gate())) + ".");
+    if (survey.isMixed()) {
+      throw new CommandFailure(
+          "only some partitions have that role: if a command was interrupted, run it again");
+    }
     return survey;
   }
 

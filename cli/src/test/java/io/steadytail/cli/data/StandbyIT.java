@@ -75,6 +75,8 @@ class StandbyIT {
     assertThat(east.redis(1, "INCR", "text")).contains("read-only");
     Path saved = dir.resolve("unmirrored.json");
     east.run("standby", "rejoin", "--from", west.seed(), "--save", saved).succeeded();
+    assertThat(east.run("standby", "rejoin", "--from", west.seed(), "--save", saved).succeeded())
+        .contains("keep any earlier file");
     assertThat(saved).content().contains("\"key\":\"unmirrored\"");
   }
 

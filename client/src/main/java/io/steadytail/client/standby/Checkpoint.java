@@ -59,6 +59,11 @@ public record Checkpoint(
     return asOfMillis != 0;
   }
 
+  /** Without the partitions where the standby may lack deletes from before the cursor. */
+  @Nullable FeedCursor sweptCursor() {
+    return cursor == null ? null : cursor.only(partition -> !unswept.contains(partition));
+  }
+
   byte[] toBytes() {
     ByteBuf out = Unpooled.buffer().writeByte(FORMAT);
     out.writeLong(generation).writeLong(losses).writeLong(asOfMillis).writeLong(drained);

@@ -26,11 +26,6 @@ final class Drain {
     this.source = source;
   }
 
-  /** Call it often, one call at a time. */
-  CompletableFuture<?> look() {
-    return source.gates.glance().thenCompose(first -> awaitQuiet(first.gate()));
-  }
-
   /** Takes each step, and returns the generation that is drained with it, or zero. */
   long after(FeedStep step) {
     if (!behind.isEmpty()) {
@@ -40,7 +35,8 @@ final class Drain {
     return behind.isEmpty() ? quiet : 0;
   }
 
-  private CompletableFuture<?> awaitQuiet(WriteGate gate) {
+  /** Call it often with the source's gate, one call at a time. */
+  CompletableFuture<?> onGate(WriteGate gate) {
     if (gate.role() != Role.CLOSED || gate.generation() == quiet) {
       return completedFuture(true);
     }

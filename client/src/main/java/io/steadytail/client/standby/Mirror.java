@@ -191,7 +191,7 @@ public final class Mirror {
       reader.start();
       repeat(INTERVALS_PER_SAVE, this::save);
       repeat(INTERVALS_PER_LOOK, () -> standby.gates.look().thenAccept(this::checkStandby));
-      repeat(1, drain::look);
+      repeat(1, () -> source.gates.glance().thenCompose(seen -> onSourcesGate(seen.gate())));
     }
 
     Status status() {
@@ -294,6 +294,15 @@ public final class Mirror {
           .<Boolean>insist(
               (deadline, outcome) -> writer.put(key, value, Expiry.NEVER, deadline, outcome))
           .thenRun(() -> reader.holds.acknowledge(cursor));
+    }
+
+    private CompletableFuture<?> onSourcesGate(WriteGate ofSource) {
+      if (ofSource.follows(standby.id())) {
+        // The roles are swapped. Until it stops, its reports would renew a hold that nobody needs.
+        reader.holds.forget();
+        reader.holds.report(this::onReported);
+      }
+      return drain.onGate(ofSource);
     }
 
     private void checkStandby(Survey now) {

@@ -106,12 +106,17 @@ public final class Roles {
                         found -> {
                           Supplier<CompletableFuture<?>> saving =
                               () ->
-                                  old.readFeed(saved.cursor(), each -> true, unmirrored)
+                                  old.readFeed(saved.sweptCursor(), each -> true, unmirrored)
                                       .thenRun(save);
-                          return found.gate().follows(source.id())
-                              ? set(old, found.gate())
-                              : saveAndFollow(source, old, found.gate(), saving);
+                          return saveAndFollow(source, old, found.gate(), saving);
                         }))
+        .thenCompose(marked -> dropCheckpoint(source));
+  }
+
+  /** Takes up a {@link #rejoin} that has given some partitions this gate. */
+  public static CompletableFuture<?> finishRejoining(Site source, Site old, WriteGate following) {
+    return lookAtSource(source, old)
+        .thenCompose(ofSource -> set(old, following))
         .thenCompose(marked -> dropCheckpoint(source));
   }
 
@@ -213,8 +218,8 @@ public final class Roles {
             require(
                 gate.generation() == closed.generation(),
                 "another command came between: " + describe(old, gate));
-    return old.gates
-        .awaitQuiet(closed)
+    return set(old, closed) // The closing may have been interrupted.
+        .thenCompose(all -> old.gates.awaitQuiet(closed))
         .thenAccept(quiet -> check.accept(quiet.gate()))
         .thenCompose(quiet -> save.get())
         .thenCompose(saved -> follow(source, old, check));

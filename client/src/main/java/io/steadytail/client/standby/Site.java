@@ -1,5 +1,6 @@
 package io.steadytail.client.standby;
 
+import io.steadytail.client.ForbiddenException;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.Coordinator;
@@ -32,7 +33,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One of the two clusters, as a loop reaches it. Its calls go on until they succeed. */
+/** One of the two clusters, as a loop reaches it. Its calls go on through failures. */
 public final class Site {
   private static final int INTERVALS_PER_ATTEMPT = 20;
   private static final int MOST_PATIENCE = 15;
@@ -185,12 +186,17 @@ public final class Site {
 
   <T> CompletableFuture<T> insist(Attempt<T> attempt) {
     var result = new CompletableFuture<T>();
-    insist(attempt, result::complete);
+    insist(
+        attempt,
+        1,
+        result::complete,
+        why ->
+            result.completeExceptionally(new ForbiddenException("cluster " + id() + ": " + why)));
     return result;
   }
 
   <T> void insist(Attempt<T> attempt, Consumer<T> done) {
-    insist(attempt, 1, done);
+    insist(attempt, 1, done, null);
   }
 
   /** Nothing is tried again from now on. */
@@ -199,7 +205,8 @@ public final class Site {
   }
 
   /** Each attempt gets longer, as a large value on a slow link needs. */
-  private <T> void insist(Attempt<T> attempt, int patience, Consumer<T> done) {
+  private <T> void insist(
+      Attempt<T> attempt, int patience, Consumer<T> done, @Nullable Consumer<String> forbidden) {
     if (closed) {
       return;
     }
@@ -213,10 +220,14 @@ public final class Site {
 
           @Override
           public void failed(Failure failure, String reason) {
+            if (failure == Failure.FORBIDDEN && forbidden != null) {
+              forbidden.accept(reason);
+              return;
+            }
             trouble = reason;
             loop.schedule(
                 interval.toNanos(),
-                () -> insist(attempt, Math.min(patience + 1, MOST_PATIENCE), done));
+                () -> insist(attempt, Math.min(patience + 1, MOST_PATIENCE), done, forbidden));
           }
         });
   }

@@ -27,7 +27,7 @@ public record Figures(
     List<Hot> hotKeys,
     List<String> unreadableKeys,
     Map<String, Long> feedLagMillis,
-    WriteGate gate) {
+    List<WriteGate> gates) {
   private static final int HOT_KEYS_SHOWN = 5;
 
   /**
@@ -63,7 +63,7 @@ public record Figures(
             .map(Figures::printable)
             .toList(),
         ShardStatus.feedLagMillis(shards),
-        shards.stream().map(ShardStatus::gate).reduce(WriteGate.FIRST, WriteGate::orLater));
+        shards.stream().flatMap(shard -> shard.gates().stream()).distinct().toList());
   }
 
   /** As `redis-cli` reads it between double quotes. */

@@ -10,7 +10,6 @@ import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.core.pace.Pacer;
 import io.steadytail.engine.EngineStats;
 import io.steadytail.engine.Trouble;
-import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.Contact;
@@ -37,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.MatchResult;
@@ -275,7 +275,7 @@ class ObserverTest {
             0,
             0,
             Map.of("search", 1500L),
-            WriteGate.FIRST,
+            Set.of(),
             new ReplicaCounters(),
             null,
             sickness);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.feed.FeedEvent;
+import io.steadytail.client.feed.Survey;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Roles;
 import io.steadytail.client.standby.Switchover;
@@ -13,8 +14,12 @@ import io.steadytail.client.standby.Verification;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
+import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
@@ -423,6 +428,67 @@ class StandbyScenariosTest {
   }
 
   @Scenario
+  void aRejoinSavesAllOfAPartitionThatWasNotSwept() {
+    missADelete();
+    Gate scans = stop(east, Request.Scan.class);
+    Job interrupted = regions.mirror(east, west);
+    scans.awaitCatch();
+    pass(500);
+    interrupted.kill();
+    promote().await();
+    regions.start(east, Roles::close).await();
+
+    List<FeedEvent> saved = new ArrayList<>();
+    rejoin(saved).await();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+    assertThat(saved).first().isInstanceOf(FeedEvent.Relist.class);
+  }
+
+  @Scenario
+  void anInterruptedClosingShowsAndARejoinFinishesIt() {
+    Blueprint one = Blueprint.onePartition();
+    regions = new Regions(regions.world, one.withCluster(one.cluster().withPartitions(2)), one);
+    east = regions.east;
+    west = regions.west;
+    var closing = new FeedMessage.RaiseGates(1, WriteGate.FIRST.closed(), List.of(0));
+    Network network = east.network().attach(regions.world.newLoop(), "closer");
+    for (Member member : east.map().present()) {
+      Link link = network.connect(member.endpointOf(0), (_, _) -> {});
+      regions.world.await(link::isUp);
+      link.send(closing);
+    }
+    pass(100);
+    assertThat(survey(east).isMixed()).isTrue();
+
+    rejoin(new ArrayList<>()).await();
+
+    assertThat(survey(east).isMixed()).isFalse();
+    assertThat(survey(east).gate().role()).isEqualTo(Role.STANDBY);
+  }
+
+  @Scenario
+  void aCommandThatMayNotWriteSaysSo() {
+    regions.start(east, Roles::close).await();
+    west.network().setRights("job4", Rights.READ);
+
+    assertThat(rejoin(new ArrayList<>()).refusal()).contains("may not");
+  }
+
+  @Scenario
+  void afterASwitchTheOldMirrorHoldsBackNoPurge() {
+    done(inEast.put(KEY, 1));
+    Job old = markAndMirror();
+    swap(east, west).await();
+    old.refusal();
+
+    regions.mirror(west, east);
+    done(inWest.delete(KEY));
+
+    awaitPurge(east);
+  }
+
+  @Scenario
   void aMirrorStopsAtALossInTheSourceEvenBeforeItsFirstCheckpoint() {
     done(inEast.putHash(KEY, 1));
     regions.start(east, west, Roles::mark).await();
@@ -479,6 +545,10 @@ class StandbyScenariosTest {
   private Verification.Report verify() {
     return (Verification.Report)
         regions.start(east, west, (from, to) -> new Verification(from, to).run()).await();
+  }
+
+  private Survey survey(SimCluster cluster) {
+    return (Survey) regions.start(cluster, site -> site.gates.look()).await();
   }
 
   private Job markAndMirror() {
