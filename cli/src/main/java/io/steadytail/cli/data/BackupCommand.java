@@ -115,9 +115,9 @@ public final class BackupCommand implements Subcommand {
         if (partial == null) {
           var out = new Encoder(new FileOutputStream(FileDescriptor.out));
           out.begin(header);
-          end = copy(feed, out);
+          end = copy(feed, out, () -> {});
         } else {
-          end = copy(feed, partial.out);
+          end = copy(feed, partial.out, partial::syncInBackground);
           partial.publish();
         }
         keep(feed, end);
@@ -125,7 +125,7 @@ public final class BackupCommand implements Subcommand {
     }
   }
 
-  private FeedCursor copy(ChangeFeed feed, Encoder out) throws IOException {
+  private FeedCursor copy(ChangeFeed feed, Encoder out, Runnable onCheckpoint) throws IOException {
     var stalls = new Stalls();
     long markedBytes = 0;
     long markedNanos = System.nanoTime();
@@ -139,6 +139,7 @@ public final class BackupCommand implements Subcommand {
       boolean due = System.nanoTime() - markedNanos >= CHECKPOINT_EVERY.toNanos() && unmarked > 0;
       if (feed.hasEnded() || due || unmarked >= CHECKPOINT_BYTES) {
         out.add(new Checkpoint(batch.cursor().toBytes()));
+        onCheckpoint.run();
         markedBytes = progress.bytes();
         markedNanos = System.nanoTime();
       }

@@ -12,11 +12,13 @@ import io.steadytail.cli.data.BackupFile.Header;
 import io.steadytail.cli.data.BackupFile.Part;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** {@code FILE.partial}, which a later run takes up from its last checkpoint. */
@@ -26,6 +28,7 @@ final class PartialBackup implements Closeable {
   private final Path target;
   private final Path path;
   private final FileChannel channel;
+  private CompletableFuture<?> syncing = CompletableFuture.completedFuture(true);
 
   PartialBackup(Path target) throws IOException {
     this.target = target;
@@ -57,7 +60,19 @@ final class PartialBackup implements Closeable {
     return earlier.cursor();
   }
 
+  /** The disk then works during the copy, and not after it. */
+  void syncInBackground() {
+    if (syncing.isDone()) {
+      syncing = syncing.thenRunAsync(this::sync);
+    }
+  }
+
   void publish() throws IOException {
+    syncing.exceptionally(_ -> null).join();
+    if (syncing.isCompletedExceptionally()) {
+      // Linux reports a failed write to one sync only.
+      throw new CommandFailure("can't write " + path + ": " + syncing.exceptionNow().getMessage());
+    }
     channel.force(true);
     BackupFile.publish(path, target);
   }
@@ -65,6 +80,14 @@ final class PartialBackup implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private void sync() {
+    try {
+      channel.force(false);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    }
   }
 
   private long findLastCheckpoint(BackupFile.Reader earlier) throws IOException {
