@@ -8,12 +8,14 @@ import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Command.Restore;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes many keys at once, and insists on each. One thread feeds it. */
@@ -21,15 +23,32 @@ final class Loader {
   /** They may all wait at one shard that paces them, and with 512 it would take itself for full. */
   private static final int MOST_KEYS = 448;
 
-  /** A value takes another key's place for each of these, so about 28 MiB are held at most. */
+  private static final int MOST_GROUPS = 12;
+
+  /** A value takes another key's place for each of these, so a group holds about 28 MiB at most. */
   private static final int PLACE_BYTES = 64 << 10;
 
   private final Patience patience;
-  private final Semaphore places = new Semaphore(MOST_KEYS);
+  private final ClusterMap map;
+
+  /** By {@link #groupOf}. */
+  private final List<Semaphore> places;
+
   private volatile @Nullable RuntimeException failure;
 
   Loader(SteadytailClient client) {
     patience = new Patience(client);
+    map = Clients.mapOf(client);
+    BigInteger groups =
+        map.present().stream()
+            .map(member -> BigInteger.valueOf(member.shards()))
+            .reduce(BigInteger.valueOf(MOST_GROUPS), BigInteger::gcd);
+    places = Stream.generate(() -> new Semaphore(MOST_KEYS)).limit(groups.longValue()).toList();
+  }
+
+  /** Keys of different groups never share a shard. */
+  int groupOf(byte[] key) {
+    return map.partitionOf(key) % places.size();
   }
 
   /** How many loops a client needs to move a cluster's data as fast as its shards can. */
@@ -58,27 +77,29 @@ final class Loader {
         client -> write(client, key, type, value, expiry.get());
     int bytes = key.length + value.length;
     int taken = 1 + value.length / PLACE_BYTES;
-    take(taken);
+    Semaphore group = places.get(groupOf(key));
+    take(group, taken);
     var _ =
         patience
             .start(bytes, attempt)
             .whenComplete(
                 (_, refusal) -> {
                   if (refusal == null) {
-                    places.release(taken);
+                    group.release(taken);
                   } else {
-                    Thread.startVirtualThread(() -> repeat(attempt, bytes, taken));
+                    Thread.startVirtualThread(
+                        () -> repeat(attempt, bytes, () -> group.release(taken)));
                   }
                 });
   }
 
   /** Returns once every key is saved. */
   void finish() {
-    take(MOST_KEYS);
+    places.forEach(group -> take(group, MOST_KEYS));
   }
 
-  private void take(int count) {
-    places.acquireUninterruptibly(count);
+  private void take(Semaphore group, int count) {
+    group.acquireUninterruptibly(count);
     RuntimeException first = failure;
     if (first != null) {
       throw first;
@@ -111,13 +132,13 @@ final class Loader {
   }
 
   private void repeat(
-      Function<SteadytailClient, CompletableFuture<Boolean>> attempt, int bytes, int taken) {
+      Function<SteadytailClient, CompletableFuture<Boolean>> attempt, int bytes, Runnable ended) {
     try {
       patience.insist(() -> bytes, client -> await(attempt.apply(client)));
     } catch (RuntimeException last) {
       failure = last;
     } finally {
-      places.release(taken);
+      ended.run();
     }
   }
 }

@@ -75,9 +75,12 @@ public final class RestoreCommand implements Subcommand {
             "--overwrite replaces those that the backup has too, and repeats an interrupted restore");
       }
       var progress = new Progress();
-      chain.forEachKey(
-          entry -> loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry)),
-          progress);
+      var mixed =
+          new Interleaving(
+              loader::groupOf,
+              entry -> loader.put(entry.key(), entry.type(), entry.value(), () -> expiryOf(entry)));
+      chain.forEachKey(mixed::add, progress);
+      mixed.flush();
       loader.finish();
       System.out.println("Restored " + progress.summary());
     }
