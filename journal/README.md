@@ -154,6 +154,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Sixty machines with dense clients](fleet-dense.md)
 - [A crowd on sixty machines](fleet-crowd.md)
 - [Every run behind the figures of 0.4.0](figures-of-0.4.0.md)
+- [Sixty machines through a lost zone and an upgrade](fleet-zones.md)
+- [Past figures of the fleet](fleet-past-figures.md)
 - [Past figures](past-figures.md)
 - [Giving Cassandra its best chance](cassandra-tuning.md)
 - [Our engine against RocksDB](rocksdb.md)

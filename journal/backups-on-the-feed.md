@@ -1,5 +1,7 @@
 # Backups on the feed
 
+The shorter rounds of the feed, and its floor that follows the writes, are not merged. With them, seed 3 of `StandbySeedsTest` with moves never came to rest, and the cause is not traced. They are on the branch `feed-rounds`.
+
 ## The problem
 
 A backup [read each key at quorum](backup.md): 41 MB/s on an idle cluster, 5 on busy cores, and from the start again after any failure. The aim was 300 MB/s, and 150 for a restore.

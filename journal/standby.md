@@ -1,5 +1,7 @@
 # A standby
 
+The shorter rounds of the feed, and its floor that follows the writes, are not merged. With them, seed 3 of `StandbySeedsTest` with moves never came to rest, and the cause is not traced. They are on the branch `feed-rounds`.
+
 ## The problem
 
 A lost region could only be restored from a backup. The feed gives the changes, but a copy also needs fences: against applications while it follows, against a mirror that was replaced, and against all mirrors once it is promoted.

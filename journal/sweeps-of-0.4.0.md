@@ -6,17 +6,26 @@ The aim was 100,000 new seeds in each of the four modes. A warm seed costs 0.15 
 
 It ran on 98465cd0, before the last changes to the feed, the standby and scripts.
 
-SEEDTABLE
+| Mode | First seed | Seeds | Failed |
+|---|---|---|---|
+| Plain | 500000000 | 100,000 | 1 |
+| `--membership` | 510000000 | 60,000 | 3 |
+| `--conditional` | 520000000 | 90,000 | 1 |
+| Both | 530000000 | 50,000 | 2 |
 
-These failed. None gave a wrong answer or lost an acknowledged write, and none is cured.
+These failed. None is cured.
 
 | Seed | What happened |
 |---|---|
+| 510052155, with `--membership` | **Not linearizable:** a read found `cold7` absent. Not traced |
+| 510039447, the same | `accept-loss` brought back `cold17`. Not traced |
+| 510039846, the same | A partition waits for the operator for ever. Not traced |
+| 520063377, with `--conditional` | `accept-loss` lost `cold16`. Not traced |
 | 500046784 | C's index was damaged, and A could have been a snapshot, so the operator accepted the loss of both. Only C held a write that had ended uncertain. A and B each listed it, but a new fence made them start over. C then took them for two good disks, found that neither had the write, and dropped it as a failed one. The acknowledged value stayed. Had A really been a snapshot, that write could have been an acknowledged one which C could have saved. A likely cure is that a disk which may be a snapshot vouches for nothing in a sift |
 | 530016726, with `--membership --conditional` | Four `control` folders were put back. The removed node E ran on without a map. It answered the command's question about copies, so it counted as a keeper each time, but the members pulled nothing from it, though it answered their pings. Why they did not was not traced. This may be the wait that an earlier seed showed |
 | 530010595, the same | D restarted with B left out, and its partner C was removed. The wait for `accept-loss` is the documented one. The simulator learns who is left out from the wire, and probably never saw D's fence, so it did not give the operator's word |
 
-The first two are expected failures in `SeedsTest`. Any change to the nodes' messages can make a seed take another course, so each needs a scenario when it is cured.
+510052155, 500046784 and 530016726 are expected failures in `SeedsTest`. Any change to the nodes' messages can make a seed take another course, so each needs a scenario when it is cured.
 
 ## Breaks
 
@@ -24,4 +33,24 @@ Half of the breaks named no test class, so each of them ran every scenario on a 
 
 A throwaway search found a class for 231 of them. It tried first the classes that were changed in the break's own commit, or that notice other breaks of the same class, and swapped the patched class into a warm JVM. The first or second guess was usually right. Those classes are now the breaks' `by` lines.
 
-BREAKS
+That search had no control runs, and tried at most 350 seeds. `sim/teeth/run` then caught about 230 of the other breaks, and a few have no verdict. These went unnoticed, and need scenarios:
+
+- C10 a proposal of any era is stored
+- C13 every script is run again when any request is left out
+- C3 a newcomer's sift outlasts a change of fence
+- C8 third promise: a round does not wait for it over a base that may have expired
+- C9 writes need only exceed a floor that has settled
+- O3 a node never says that it keeps up
+- R1 a put is left out of the log for a newer one that is not in its batch
+- R10 a new disk waits as long for a leader as a restart does
+- R10 a superseded process runs on
+- R10 bids are not saved
+- R10 bids do not leap at an accepted loss
+- R10 every disk gets the first number
+- R11 a disk that was taken in is set aside once it is damaged
+- R11 a forgotten seed's copy is not used
+- R11 leaders that depose each other put off the rebuild
+- R12 a seal begins before the own disk has shown that it stores
+- R12 peers count on a node whose log has stopped
+- R4 a cursor from before a loss makes a new disk an old copy
+- R9 a disk that may be an old copy says that it lacks a damaged value

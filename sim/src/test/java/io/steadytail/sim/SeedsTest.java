@@ -82,6 +82,13 @@ class SeedsTest {
   }
 
   @Test
+  void aKeyIsNotWronglyFoundAbsentWhileMembersChange() throws Exception {
+    KnownBug.expectFailure(
+        "not linearizable",
+        () -> assertThat(SeedRun.of(510_052_155, true, false, false).failure()).isNull());
+  }
+
+  @Test
   void recordingMessagesDoesNotChangeARun() {
     assertThat(SeedRun.of(3, true, true).digest()).isEqualTo(SeedRun.of(3, true).digest());
   }

@@ -1,10 +1,10 @@
 package io.steadytail.client.standby;
 
-import io.steadytail.client.ForbiddenException;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.Coordinator;
 import io.steadytail.client.CoordinatorSettings;
+import io.steadytail.client.ForbiddenException;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.ScanPage;
