@@ -62,5 +62,5 @@ On 56234b2b, with the pending changes to `init` and to scripts that call `WAIT`,
 - `accept-loss`, leases that run out, old `control` folders by themselves, rights, import, and the step from 0.3.0.
 - The standby and its mirror.
 - Geo, commands on several keys, `FLUSHDB`, RESP3, cluster mode and stock Redis clients.
-- Collections, `WATCH`, scripts, the feed and backups while releases are mixed. `upgrade` starts them after the finish.
+- The feed and backups while releases are mixed. The feed needs the finish, so `upgrade` starts both after it.
 - The usual JVM flags on every node. To save CPU, only the first has them.

@@ -4,6 +4,7 @@ import hashlib, heapq, itertools, json, random, socket, ssl, threading, time
 from model import collection
 
 now = time.time
+FAMILIES = "vvacewhsz"
 READ_OF = {"h": "hgetall", "s": "smembers", "z": "zrange"}
 RUN_ALL = ("local r = {} for i, c in ipairs(cjson.decode(ARGV[1])) do "
            "r[i] = redis.call(c[1], KEYS[1], unpack(c, 3)) end return r")
@@ -197,7 +198,7 @@ class Worker(Recorder):
         life, seen = pick([30, 150, 600, 3000, 15000]), self.seen.get(key) or "none"
         redis = not self.connection.java
         if redis and not simple and key[0] in "achsz" and self.random.random() < 0.25:
-            wrap = pick(["multi", "script"]) if self.finished else "multi"
+            wrap = pick(["multi", "script"])
             return (wrap, self.write(key, True), self.write(key, True))
         if key[0] in "hsz" and not simple and self.random.random() < 0.08:
             return pick([("del",), ("pexpire", life)])
@@ -206,8 +207,7 @@ class Worker(Recorder):
             "v": [("set", value)] * 5 + [("del",), ("del",), ("setnx", value), ("setxx", value), ("getdel",),
                                          ("cas", value, seen), ("delifeq", seen), ("getset", value)],
             "a": [("append", name + ",")] * 3 + [("set", name), ("getdel",)],
-            "c": [("incrby", amount)] * 4 + [("set", str(amount))] + [("luaincr", amount)] * 2 * (
-                redis and self.finished and not simple),
+            "c": [("incrby", amount)] * 4 + [("set", str(amount))] + [("luaincr", amount)] * 2 * (redis and not simple),
             "e": [("setpx", name, life), ("setat", name, int(now() * 1000) + life)] * 2 + [
                 ("pexpire", life), ("setnx", name), ("getset", name)] + [("persist",), ("pttl",)] * redis,
             "w": [("set", pick("AB")), ("del",)],
@@ -217,7 +217,7 @@ class Worker(Recorder):
         }[key[0]])
 
     def shared_key(self):
-        return f"{self.random.choice(self.families)}:shared:{self.random.choice([0, 0, 0, 1, 2, 3])}"
+        return f"{self.random.choice(FAMILIES)}:shared:{self.random.choice([0, 0, 0, 1, 2, 3])}"
 
     def any_command(self, key):
         return read_of(key) if self.random.random() < 0.5 else self.write(key)
@@ -243,7 +243,7 @@ class Worker(Recorder):
             key = heapq.heappop(self.due)[1]
             self.run([(key, read_of(key))])
         else:
-            key = f"{self.random.choice('vvv' + self.families)}:quiet:{self.unique()}"
+            key = f"{self.random.choice('vvv' + FAMILIES)}:quiet:{self.unique()}"
         if self.connection:
             self.run([(key, self.write(key))])
         if self.random.random() < 0.75:
@@ -262,8 +262,6 @@ class Worker(Recorder):
         while not stop.is_set():
             if not self.connection or self.random.random() < 0.01:
                 self.connect()
-                self.finished = (self.folder / "finished").exists()
-                self.families = "vvacewhsz" if self.finished else "vvace"
             chance = self.random.random()
             if chance < 0.05 and not self.connection.java:
                 self.in_pipeline()

@@ -41,7 +41,7 @@ class Cluster:
         while (done := self.tool(*words, *self.at)).returncode:
             self.expect_alive()
             if time.time() > deadline:
-                raise TimeoutError(f"{words}: {done.stdout} {done.stderr}")
+                raise TimeoutError(f"{words}: {done.stdout[:2000]} {done.stderr}")
             time.sleep(1)
         return done.stdout
 

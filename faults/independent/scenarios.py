@@ -163,8 +163,7 @@ class Run:
                 counters = {name: n for name, n in cluster.metrics(node).items() if "events_total" in name and n}
                 cluster.note("counters", process.pid, counters)
 
-    def start_new_features(self):
-        (self.cluster.folder / "finished").touch()
+    def start_feed_and_backups(self):
         for name, flags in CONSUMERS.items():
             self.repeat(1 if flags else 75, observers.follow, name, flags, 20)
         self.repeat(45, observers.back_up)
@@ -219,7 +218,7 @@ def faults(run, _):
     cluster.found(3)
     cluster.start_gateway(0, cluster.build)
     cluster.start_java(0, cluster.build)
-    run.start_new_features()
+    run.start_feed_and_backups()
     run.start_load()
     every = [run.kill, run.kill_two_in_turn, run.freeze, run.freeze_and_kill_clients, run.cut_off, run.cut_some_links,
              run.power_cut_of_all, run.wipe, run.old_disk, run.wrong_clock, run.hand_over, run.flood_beside_a_freeze]
@@ -262,6 +261,6 @@ def upgrade(run, old):
     run.kill(run.any_node())
     cluster.say(finish.result().strip())
     cluster.healthy()
-    run.start_new_features()
+    run.start_feed_and_backups()
     run.inflict(run.flood_beside_a_freeze, run.cut_off, run.wipe, run.remove_beside_a_freeze, run.old_disk,
                 run.power_cut_of_all)
