@@ -1,6 +1,6 @@
 # The independent check of 0.4.0
 
-The simulator and the fault tests were written beside the store, so they may share its mistakes. This check was written from the brief and the manual, by a model that wrote none of the store.
+The simulator and [the fault tests](independent-check.md) have grown with the store, so they may share its mistakes. This check was written from the brief and the manual, by a model that wrote none of the store.
 It shares no code with either. It records what clients send and get back while real nodes fail, and checks the record against each promise.
 
 ```
@@ -53,7 +53,31 @@ Three mistakes of the check itself showed in trial runs. It sent `PTTL` to the J
 
 ## Results
 
-On 56234b2b, with the pending changes to `init` and to scripts that call `WAIT`, both runs ended with no violation, and all 839 doctored records were caught.
+No run broke a promise. The faults include the steps of the upgrade, and the calls include the first writes and the final reads.
+
+| Build | Run | Faults | Calls | Refused | Uncertain or unanswered | Feed events | Scans, backups | Violations | Doctored records caught |
+|---|---|---|---|---|---|---|---|---|---|
+| 56234b2b, with two small pending changes | `faults`, seed 2 | 18 | 272,371 | 9,521 | 204 | 131,147 | 17, 14 | 0 | 425 of 425 |
+| 56234b2b, with two small pending changes | `upgrade`, seed 2 | 20 | 257,494 | 6,098 | 253 | 80,831 | 17, 5 | 0 | 414 of 414 |
+| 7a31fe36 | `faults`, seed 3 | 18 | 228,656 | 13,079 | 313 | 95,053 | 18, 16 | 0 | 418 of 418 |
+| 7a31fe36 | `upgrade`, seed 3 | 20 | 230,817 | 12,505 | 362 | 51,534 | 16, 5 | 0 | 419 of 419 |
+| e069703d | `faults`, seed 4 | 18 | 405,362 | 10,173 | 178 | 167,588 | 12, 11 | 0 | 425 of 425 |
+| e069703d | `upgrade`, seed 4 | 20 | 371,293 | 6,273 | 192 | 107,403 | 12, 4 | 0 | 425 of 425 |
+
+Only the last `upgrade` used collections, `WATCH` and scripts before the finish. The last pair took 10 minutes to record. The others took 18 minutes and about four cores, on a 32-core VM whose load average was near 200.
+
+## Aimed runs
+
+These used the same clients and checker on 7a31fe36, with scripts that were not kept in the repository.
+
+| Aim | What was done | Result |
+|---|---|---|
+| Saves of the manifest | A preloaded library garbled a write to a manifest, and killed the node: twice while serving, and four times during recovery | No violation in 67,984 calls. The manifests were small, so **no save was partial.** That needs gigabytes in a shard |
+| The index that shards share | Three nodes of four shards were filled until `index_share` passed 1. Then came a power cut of all, and a wipe | Whole again after 32 and 31 s. No violation in 109,827 calls |
+| The same, in a first try | The wipe followed a fixed pause, before one node answered again | A scan passed its limit of 120 s, for about 100 of which nodes were starting. No wrong answer in 43,470 calls |
+| Convoys of moves | A node joined a cluster of 512 partitions, with three power cuts during the moves | No violation in 301,904 calls. But **no convoy was shown to run:** heap histograms of the newcomer showed no `Rider`, and no counter or log line tells |
+| The same, in two first tries | They took the loading of `Leg` for a convoy, but that happens before a node serves | The moves passed their limit of 150 s on the overloaded machine. In the second, `status` showed them advancing at the scheduler's floor. The first kept no such evidence. No wrong answer in 198,475 calls |
+| The fixes 9224b9c9 and adfe1ec4 | The scripts that had shown the two bugs were run again | Both passed |
 
 ## Not checked
 
