@@ -17,7 +17,7 @@ These failed. None is cured.
 
 | Seed | What happened |
 |---|---|
-| 510052155, with `--membership` | **Not linearizable:** a read found `cold7` absent. Not traced |
+| 510052155, with `--membership` | **Not linearizable:** a read found `cold7` absent, after four wiped disks and `accept-loss --force`. The checker may have failed to excuse that loss. Not traced |
 | 510039447, the same | `accept-loss` brought back `cold17`. Not traced |
 | 510039846, the same | A partition waits for the operator for ever. Not traced |
 | 520063377, with `--conditional` | `accept-loss` lost `cold16`. Not traced |
