@@ -236,13 +236,7 @@ class StandbyScenariosTest {
 
   @Scenario
   void aMissedDeleteIsSweptEvenIfThatIsInterrupted() {
-    missADelete();
-    Gate scans = stop(east, Request.Scan.class);
-    Job interrupted = regions.mirror(east, west);
-    scans.awaitCatch();
-    pass(500);
-    interrupted.kill();
-    scans.lift();
+    interruptASweep().lift();
 
     mirror();
 
@@ -429,12 +423,7 @@ class StandbyScenariosTest {
 
   @Scenario
   void aRejoinSavesAllOfAPartitionThatWasNotSwept() {
-    missADelete();
-    Gate scans = stop(east, Request.Scan.class);
-    Job interrupted = regions.mirror(east, west);
-    scans.awaitCatch();
-    pass(500);
-    interrupted.kill();
+    interruptASweep();
     promote().await();
     regions.start(east, Roles::close).await();
 
@@ -573,6 +562,17 @@ class StandbyScenariosTest {
 
   private Job rejoin(List<FeedEvent> saved) {
     return regions.start(west, east, (from, to) -> Roles.rejoin(from, to, saved::add, () -> {}));
+  }
+
+  /** Returns the gate that still stops the scans. */
+  private Gate interruptASweep() {
+    missADelete();
+    Gate scans = stop(east, Request.Scan.class);
+    Job interrupted = regions.mirror(east, west);
+    scans.awaitCatch();
+    pass(500);
+    interrupted.kill();
+    return scans;
   }
 
   private void missADelete() {
