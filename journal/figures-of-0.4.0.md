@@ -56,3 +56,17 @@ The hold at 227 had one window with a stall of the probe, which is not judged. T
 
 Long holds give less than [holds of 20 s](past-figures.md#the-crowd-in-short-holds) did, since a single window ends one. At 227 most windows had a p99 near 2.5 ms.
 These runs give no fair ratio to 0.3.0: its holds were a tenth as long, and it held the first rate that it was offered.
+
+## Runs with expiry reported wrong answers
+
+The last quiet runs, which included loads with expiry, reported wrong answers. Their output was not kept, and none of their figures is published.
+
+The rig is the likely cause. With `--then`, its checker keeps the first load's terms, so it expects values to live for the first `--ttl-millis`. These runs had three nodes, 100,000 keys and 15,000 ops/s:
+
+| Load | Result |
+|---|---|
+| Half of the writes expire after 5 s, from the start; twice | No wrong answer |
+| They expire after 30 s, and `--then` shortens that to 5 s | Thousands of "absent, but it was written" |
+| None expires, and `--then` turns expiry on | The generator throws in `Ledger.begin` |
+
+The rig should refuse such a change, and does not yet. The quiet runs were not repeated.

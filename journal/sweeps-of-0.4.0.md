@@ -33,7 +33,7 @@ Half of the breaks named no test class, so each of them ran every scenario on a 
 
 A throwaway search found a class for 231 of them. It tried first the classes that were changed in the break's own commit, or that notice other breaks of the same class, and swapped the patched class into a warm JVM. The first or second guess was usually right. Those classes are now the breaks' `by` lines.
 
-That search had no control runs, and tried at most 350 seeds. `sim/teeth/run` then caught about 230 of the other breaks, and a few have no verdict. These went unnoticed, and need scenarios:
+That search had no control runs, and tried at most 350 seeds. `sim/teeth/run` then caught about 230 of the other breaks, and a few have no verdict. These went unnoticed, and need scenarios. For the one of C8 and the two of R12, the search ended before its last seeds.
 
 - C10 a proposal of any era is stored
 - C13 every script is run again when any request is left out
