@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.steadytail</groupId>
   <artifactId>steadytail</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A quorum-replicated LSM key-value store whose reads stay fast.</description>
 

@@ -59,7 +59,7 @@ spec:
               app: steadytail
       containers:
         - name: node
-          image: steadytail:0.4.0
+          image: steadytail:0.5.0
           env:
             - name: NAMESPACE
               valueFrom:
