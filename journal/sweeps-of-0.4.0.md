@@ -25,7 +25,15 @@ These failed. None is cured.
 | 530016726, with `--membership --conditional` | Four `control` folders were put back. The removed node E ran on without a map. It answered the command's question about copies, so it counted as a keeper each time, but the members pulled nothing from it, though it answered their pings. Why they did not was not traced. This may be the wait that an earlier seed showed |
 | 530010595, the same | D restarted with B left out, and its partner C was removed. The wait for `accept-loss` is the documented one. The simulator learns who is left out from the wire, and probably never saw D's fence, so it did not give the operator's word |
 
-510052155, 500046784 and 530016726 are expected failures in `SeedsTest`. Any change to the nodes' messages can make a seed take another course, so each needs a scenario when it is cured.
+### Traced after the release
+
+A later sweep added 730003777, with both options, which waits for the operator for ever. All eight replay at 013aebe0. Any change to the nodes' messages sends a seed on another course, so each now has a scenario.
+
+| Seeds | Cause |
+|---|---|
+| 510052155, 510039447, 510039846, 530010595 | [The simulator misjudged them](bugs/simulator-misjudges-losses.md) |
+| 500046784, 520063377 | Both as the table says of the first. A log of the sift's drops showed the same branch taking each value |
+| 530016726, 730003777 | The `control` folders played no part. The removed node was on the older release when `upgrade finish` ran, which asks only present members. It ran on for the sake of its copies, and the command counted them. But the members hear no peer that lacks the cluster version (R14). With that rule switched off from the command on, both seeds pass |
 
 ## Breaks
 

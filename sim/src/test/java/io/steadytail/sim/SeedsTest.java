@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.sim.cluster.Coverage;
 import io.steadytail.sim.run.SeedRun;
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,29 +62,6 @@ class SeedsTest {
   @Test
   void conditionalWritesKeepEveryPromiseWhileMembersChange() {
     assertThat(reachedBy(150, true, true)).contains("map: moves finished", "replica: rounds");
-  }
-
-  /** A removed node runs on without a map. Its copy counts, but is never pulled. */
-  @Test
-  void anAcceptedLossEndsTheWaitAfterControlFoldersWerePutBack() throws Exception {
-    KnownBug.expectFailure(
-        "stage=WAITING_FOR_OPERATOR",
-        () -> assertThat(SeedRun.of(530_016_726, true, true, false).failure()).isNull());
-  }
-
-  /** The damaged disk drops an unacknowledged write before its peers have fetched it. */
-  @Test
-  void anAcceptedLossKeepsAValueThatOnlyTheDamagedDiskHolds() throws Exception {
-    KnownBug.expectFailure(
-        "accept-loss lost cold11",
-        () -> assertThat(SeedRun.of(500_046_784, false, false, false).failure()).isNull());
-  }
-
-  @Test
-  void aKeyIsNotWronglyFoundAbsentWhileMembersChange() throws Exception {
-    KnownBug.expectFailure(
-        "not linearizable",
-        () -> assertThat(SeedRun.of(510_052_155, true, false, false).failure()).isNull());
   }
 
   @Test

@@ -185,6 +185,7 @@ final class Aftermath {
     long whole =
         cluster.members().stream()
             .filter(node -> cluster.map().placements().get(partition).members().contains(node.id()))
+            .filter(SimNode::hasStarted)
             .filter(
                 node ->
                     node.followsMap()

@@ -3,6 +3,7 @@ package io.steadytail.sim.cluster;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.testkit.SimNetwork;
 import java.util.HashMap;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The simulator's own record of who restarted while a member was left out, and whose disk it took.
  *
  * <p>It judges the nodes' demands for an operator, so it never reads which disks they doubt or call
- * bad. The wire only shows it whom a fence leaves out, and when a catch-up has ended.
+ * bad. The wire only shows it whom a fence leaves out, when a catch-up has ended, and who gives up
+ * its vote to stop. That begins a restart.
  */
 final class Mishaps implements SimNetwork.Filter {
   /** By node and partition. */
@@ -48,7 +50,7 @@ final class Mishaps implements SimNetwork.Filter {
       copy.out = exchange.standing().fence().out();
       if (exchange.standing().whole()) {
         copy.outAtStarts.clear();
-      } else if (copy.silentSinceStart) {
+      } else if (copy.silentSinceStart || exchange.body() instanceof Body.Farewell) {
         copy.noteStart();
       }
       copy.silentSinceStart = false;

@@ -61,16 +61,21 @@ final class Remains {
     long floor = shown.stream().mapToLong(each -> each.eras().forgotten()).max().orElse(0);
     List<SimNode> clean = new ArrayList<>();
     int good = 0;
+    long vouched = -1;
     for (int i = 0; i < holders.size(); i++) {
       if (shown.get(i).eras().clean() >= purged) {
         clean.add(holders.get(i));
-        good += !shown.get(i).bad() && !isKnownBad(holders.get(i)) ? 1 : 0;
+        if (!shown.get(i).bad() && !isKnownBad(holders.get(i))) {
+          good++;
+          // One that purged while it was catching up lacks the keys that it had yet to fetch.
+          vouched = Math.max(vouched, Math.min(floor, shown.get(i).stability().completeUpTo()));
+        }
       }
     }
     for (SimNode node : running) {
       for (Entry entry : Convergence.entries(node.storeOf(partition), partition)) {
         boolean mayBeDeleted =
-            good > 0 && entry.version().counter() <= floor && copies(clean, entry).isEmpty();
+            entry.version().counter() <= vouched && copies(clean, entry).isEmpty();
         if (mayBeDeleted) {
           dropped.add(entry);
         } else if ((holders.contains(node) || cluster.operator().reaches(node))
