@@ -2,19 +2,23 @@ package io.steadytail.client;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Share.Needs;
 import io.steadytail.client.quorum.Change;
 import io.steadytail.client.quorum.Context;
+import io.steadytail.core.Invariant;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
-import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Sharing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a caller shares only a request whose read starts after its own call. A caller that
  * is told "refused" has had none of its commands confirmed, and never will.
+ *
+ * <p>No caller hears of a failure that another may have caused (C14). It goes again, within its own
+ * deadline, in a smaller party.
  */
 final class SharedChanges {
   private static final int MAX_WAITING = 16_384;
@@ -37,6 +44,7 @@ final class SharedChanges {
   private final Map<OwnKey, Line> lines = new HashMap<>();
   private long id;
   private long requests;
+  private long parties;
   private int waiting;
   private long waitingBytes;
 
@@ -50,7 +58,7 @@ final class SharedChanges {
       byte[] key, List<Command> commands, long deadlineNanos, Outcome<List<Answer>> outcome) {
     context.counters().add(Count.CONDITIONAL_WRITES);
     var own = new OwnKey(key);
-    var caller = new Caller(commands, deadlineNanos, outcome);
+    var caller = new Caller(Share.confined(commands), deadlineNanos, outcome);
     Line line = lines.get(own);
     if (line == null) {
       line = new Line(own);
@@ -82,13 +90,17 @@ final class SharedChanges {
       caller.watchDeadline(() -> remove(caller));
     }
 
-    void sendAlone(Caller caller) {
-      if (!caller.ended) {
-        caller.stopWatching();
-        caller.goesAlone = true;
-        caller.mayApply = false;
-        add(caller);
-        callers.addFirst(caller);
+    /** Gives callers of whom nothing was applied the next request, and lets nobody else join it. */
+    void sendApart(List<Caller> party) {
+      parties++;
+      for (Caller caller : party.reversed()) {
+        if (!caller.ended) {
+          caller.stopWatching();
+          caller.party = parties;
+          caller.mayApply = false;
+          add(caller);
+          callers.addFirst(caller);
+        }
       }
     }
 
@@ -127,7 +139,7 @@ final class SharedChanges {
         if (!next.isEmpty()
             && (weight > Commands.MAX_WEIGHT
                 || bytes > SHARED_BYTES
-                || next.getFirst().goesAlone)) {
+                || caller.party != next.getFirst().party)) {
           break;
         }
         next.add(caller);
@@ -148,6 +160,13 @@ final class SharedChanges {
   private final class Flight implements Change.Batch {
     private final Line line;
     private final List<Caller> callers;
+
+    /**
+     * Who was in each form of the request that was confirmed. Callers only leave, so the count of
+     * its commands tells a form from the others.
+     */
+    private final Map<Integer, List<Caller>> confirmed = new HashMap<>();
+
     private long deadlineNanos;
 
     Flight(Line line, List<Caller> callers) {
@@ -172,7 +191,7 @@ final class SharedChanges {
     @Override
     public List<Command> commands() {
       callers.removeIf(Caller::hasLeft);
-      return callers.stream().flatMap(caller -> caller.commands.stream()).toList();
+      return commandsOf(callers);
     }
 
     @Override
@@ -191,6 +210,15 @@ final class SharedChanges {
     }
 
     @Override
+    public void refuseThoseWith(Predicate<Command> unfit, String reason) {
+      for (Caller caller : callers) {
+        if (!caller.ended && caller.commands.stream().anyMatch(unfit)) {
+          caller.leave(reason);
+        }
+      }
+    }
+
+    @Override
     public void onVoided() {
       if (commands().isEmpty()) {
         line.onFlightEnded();
@@ -202,31 +230,61 @@ final class SharedChanges {
     @Override
     public void onProposing() {
       callers.forEach(caller -> caller.mayApply = true);
+      confirmed.put(
+          callers.stream().mapToInt(caller -> caller.commands.size()).sum(), List.copyOf(callers));
     }
 
     @Override
     public void succeeded(List<Answer> answers) {
-      if (callers.size() > 1
-          && answers.stream().allMatch(one -> one.status() == Status.TOO_LARGE)) {
-        // Nothing was applied, and each one's answers may fit in a message of their own.
-        callers.reversed().forEach(line::sendAlone);
-        line.onFlightEnded();
-        return;
-      }
-      int from = 0;
-      for (Caller caller : callers) {
-        List<Answer> own = answers.subList(from, from + caller.commands.size());
-        from += own.size();
-        caller.end(() -> caller.outcome.succeeded(own));
+      List<Caller> answered = confirmed.getOrDefault(answers.size(), callers);
+      if (answered.size() > 1 && Sharing.isVoid(answers)) {
+        // By halves, since a round for each of hundreds would outlast their deadlines.
+        int half = answered.size() / 2;
+        line.sendApart(answered.subList(half, answered.size()));
+        line.sendApart(answered.subList(0, half));
+      } else {
+        shareOut(answered, answers);
       }
       line.onFlightEnded();
     }
 
+    private void shareOut(List<Caller> answered, List<Answer> answers) {
+      List<Caller> again = new ArrayList<>();
+      int from = 0;
+      for (Caller caller : answered) {
+        List<Answer> own = answers.subList(from, from + caller.commands.size());
+        from += own.size();
+        if (answered.size() > 1 && Share.lostAScript(own)) {
+          again.add(caller);
+        } else {
+          caller.end(() -> caller.outcome.succeeded(own));
+        }
+      }
+      Invariant.check(from == answers.size(), "each answer has its caller");
+      again.reversed().forEach(caller -> line.sendApart(List.of(caller)));
+    }
+
+    /** A refusal holds only for those who need all that the request did. */
     @Override
     public void failed(Failure failure, String reason) {
-      callers.forEach(caller -> caller.end(() -> caller.outcome.failed(failure, reason)));
+      Needs ofAll = Needs.of(commandsOf(callers));
+      Map<Needs, List<Caller>> again = new LinkedHashMap<>();
+      for (Caller caller : callers) {
+        Needs own = Needs.of(caller.commands);
+        boolean hasTime = caller.deadlineNanos - loop.nowNanos() > 0;
+        if (failure == Failure.REFUSED && hasTime && !own.equals(ofAll)) {
+          again.computeIfAbsent(own, unused -> new ArrayList<>()).add(caller);
+        } else {
+          caller.end(() -> caller.outcome.failed(failure, reason));
+        }
+      }
+      again.values().forEach(line::sendApart);
       line.onFlightEnded();
     }
+  }
+
+  private static List<Command> commandsOf(List<Caller> callers) {
+    return callers.stream().flatMap(caller -> caller.commands.stream()).toList();
   }
 
   private final class Caller {
@@ -235,7 +293,10 @@ final class SharedChanges {
     final long deadlineNanos;
     final Outcome<List<Answer>> outcome;
     boolean mayApply;
-    boolean goesAlone;
+
+    /** It shares only with callers of the same number, which is zero at first. */
+    long party;
+
     boolean ended;
     private Loop.@Nullable Timer timer;
 

@@ -25,13 +25,16 @@ final class SharedPuts {
   private final Loop loop;
   private final Writer writer;
   private final Runnable onShared;
-  private final Map<OwnKey, Flight> flights = new HashMap<>();
+  private final Map<Kind, Flight> flights = new HashMap<>();
   private int waiting;
 
   /** Starts one quorum write of a value. */
   interface Writer {
     void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome);
   }
+
+  /** Puts share only if they would be refused alike, and one with a life needs the time. */
+  private record Kind(OwnKey key, boolean needsTime) {}
 
   private record Put(byte[] value, Expiry expiry, long deadlineNanos) {}
 
@@ -42,7 +45,8 @@ final class SharedPuts {
   }
 
   void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
-    Flight flight = flights.computeIfAbsent(new OwnKey(key), Flight::new);
+    var kind = new Kind(new OwnKey(key), expiry instanceof Expiry.After);
+    Flight flight = flights.computeIfAbsent(kind, Flight::new);
     var put = new Put(value, expiry, deadlineNanos);
     if (flight.puts.count() < MOST_AT_ONCE
         || !flight.puts.oneEndsBy(deadlineNanos)
@@ -53,15 +57,15 @@ final class SharedPuts {
     }
   }
 
-  /** The puts of one key that are under way. */
+  /** The puts of one kind that are under way. */
   private final class Flight {
-    private final OwnKey key;
+    private final Kind kind;
     private final UnderWay puts = new UnderWay();
     private List<Caller<Boolean>> next = new ArrayList<>();
     private @Nullable Put last;
 
-    Flight(OwnKey key) {
-      this.key = key;
+    Flight(Kind kind) {
+      this.kind = kind;
     }
 
     void await(Put put, Outcome<Boolean> outcome) {
@@ -78,7 +82,7 @@ final class SharedPuts {
     void start(Put put, Outcome<Boolean> outcome) {
       long number = puts.start(put.deadlineNanos());
       writer.put(
-          key.bytes(),
+          kind.key().bytes(),
           put.value(),
           put.expiry(),
           put.deadlineNanos(),
@@ -103,7 +107,7 @@ final class SharedPuts {
         @Override
         public void failed(Failure failure, String reason) {
           if (failure == Failure.REFUSED && reason.equals(Outcome.GONE) && isAwaited()) {
-            put(key.bytes(), put.value(), put.expiry(), put.deadlineNanos(), outcome);
+            put(kind.key().bytes(), put.value(), put.expiry(), put.deadlineNanos(), outcome);
           } else {
             super.failed(failure, reason);
           }
@@ -121,7 +125,7 @@ final class SharedPuts {
         waiting -= callers.size();
         start(put, new Sharers<>(loop, callers, existed -> existed));
       } else if (puts.count() == 0) {
-        flights.remove(key);
+        flights.remove(kind);
       }
     }
   }

@@ -12,12 +12,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HotKeyPipelineTest {
+  private static final String LARGE = "x".repeat(900_000);
+
   @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
   private final TestServer.Client client = server.connect();
 
@@ -66,6 +70,79 @@ class HotKeyPipelineTest {
       expected.add(step[1]);
     }
     assertThat(client.pipeline(commands.toArray(String[]::new))).isEqualTo(expected);
+  }
+
+  @Test
+  void sharingNeverShowsInTheAnswersOfConditionalWrites() throws IOException {
+    List<String> steps =
+        List.of(
+            "HINCRBY k n 1",
+            "INCR k",
+            "EXPIRE k 100",
+            "MULTI;HINCRBY k n 1;HGETALL k;EXEC",
+            "MULTI;" + "HINCRBY k n 1;HGETALL k;".repeat(3) + "EXEC",
+            "WATCH k;MULTI;HINCRBY k n 1;EXEC",
+            "EVAL \"return redis.call('hincrby', KEYS[1], 'n', 1)\" 1 k",
+            "EVAL \"return redis.call('hincrby', KEYS[1], 'n', 1) .. (' '):rep(99999)\" 1 k",
+            "MULTI;HINCRBY k n 1;EVAL \"return redis.call('time')\" 1 k;EXEC",
+            "SET s a;SET s b EX 100;GET s");
+    List<String> commands =
+        new Random(1)
+            .ints(50, 0, steps.size())
+            .mapToObj(steps::get)
+            .flatMap(step -> Stream.of(step.split(";", -1)))
+            .toList();
+    server.store.refusesLives = true;
+    client.call("HSET", "k", "large", LARGE);
+    List<String> alone = oneByOne(commands);
+    client.call("DEL", "k");
+    client.call("HSET", "k", "large", LARGE);
+
+    List<String> shared = server.connect().pipeline(commands.toArray(String[]::new));
+
+    assertThat(shared).map(HotKeyPipelineTest::shortened).isEqualTo(alone);
+  }
+
+  @Test
+  void aRunawayScriptRefusesNoOtherInItsPipeline() throws IOException {
+    String count = "EVAL \"return redis.call('incr', KEYS[1])\" 1 k";
+    String runaway = "EVAL \"return ('a'):rep(40):find(('a*'):rep(40) .. 'b')\" 1 k";
+
+    assertThat(client.pipeline(count, runaway, "INCR k", count))
+        .map(reply -> reply.split(" ", 2)[0])
+        .containsExactly(":1", "-ERR", ":2", ":3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HSET k large, HINCRBY k n 1;HGETALL k;HSETNX k n 0;HVALS k, DEL k;HSET k a b;HGETALL k",
+    "SET k, APPEND k a;GET k;APPEND k b;GETEX k PERSIST, INCR k;GETSET k 1;INCR k;GETDEL k"
+  })
+  void aTransactionReturnsEightLargeValues(String fill, String repeated, String last)
+      throws IOException {
+    String[] filling = (fill + " " + LARGE).split(" ", -1);
+    String[] commands = ((repeated + ";").repeat(3) + last).split(";", -1);
+    client.call(filling);
+    List<String> alone = oneByOne(List.of(commands));
+    client.call("DEL", "k");
+    client.call(filling);
+
+    client.call("MULTI");
+    client.pipeline(commands);
+
+    assertThat(shortened(client.call("EXEC"))).isEqualTo(alone.toString());
+  }
+
+  private List<String> oneByOne(List<String> commands) throws IOException {
+    List<String> replies = new ArrayList<>();
+    for (String command : commands) {
+      replies.add(shortened(client.pipeline(command).getFirst()));
+    }
+    return replies;
+  }
+
+  private static String shortened(String reply) {
+    return reply.replace(LARGE, "(large)");
   }
 
   @Test

@@ -9,12 +9,14 @@ import io.steadytail.core.Loop;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.map.Slots;
+import io.steadytail.protocol.quorum.Time;
 import io.steadytail.redis.script.Workers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +59,9 @@ final class MemoryOperations implements Operations {
 
   /** Whether a write is refused once its caller has gone, as a coordinator does. */
   volatile boolean asksForCallers;
+
+  /** Whether it refuses a write that gives a life, as replicas do while their clocks disagree. */
+  volatile boolean refusesLives;
 
   /** What runs the scripts of its changes. */
   volatile Interpreter scripts = SCRIPTS;
@@ -121,6 +126,10 @@ final class MemoryOperations implements Operations {
   @Override
   public void put(
       byte[] key, byte[] value, Expiry expiry, long deadline, Outcome<Boolean> outcome) {
+    if (refusesLives && expiry instanceof Expiry.After) {
+      outcome.failed(Failure.REFUSED, Time.DISPUTED);
+      return;
+    }
     if (outcome.holdsUpReads()) {
       promptKeys.add(text(key));
     }
@@ -135,6 +144,10 @@ final class MemoryOperations implements Operations {
   @Override
   public void change(
       byte[] key, List<Command> commands, long deadline, Outcome<List<Answer>> outcome) {
+    if (refusesLives && Commands.countFromNow(commands)) {
+      outcome.failed(Failure.REFUSED, Time.DISPUTED);
+      return;
+    }
     write(
         key,
         outcome,
@@ -149,7 +162,9 @@ final class MemoryOperations implements Operations {
             scripts.run(
                 new Interpreter.Job(key, commands, contentOf(key), 0, Set.of()), loop, store);
           } else {
-            store.accept(Commands.apply(commands, contentOf(key), 0));
+            Content base = contentOf(key);
+            Commands.Applied tried = Commands.apply(commands, base, 0);
+            store.accept(tried.changes() ? Answers.fitting(commands, base, tried) : tried);
           }
         });
   }

@@ -8,6 +8,7 @@ import io.steadytail.client.tail.Route;
 import io.steadytail.client.tally.ReadTally;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
@@ -33,13 +34,19 @@ import org.jspecify.annotations.Nullable;
  * always change the key are handed over unread, and read only if they are sent back (C12).
  */
 public final class Change {
-  /** The callers of one request. Its outcome holds an answer for each of {@link #commands}. */
+  /**
+   * The callers of one request. Its outcome answers the last {@link #commands}, or any earlier ones
+   * that were {@linkplain #onProposing proposed}.
+   */
   public interface Batch extends Outcome<List<Answer>> {
-    /** Those of the callers who still wait. It is asked before the read, and as that ends. */
+    /** Those of the callers who still wait. */
     List<Command> commands();
 
     /** Refuses the callers whose deadlines come before this, and before the request's own. */
     void refuseThoseDueBy(long nanos, String reason);
+
+    /** Refuses the callers who have such a command. */
+    void refuseThoseWith(Predicate<Command> unfit, String reason);
 
     /** The last {@link #commands} may be applied from now on, whoever leaves meanwhile. */
     void onProposing();
@@ -132,14 +139,10 @@ public final class Change {
 
   private void decide(Held mark) {
     refuseTheHurried();
-    long surelyPassed = time.settled() ? passedMillis : 0;
-    List<Command> commands =
-        batch.commands().stream().map(each -> Commands.asOf(surelyPassed, each)).toList();
-    if (!time.settled() && commands.stream().map(Command::life).anyMatch(this::mayHavePassed)) {
-      context.counters.add(Count.REFUSED);
-      batch.failed(Failure.REFUSED, Time.DISPUTED);
-      return;
+    if (!time.settled()) {
+      batch.refuseThoseWith(command -> mayHavePassed(command.life()), Time.DISPUTED);
     }
+    List<Command> commands = commandsAsOfTheRead();
     var content = new Content(mark.value(), mark.valueBytes(), mark.expiresAtMillis(), mark.type());
     Predicate<Watch> unchanged =
         watch -> watch.isStill(mark.version(), content.exists(), mark.stamp().era());
@@ -150,6 +153,11 @@ public final class Change {
     } else {
       conclude(commands, mark.version(), tryOn(content, commands, unchanged));
     }
+  }
+
+  private List<Command> commandsAsOfTheRead() {
+    long surelyPassed = time.settled() ? passedMillis : 0;
+    return batch.commands().stream().map(each -> Commands.asOf(surelyPassed, each)).toList();
   }
 
   private void conclude(List<Command> commands, Version mark, Commands.Applied tried) {
@@ -191,7 +199,9 @@ public final class Change {
   private Commands.Applied tryOn(
       Content content, List<Command> commands, Predicate<Watch> unchanged) {
     try {
-      return Commands.apply(commands, content, time.knownMillis(), unchanged);
+      Commands.Applied tried = Commands.apply(commands, content, time.knownMillis(), unchanged);
+      // A round that voided the request would still abort the watches of those who then go again.
+      return tried.changes() ? Answers.fitting(commands, content, tried) : tried;
     } catch (RuntimeException bug) {
       batch.failed(Failure.REFUSED, "its commands could not be worked out: " + bug);
       throw bug;
@@ -240,6 +250,11 @@ public final class Change {
     @Override
     public boolean isAwaited() {
       return batch.isAwaited();
+    }
+
+    @Override
+    public List<Command> stillAwaited() {
+      return commandsAsOfTheRead();
     }
 
     @Override

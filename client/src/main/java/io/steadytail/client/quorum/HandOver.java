@@ -8,6 +8,7 @@ import io.steadytail.client.tail.Call.Kind;
 import io.steadytail.client.tail.Condition;
 import io.steadytail.client.tail.ReplicaChoice;
 import io.steadytail.client.tally.Votes;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.KeptAnswers;
 import io.steadytail.protocol.map.Placement;
@@ -15,6 +16,7 @@ import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Reply.Pending.Stage;
 import io.steadytail.protocol.quorum.Request;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,9 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   interface Listener extends Outcome<Optional<KeptAnswers>> {
     /** The request may now be applied. {@code answers} are this round's, if they are long. */
     void onConfirming(byte @Nullable [] answers);
+
+    /** The request's commands, less those of the callers who have left. */
+    List<Command> stillAwaited();
   }
 
   private final Listener listener;
@@ -153,7 +158,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     } else if (leftNanos(now) <= 0 || isTooLateToBegin(now)) {
       fail(Failure.REFUSED, hasQueued ? CROWDED : "the deadline passed before its round began");
     } else if (!isAwaited()) {
-      fail(Failure.REFUSED, Outcome.GONE);
+      goOnWithoutThoseWhoLeft(seat, now);
     } else if (confirmed != null || hasTimeFor(STEPS_ONCE_CONFIRMED, now)) {
       request = request.withMark(asked.mark(), asked.era());
       confirmed = asked;
@@ -161,6 +166,22 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       listener.onConfirming(asked.value());
       seat.peer.confirm(asked.ticket(), asked.question());
     }
+  }
+
+  /**
+   * An earlier round may have applied the whole request. So the rest keeps its number and its mark:
+   * then only one of the two is ever applied, and the receipt says which (C6, C14).
+   */
+  private void goOnWithoutThoseWhoLeft(Seat asking, long now) {
+    List<Command> rest = confirmed == null ? List.of() : listener.stillAwaited();
+    if (rest.isEmpty()) {
+      fail(Failure.REFUSED, Outcome.GONE);
+      return;
+    }
+    request = copy(0, rest, now);
+    sentBackBy = asking.index;
+    startOver(); // No copy that has been sent can be confirmed from here on.
+    wake(now);
   }
 
   /** Rounds are slow where they queue, and one that ends after the deadline answers nobody. */
@@ -228,6 +249,10 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
 
   @Override
   Request voteRequest(long id, boolean hedge, long now) {
+    return copy(id, request.commands(), now);
+  }
+
+  private Request.Change copy(long id, List<Command> commands, long now) {
     return new Request.Change(
         id,
         request.key(),
@@ -235,7 +260,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
         request.number(),
         request.mark(),
         request.era(),
-        request.commands(),
+        commands,
         budgetMicros(now));
   }
 

@@ -10,17 +10,20 @@ import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.change.Sharing;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A conditional write: one command, or a transaction's. It takes along the conditional writes of
- * its key that arrive before it starts, so that a pipeline of increments costs one round.
+ * its key that arrive before it starts, so that a pipeline of increments costs one round. If that
+ * request fails as a whole, each runs by itself, since any of them may be the cause (C14).
  */
 public final class ChangeCall extends Call {
   private static final int MAX_RIDING_BYTES = 64 << 10;
@@ -35,13 +38,13 @@ public final class ChangeCall extends Call {
   private final boolean hasScript;
   private final List<ChangeCall> riders = new ArrayList<>();
 
-  /** Its own, and then its riders'. */
-  private final List<Command> commands;
-
   private List<Atom> atoms;
 
   /** Whether it has room for the longest replies of its scripts. */
   private boolean hasRoom;
+
+  /** Whether its values are worked out by a {@link Replay}. */
+  private boolean replays;
 
   private int commandWeight;
   private long commandBytes;
@@ -51,7 +54,7 @@ public final class ChangeCall extends Call {
     this.atoms = atoms;
     this.join = join;
     values = valuesShownBy(atoms);
-    commands = new ArrayList<>(commandsOf(atoms));
+    List<Command> commands = commandsOf(atoms);
     hasScript = Commands.haveScript(commands);
     commandWeight = Commands.weight(commands);
     commandBytes = Commands.bytes(commands);
@@ -111,40 +114,35 @@ public final class ChangeCall extends Call {
     }
     commandWeight += rider.commandWeight;
     commandBytes += rider.commandBytes;
-    commands.addAll(rider.commands);
     return riders.add(rider);
   }
 
   @Override
   void start(Pipeline pipeline) {
+    send(pipeline, pipeline.deadlineNanos());
+  }
+
+  private void send(Pipeline pipeline, long deadlineNanos) {
     var outcome =
         new Step<List<Answer>>() {
           @Override
           public void succeeded(List<Answer> answers) {
-            byte[] reason = answers.getFirst().reply();
-            if (reason != null && riders.isEmpty() && isUndoneByAScript(answers)) {
-              failed(Failure.REFUSED, new String(reason, UTF_8));
-              return;
-            } else if (!hasRoom && isUndoneByAScript(answers)) {
-              runAgainWithRoom(pipeline);
-              return;
+            if (!Sharing.isVoid(answers)) {
+              shareOut(pipeline, replays ? Replay.answers(atoms, answers) : answers);
+            } else if (riders.isEmpty()) {
+              onVoided(pipeline, answers, deadlineNanos);
+            } else {
+              sendAlone(pipeline, deadlineNanos);
             }
-            if (answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES
-                && answers.stream().noneMatch(Answer::isDone)) {
-              endAsRead(pipeline, answers);
-              return;
-            }
-            int from = atoms.size();
-            for (ChangeCall rider : riders) {
-              rider.foregone = rider.replyTo(pipeline, answers.subList(from, answers.size()));
-              from += rider.atoms.size();
-            }
-            pipeline.finish(ChangeCall.this, replyTo(pipeline, answers));
           }
 
-          // After a refusal nothing has changed, so each rider runs by itself.
           @Override
           public void failed(Failure failure, String reason) {
+            boolean hasTime = deadlineNanos - pipeline.nowNanos() > 0;
+            if (failure == Failure.REFUSED && hasTime && !riders.isEmpty()) {
+              sendAlone(pipeline, deadlineNanos);
+              return;
+            }
             Resp error = Failures.of(failure, reason);
             if (failure == Failure.UNCERTAIN) {
               riders.forEach(rider -> rider.foregone = error);
@@ -152,23 +150,60 @@ public final class ChangeCall extends Call {
             pipeline.finish(ChangeCall.this, error);
           }
         };
-    pipeline
-        .operations()
-        .change(
-            keys[0],
-            riders.isEmpty() ? commandsOf(atoms) : commands,
-            pipeline.deadlineNanos(),
-            outcome);
+    pipeline.operations().change(keys[0], request(), deadlineNanos, outcome);
+  }
+
+  private List<Command> request() {
+    if (riders.isEmpty()) {
+      return replays ? Replay.request(atoms) : commandsOf(atoms);
+    }
+    // A refused script voids them all, since it could not run again behind those that followed it.
+    return Stream.concat(Stream.of(this), riders.stream())
+        .flatMap(call -> call.atoms.stream())
+        .map(atom -> atom.inTransaction().command())
+        .toList();
+  }
+
+  private void sendAlone(Pipeline pipeline, long deadlineNanos) {
+    riders.clear();
+    send(pipeline, deadlineNanos);
+  }
+
+  /** Nothing was applied, for a reason of its own. */
+  private void onVoided(Pipeline pipeline, List<Answer> answers, long deadlineNanos) {
+    byte[] reason = answers.getFirst().reply();
+    if (reason != null && isUndoneByAScript(answers)) {
+      pipeline.finish(this, Failures.of(Failure.REFUSED, new String(reason, UTF_8)));
+    } else if (!hasRoom && isUndoneByAScript(answers)) {
+      runAgainWithRoom(pipeline);
+    } else if (!replays && Replay.mayHelp(atoms)) {
+      replays = true;
+      send(pipeline, deadlineNanos);
+    } else {
+      shareOut(pipeline, answers);
+    }
+  }
+
+  private void shareOut(Pipeline pipeline, List<Answer> answers) {
+    if (answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES
+        && answers.stream().noneMatch(Answer::isDone)) {
+      endAsRead(pipeline, answers);
+      return;
+    }
+    int from = atoms.size();
+    for (ChangeCall rider : riders) {
+      rider.foregone = rider.replyTo(pipeline, answers.subList(from, answers.size()));
+      from += rider.atoms.size();
+    }
+    pipeline.finish(this, replyTo(pipeline, answers));
   }
 
   private boolean isUndoneByAScript(List<Answer> answers) {
-    return answers.getFirst().status() == Answer.Status.TOO_LARGE
-        && Answers.overflowACaller(commands, answers);
+    return hasScript && Answers.overflowACaller(commandsOf(atoms), answers);
   }
 
-  /** Nothing was applied, most likely for a script's long reply. Each rider runs by itself. */
+  /** Nothing was applied, most likely for a script's long reply. */
   private void runAgainWithRoom(Pipeline pipeline) {
-    riders.clear();
     hasRoom = true;
     atoms = atoms.stream().map(Atom::withRoom).toList();
     pipeline.settle(this, 0);

@@ -395,6 +395,10 @@ public final class Pipeline {
     return operations;
   }
 
+  long nowNanos() {
+    return loop.nowNanos();
+  }
+
   long deadlineNanos() {
     return loop.nowNanos() + OPERATION_NANOS;
   }

@@ -48,6 +48,9 @@ final class SetCall extends Call {
       return false;
     }
     if (next instanceof SetCall set) {
+      if ((set.expiry instanceof Expiry.After) != (expiry instanceof Expiry.After)) {
+        return false; // Only one of them is refused while the clocks disagree.
+      }
       value = set.value;
       expiry = set.expiry;
       return riders.add(new Rider(set, Resp.OK));

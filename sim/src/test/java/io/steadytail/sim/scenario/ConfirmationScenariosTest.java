@@ -102,6 +102,56 @@ class ConfirmationScenariosTest extends RoundScene {
   }
 
   @Scenario
+  void aLaterRoundAppliesOnlyTheCallersWhoStillWait() {
+    putBytes();
+    stopRepair();
+    Operation alone = append(client, PATIENT);
+    Operation hasty = append(client, Duration.ofMillis(40));
+    Operation patient = append(client, PATIENT);
+    await(alone::hasEnded);
+    Gate proposal = stop(PROPOSAL).from(a).awaitCatch();
+    Gate prepare = stop(PREPARE);
+    assertThat(finish(hasty).result()).isEqualTo(Result.UNCERTAIN);
+    a.pause();
+    int newer = putBytes();
+
+    prepare.lift();
+
+    assertThat(saved(patient).found().valueBytes()).isEqualTo(newer);
+    a.resume();
+    proposal.deliver();
+  }
+
+  @Scenario
+  void aRoundThatWinsAfterACallerLeftAppliesTheOthersOnce() {
+    putBytes();
+    stopRepair();
+    Operation alone = append(client, PATIENT);
+    Operation hasty = append(client, Duration.ofMillis(40));
+    byte[] suffix = client.newValue(KEY, 20);
+    Operation patient = client.change(KEY, List.of(new Command.Append(suffix)), PATIENT, NOTHING);
+    await(alone::hasEnded);
+    Gate proposal = stop(PROPOSAL).from(a).awaitCatch();
+    Gate prepare = stop(PREPARE);
+    Gate rest = stop(sent -> sent instanceof Request.Change it && it.commands().size() == 1);
+    assertThat(finish(hasty).result()).isEqualTo(Result.UNCERTAIN);
+    int without = lengthRead(b, c);
+    a.pause();
+    prepare.lift();
+    rest.awaitCatch();
+    a.resume();
+    proposal.lift();
+    append(a); // Its round finishes the one that only A had accepted.
+    int whole = lengthRead(a, b);
+
+    rest.deliver();
+
+    assertThat(saved(patient).found().valueBytes())
+        .isStrictlyBetween(without, whole - suffix.length);
+    assertEveryPairReads(whole);
+  }
+
+  @Scenario
   void aSilentCoordinatorHoldsUpNoOther() {
     int first = putBytes();
     stopRepair();
