@@ -34,6 +34,8 @@ final class Conditionals {
       case OVERFLOW -> throw new WrongValueException("the sum is out of range");
       case TOO_LARGE ->
           throw new WrongValueException("a conditional write takes values of at most 1 MiB");
+      case TOO_MUCH_WORK -> throw new WrongValueException(Answer.TOO_MUCH_WORK);
+      case FAILED -> throw new WrongValueException(Answer.FAILED);
       case WRONG_TYPE -> throw WrongValueException.holding(answer.before().type());
     };
   }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a script can't do. Its replies are compared with Valkey's in {@code compat}. */
@@ -86,6 +87,32 @@ class ScriptsTest {
     assertThat(client.call("EVAL", "return redis.call('get', '')", "0")).contains("in KEYS");
     assertThat(client.call("EVAL", " ".repeat(300_000), "0")).contains("256 KiB");
     assertThat(client.call("EVAL", "", "1", "k", "a".repeat(2 << 20))).contains("2 MiB");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'georadius', KEYS[1], 0, 0, 5, 'km', 'store', 'other'           | several keys
+          'georadiusbymember', KEYS[1], 1, 5, 'km', 'storedist', 'other'  | several keys
+          'zrandmember', KEYS[1], -200000                                 | 131,070 items
+          'zscan', KEYS[1], 0, 'match', ('x'):rep(1025)                   | 1 KiB
+          'geosearch', KEYS[1], 'bypolygon', polygon(257)                 | 256 vertices
+          """)
+  void soDoesEachLimitOfACollectionsCommand(String words, String cause) throws IOException {
+    String script =
+        """
+        local function polygon(corners)
+          local words = {corners}
+          for i = 1, 2 * corners do words[i + 1] = 0 end
+          return unpack(words)
+        end
+        redis.call('del', KEYS[1]) redis.call('geoadd', KEYS[1], 0, 0, 1) redis.pcall(%s)
+        """
+            .formatted(words);
+    assertChangesNothing(script, cause);
   }
 
   @Test

@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Answer(
     Status status, Content before, Content after, long nowMillis, byte @Nullable [] reply) {
+  /** What a user is told of {@link Status#TOO_MUCH_WORK}. */
+  public static final String TOO_MUCH_WORK =
+      "the commands together are over the limit on work, so none was applied; send fewer at once";
+
+  /** What a user is told of {@link Status#FAILED}. */
+  public static final String FAILED =
+      "a command met an internal error, which is logged; nothing was applied";
+
   public Answer(Status status, Content before, Content after, long nowMillis) {
     this(status, before, after, nowMillis, null);
   }
@@ -28,7 +36,10 @@ public record Answer(
     NOT_A_NUMBER,
     /** The sum is out of range. */
     OVERFLOW,
-    /** The value is, or would be, too large for a conditional write. */
+    /**
+     * The value is, or would be, too large for a conditional write, or a command on a collection
+     * passes the limit that its reply names.
+     */
     TOO_LARGE,
     /** The key holds another type than the command works on. */
     WRONG_TYPE,
@@ -36,7 +47,11 @@ public record Answer(
      * It did not run, since the key has changed: see {@link Command.IfUnchanged}. If it has a
      * reply, it is a {@link #refusal}.
      */
-    ABORTED
+    ABORTED,
+    /** Nothing of its request was applied, since that would hold up a replica for too long. */
+    TOO_MUCH_WORK,
+    /** Nothing of its request was applied, since one of the commands met a bug. */
+    FAILED
   }
 
   /** For a script that could not run just now. Its reply is the reason. */

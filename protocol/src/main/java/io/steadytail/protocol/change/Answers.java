@@ -10,7 +10,6 @@ import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.net.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,11 @@ public final class Answers {
   /** The value before is the last one that was given. */
   private static final int SAME_VALUE = 32;
 
+  /** These travel as {@link Status#TOO_LARGE} with a bit that release 0.4.0 passes over. */
+  private static final int TOO_MUCH_WORK = 64;
+
+  private static final int FAILED = 128;
+
   private static final Status[] STATUSES = Status.values();
 
   private Answers() {}
@@ -47,8 +51,12 @@ public final class Answers {
       return applied;
     }
     long nowMillis = applied.answers().getFirst().nowMillis();
-    var refusal = new Answer(Status.TOO_LARGE, base, base, nowMillis, reason);
-    return new Applied(Collections.nCopies(commands.size(), refusal), base);
+    return Applied.voided(commands, new Answer(Status.TOO_LARGE, base, base, nowMillis, reason));
+  }
+
+  /** Whether nothing was applied, for a cause that may lie with any one of the commands. */
+  public static boolean areVoided(List<Answer> answers) {
+    return answers.stream().allMatch(answer -> sentAs(answer.status()) == Status.TOO_LARGE);
   }
 
   private static byte @Nullable [] refusalInATransaction(
@@ -95,7 +103,7 @@ public final class Answers {
     byte[] given = null;
     List<Answer> answers = new ArrayList<>();
     while (in.isReadable()) {
-      Status status = STATUSES[in.readUnsignedByte()];
+      Status sent = STATUSES[in.readUnsignedByte()];
       int parts = in.readUnsignedByte();
       given = has(parts, VALUE_BEFORE) ? Wire.readValue(in) : given;
       Content before =
@@ -105,7 +113,7 @@ public final class Answers {
       given = has(parts, VALUE_AFTER) ? Wire.readValue(in) : given;
       Content after = content(has(parts, VALUE_AFTER) ? given : null, length, expiry);
       byte[] reply = has(parts, REPLY) ? Wire.readValue(in) : null;
-      answers.add(new Answer(status, before, after, nowMillis, reply));
+      answers.add(new Answer(statusOf(sent, parts), before, after, nowMillis, reply));
     }
     return answers;
   }
@@ -115,9 +123,9 @@ public final class Answers {
       ByteBuf out, Command command, Answer answer, byte @Nullable [] given) {
     Content before = answer.before();
     Content after = answer.after();
-    int partsAt = out.writeByte(answer.status().ordinal()).writerIndex();
+    int partsAt = out.writeByte(sentAs(answer.status()).ordinal()).writerIndex();
     out.writeByte(0);
-    int parts = 0;
+    int parts = bitOf(answer.status());
     byte[] last = given;
     if (returnsValueBefore(command) && before.value() != null) {
       last = before.value();
@@ -146,6 +154,25 @@ public final class Answers {
     }
     out.setByte(partsAt, parts);
     return last;
+  }
+
+  private static int bitOf(Status status) {
+    return switch (status) {
+      case TOO_MUCH_WORK -> TOO_MUCH_WORK;
+      case FAILED -> FAILED;
+      default -> 0;
+    };
+  }
+
+  private static Status sentAs(Status status) {
+    return bitOf(status) == 0 ? status : Status.TOO_LARGE;
+  }
+
+  private static Status statusOf(Status sent, int parts) {
+    if (has(parts, FAILED)) {
+      return Status.FAILED;
+    }
+    return has(parts, TOO_MUCH_WORK) ? Status.TOO_MUCH_WORK : sent;
   }
 
   private static boolean returnsValueBefore(Command command) {

@@ -5,6 +5,7 @@ import io.steadytail.core.ValueType;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.collection.Verb;
+import io.steadytail.protocol.collection.Work;
 import io.steadytail.protocol.quorum.Time;
 import java.math.BigDecimal;
 import java.util.List;
@@ -283,7 +284,12 @@ public sealed interface Command {
 
     /** The reply of one that only looks. */
     public Result lookAt(Content content) {
-      return verb.run(words, seed, content.tableOf(verb.type()));
+      try {
+        return verb.run(words, seed, content.tableOf(verb.type(), Work.unlimited()));
+      } catch (RuntimeException | AssertionError bug) {
+        Commands.report(bug);
+        return new Result.Problem("ERR " + Answer.FAILED);
+      }
     }
   }
 

@@ -3,9 +3,16 @@ package io.steadytail.protocol.change;
 import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.collection.Work;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What commands do to a key. It is a pure function: the proposer runs it for the result and the
@@ -18,12 +25,25 @@ public final class Commands {
   /** Of the operands in one request. */
   public static final int MAX_BYTES = Limits.MAX_VALUE_BYTES;
 
+  /** Of the values and replies that a request's answers keep in memory while it runs. */
+  private static final int MAX_HELD_BYTES = 8 * Limits.MAX_VALUE_BYTES;
+
+  /** The prices of {@link Work} are those of an idle core. */
+  private static final int BUSY_CORE_SLOWDOWN = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
+
   /**
    * The outcome of a list of commands.
    *
    * @param result the very same object as the base, unless some command is done
    */
   public record Applied(List<Answer> answers, Content result) {
+    /** Nothing is applied, and each command has the same answer. */
+    static Applied voided(List<Command> commands, Answer answer) {
+      return new Applied(Collections.nCopies(commands.size(), answer), answer.before());
+    }
+
     public boolean changes() {
       return answers.stream().anyMatch(Answer::isDone);
     }
@@ -92,22 +112,61 @@ public final class Commands {
     return bytes;
   }
 
+  /** How long a replica may be busy with them, as far as their words show. */
+  public static long likelyNanos(List<Command> commands) {
+    long words = 0;
+    for (Command command : commands) {
+      words += command instanceof Command.Typed typed ? typed.words().size() : 0;
+    }
+    long nanos = Work.Step.WORD.nanosFor(words) + Work.Step.EDIT.nanosFor(words);
+    return BUSY_CORE_SLOWDOWN * Math.min(nanos, Work.MAX_NANOS);
+  }
+
   /** Runs commands as a {@link Sequence}. None may be a script. */
   public static Applied apply(
       List<Command> commands, Content base, long nowMillis, Predicate<Watch> unchanged) {
-    return apply(commands, new Sequence(base, nowMillis, unchanged, Sequence.Scripts.NONE));
+    return apply(
+        commands,
+        new Sequence(base, nowMillis, unchanged, Sequence.Scripts.NONE, Work.ofARequest()));
   }
 
-  static Applied apply(List<Command> commands, Sequence sequence) {
+  /**
+   * Runs a request's commands on a new sequence. Every request passes through here, on loops that
+   * others need. So one that takes too much work or memory, or meets a bug, stops and is voided.
+   */
+  public static Applied apply(List<Command> commands, Sequence sequence) {
     List<Answer> answers = new ArrayList<>(commands.size());
-    for (Command command : commands) {
-      answers.add(sequence.run(command));
+    Set<byte[]> held = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    long heldBytes = 0;
+    try {
+      for (Command command : commands) {
+        Answer answer = sequence.run(command);
+        answers.add(answer);
+        heldBytes += bytesAdded(held, answer.after().value()) + bytesAdded(held, answer.reply());
+        if (heldBytes > MAX_HELD_BYTES) {
+          return Applied.voided(commands, sequence.voiding(Answer.Status.TOO_LARGE));
+        }
+      }
+      return new Applied(answers, sequence.result());
+    } catch (Work.Exhausted e) {
+      return Applied.voided(commands, sequence.voiding(Answer.Status.TOO_MUCH_WORK));
+    } catch (RuntimeException | AssertionError bug) {
+      report(bug);
+      return Applied.voided(commands, sequence.voiding(Answer.Status.FAILED));
     }
-    return new Applied(answers, sequence.result());
   }
 
   /** Runs them on a base whose version is not known, so that every watch aborts. */
   public static Applied apply(List<Command> commands, Content base, long nowMillis) {
     return apply(commands, base, nowMillis, watch -> false);
+  }
+
+  /** Commands touch only their own copy of a key, so the node is sound and can go on. */
+  static void report(Throwable bug) {
+    LOG.error("A command met a bug, and its request was not applied", bug);
+  }
+
+  private static int bytesAdded(Set<byte[]> held, byte @Nullable [] array) {
+    return array != null && held.add(array) ? array.length : 0;
   }
 }

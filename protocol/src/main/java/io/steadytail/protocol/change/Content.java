@@ -4,6 +4,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.collection.Table;
+import io.steadytail.protocol.collection.Work;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ public record Content(
   }
 
   /** Empty if the key is absent, and null if it holds another type. */
-  @Nullable Table tableOf(ValueType wanted) {
+  @Nullable Table tableOf(ValueType wanted, Work work) {
     if (!suits(wanted)) {
       return null;
     }
@@ -66,6 +67,7 @@ public record Content(
         wanted,
         exists()
             ? Objects.requireNonNull(value, "a command that reads the value is given it")
-            : null);
+            : null,
+        work);
   }
 }

@@ -2,6 +2,7 @@ package io.steadytail.protocol.change;
 
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Commands.Applied;
+import io.steadytail.protocol.collection.Work;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,7 +40,7 @@ public interface Interpreter {
 
     /** The outcome is {@linkplain Answers#fitting fitting}. */
     public Applied apply(Sequence.Scripts scripts) {
-      var sequence = new Sequence(base, nowMillis, unchanged::contains, scripts);
+      var sequence = new Sequence(base, nowMillis, unchanged::contains, scripts, Work.ofARequest());
       return Answers.fitting(commands, base, Commands.apply(commands, sequence));
     }
 

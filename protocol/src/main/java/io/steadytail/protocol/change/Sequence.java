@@ -10,9 +10,11 @@ import io.steadytail.protocol.change.Command.Delete;
 import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Look;
 import io.steadytail.protocol.change.Command.Put;
+import io.steadytail.protocol.collection.OverLimit;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.ResultWire;
 import io.steadytail.protocol.collection.Table;
+import io.steadytail.protocol.collection.Work;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
@@ -32,9 +34,11 @@ public final class Sequence {
     Answer run(Command.Script script, Content before, long nowMillis);
   }
 
+  private final Content base;
   private final long nowMillis;
   private final Predicate<Watch> unchanged;
   private final Scripts scripts;
+  private final Work work;
   private Content content;
   private boolean changed;
   private int toAbort;
@@ -46,11 +50,14 @@ public final class Sequence {
    * @param base counts as live whatever its expiry, since only C8 says when a key has expired
    * @param unchanged whether the base is what a watch found
    */
-  public Sequence(Content base, long nowMillis, Predicate<Watch> unchanged, Scripts scripts) {
+  public Sequence(
+      Content base, long nowMillis, Predicate<Watch> unchanged, Scripts scripts, Work work) {
+    this.base = base;
     this.content = base;
     this.nowMillis = nowMillis;
     this.unchanged = unchanged;
     this.scripts = scripts;
+    this.work = work;
   }
 
   public Answer run(Command command) {
@@ -68,7 +75,7 @@ public final class Sequence {
       answer = step.not(Status.ABORTED);
     } else if (command instanceof Command.Typed typed) {
       ValueType type = typed.verb().type();
-      table = table == null ? content.tableOf(type) : table;
+      table = table == null ? content.tableOf(type, work) : table;
       answer = step.run(typed, content.suits(type) ? table : null);
     } else {
       answer =
@@ -93,20 +100,29 @@ public final class Sequence {
     return changed && table != null ? content.withValue(table.value()) : content;
   }
 
+  /** What each command answers if none is applied after all. */
+  Answer voiding(Status cause) {
+    return new Step(base, nowMillis).not(cause);
+  }
+
   private record Step(Content before, long now) {
     /** The table is null if the key holds another type. */
     Answer run(Command.Typed typed, @Nullable Table table) {
-      Result result = typed.verb().run(typed.words(), typed.seed(), table);
+      Result result;
+      try {
+        result = typed.verb().attempt(typed.words(), typed.seed(), table);
+      } catch (OverLimit limit) {
+        if (table != null) {
+          table.rollBack();
+        }
+        return replying(Status.TOO_LARGE, before, limit.problem());
+      }
       if (table == null) {
         return replying(Status.WRONG_TYPE, before, result);
       }
       if (!table.isChanged() || result instanceof Result.Problem) {
         table.rollBack();
         return replying(Status.SKIPPED, before, result);
-      }
-      if (!table.isWithinLimits()) {
-        table.rollBack();
-        return replying(Status.TOO_LARGE, before, new Result.Problem(Table.TOO_LARGE));
       }
       table.commit();
       var after = new Content(null, table.valueBytes(), before.expiresAtMillis(), table.type());

@@ -98,7 +98,7 @@ final class GeoSearch {
               && left >= 1
               && (run.verb == Verb.GEORADIUS || run.verb == Verb.GEORADIUSBYMEMBER);
       throw stores
-          ? new Objection(
+          ? new OverLimit(
               "ERR STORE is not supported: Steadytail has no atomic commands on several keys")
           : Objection.syntax();
     } else if (option.equals("frommember") && left >= 1 && from != From.POINT && by != By.POLYGON) {
@@ -172,7 +172,7 @@ final class GeoSearch {
     } else if (size < 3 || size > (run.count() - index - 1) / 2) {
       throw new Objection("ERR GEOSEARCH BYPOLYGON must have at least 3 vertices");
     } else if (size > MAX_CORNERS) {
-      throw new Objection("ERR a polygon has at most " + MAX_CORNERS + " vertices");
+      throw new OverLimit("ERR a polygon has at most " + MAX_CORNERS + " vertices");
     }
     List<Point> corners =
         IntStream.range(0, (int) size)
@@ -213,9 +213,13 @@ final class GeoSearch {
   private List<Match> nearest(Area area, BitSet candidates) {
     double height = area.frame().heightMeters();
     double likely = height * Math.sqrt((double) count / candidates.cardinality());
-    for (double meters = Math.max(1, likely); meters < height / 2; meters *= 2) {
-      List<Match> matches =
-          within(area, meters, new Area.Circle(area.center(), meters).frame().candidates(rows));
+    int measured = 0;
+    for (double meters = Math.max(1, likely);
+        meters < height / 2 && measured < Rows.MAX_COUNT; // A crowd may lie just outside the area.
+        meters *= 2) {
+      BitSet near = new Area.Circle(area.center(), meters).frame().candidates(rows);
+      measured += near.cardinality();
+      List<Match> matches = within(area, meters, near);
       if (matches.size() >= count) {
         return matches;
       }
@@ -229,6 +233,7 @@ final class GeoSearch {
     for (int place = candidates.nextSetBit(0);
         place >= 0 && !(any && matches.size() == count);
         place = candidates.nextSetBit(place + 1)) {
+      run.work().add(Work.Step.DISTANCE, 1);
       Point point = Point.ofScore(rows.score(place));
       double meters = center.metersTo(point);
       if (meters <= mostMeters && contains(area, point, meters)) {
@@ -239,9 +244,11 @@ final class GeoSearch {
   }
 
   private boolean contains(Area area, Point point, double meters) {
-    cornerTests += area instanceof Area.Polygon(List<Point> corners) ? corners.size() : 0;
+    int tests = area instanceof Area.Polygon(List<Point> corners) ? corners.size() : 0;
+    run.work().add(Work.Step.CORNER, tests);
+    cornerTests += tests;
     if (cornerTests > MAX_CORNER_TESTS) {
-      throw new Objection(
+      throw new OverLimit(
           "ERR the polygon's vertices times the members near it are over the limit of 1,000,000;"
               + " use fewer vertices or a smaller area");
     }
@@ -249,7 +256,7 @@ final class GeoSearch {
   }
 
   private Result show(List<Match> matches) {
-    var items = new Items();
+    var items = new Items(run);
     for (Match match : matches) {
       List<Result> parts = new ArrayList<>(List.of(Result.of(rows.name(match.place()))));
       if (withDistance) {

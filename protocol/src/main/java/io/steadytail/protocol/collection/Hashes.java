@@ -98,7 +98,7 @@ final class Hashes {
 
   static Result all(Run run) {
     Rows rows = run.rows();
-    var items = new Items();
+    var items = new Items(run);
     for (int place = 0; place < rows.count; place++) {
       items.add(Result.of(rows.name(place)));
       items.add(Result.of(rows.payload(place)));
@@ -107,12 +107,12 @@ final class Hashes {
   }
 
   static Result fields(Run run) {
-    return Members.names(run.rows(), Result.Shape.LIST);
+    return Members.names(run, Result.Shape.LIST);
   }
 
   static Result values(Run run) {
     Rows rows = run.rows();
-    var items = new Items();
+    var items = new Items(run);
     for (int place = 0; place < rows.count; place++) {
       items.add(Result.of(rows.payload(place)));
     }

@@ -12,12 +12,20 @@ final class Items {
   private static final int MAX_ITEMS = 2 * Rows.MAX_COUNT;
 
   private final List<Result> items = new ArrayList<>();
+  private final Work work;
   private int bytes;
 
+  Items(Run run) {
+    work = run.work();
+  }
+
   void add(Result item) {
-    bytes += ResultWire.bytesOf(item);
+    int itsBytes = ResultWire.bytesOf(item);
+    work.add(Work.Step.ITEM, 1);
+    work.add(Work.Step.BYTE, itsBytes);
+    bytes += itsBytes;
     if (bytes > MAX_BYTES || items.size() == MAX_ITEMS) {
-      throw new Objection(
+      throw new OverLimit(
           "ERR reply is over the limit of 4 MiB or 131,070 items; ask for fewer at once");
     }
     items.add(item);

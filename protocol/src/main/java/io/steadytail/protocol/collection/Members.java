@@ -34,13 +34,14 @@ final class Members {
   /** One item for each of the words from an index on. */
   static Result each(Run run, int from, BiFunction<Table, byte[], Result> item) {
     Table table = run.table();
-    var items = new Items();
+    var items = new Items(run);
     run.wordsFrom(from).forEach(name -> items.add(item.apply(table, name)));
     return items.as(Result.Shape.LIST);
   }
 
-  static Result names(Rows rows, Result.Shape shape) {
-    var items = new Items();
+  static Result names(Run run, Result.Shape shape) {
+    Rows rows = run.rows();
+    var items = new Items(run);
     for (int place = 0; place < rows.count; place++) {
       items.add(Result.of(rows.name(place)));
     }
@@ -71,7 +72,7 @@ final class Members {
       throw new Objection("ERR value is out of range");
     }
     Rows rows = run.rows();
-    var items = new Items();
+    var items = new Items(run);
     IntStream places =
         count >= 0 || rows.count == 0
             ? sample(rows.count, Math.abs(count), random)
@@ -128,8 +129,8 @@ final class Members {
         throw Objection.syntax();
       }
     }
-    Predicate<byte[]> wanted = pattern == 0 ? name -> true : globOf(run.word(pattern));
-    var items = new Items();
+    Predicate<byte[]> wanted = pattern == 0 ? name -> true : globOf(run, run.word(pattern));
+    var items = new Items(run);
     for (int place = 0; place < rows.count; place++) {
       byte[] name = rows.name(place);
       if (wanted.test(name)) {
@@ -145,10 +146,14 @@ final class Members {
     return Result.list(Result.of("0"), items.as(Result.Shape.LIST));
   }
 
-  private static Glob globOf(byte[] pattern) {
+  private static Glob globOf(Run run, byte[] pattern) {
     if (pattern.length > Glob.MAX_BYTES) {
-      throw new Objection(Glob.TOO_LONG);
+      throw new OverLimit(Glob.TOO_LONG);
     }
+    // Filling the pattern's tables takes a step for each of its bytes and each value of a byte.
+    run.work().add(Work.Step.BYTE, 256L * pattern.length);
+    run.work().add(Work.Step.ITEM, run.table().size());
+    run.work().add(Work.Step.BYTE, (pattern.length / 64 + 1L) * run.table().valueBytes());
     return new Glob(pattern);
   }
 }

@@ -71,12 +71,12 @@ final class Ranges {
     if (reversed && by == By.RANK) {
       span = new Span(span.rows(), span.rows().count - span.to(), span.rows().count - span.from());
     }
-    return show(span, reversed, by == By.RANK ? 0 : offset, limit, withScores);
+    return show(run, span, reversed, by == By.RANK ? 0 : offset, limit, withScores);
   }
 
   private static Result show(
-      Span span, boolean reversed, long offset, long limit, boolean withScores) {
-    var items = new Items();
+      Run run, Span span, boolean reversed, long offset, long limit, boolean withScores) {
+    var items = new Items(run);
     for (long nth = offset; nth >= 0 && nth < span.size() && nth - offset != limit; nth++) {
       int place = (int) (reversed ? span.to() - 1 - nth : span.from() + nth);
       items.add(Result.of(span.rows().name(place)));

@@ -44,6 +44,10 @@ final class Run {
     return table().rows();
   }
 
+  Work work() {
+    return table().work;
+  }
+
   RandomGenerator random() {
     return new SplittableRandom(seed);
   }

@@ -22,7 +22,7 @@ final class Sets {
   }
 
   static Result all(Run run) {
-    return Members.names(run.rows(), Result.Shape.SET);
+    return Members.names(run, Result.Shape.SET);
   }
 
   static Result pop(Run run) {

@@ -120,7 +120,7 @@ final class SortedSets {
     }
     long count = run.count() == 0 ? 1 : run.notNegative(0);
     Rows rows = run.rows();
-    var items = new Items();
+    var items = new Items(run);
     for (int nth = 0; nth < (int) Math.min(count, rows.count); nth++) {
       int place = run.verb == Verb.ZPOPMIN ? nth : rows.count - 1 - nth;
       byte[] member = rows.name(place);

@@ -26,6 +26,8 @@ public final class Table {
       Comparator.comparingDouble(edit -> Rows.scoreOf(edit.livePayload()));
   private static final Comparator<Edit> BY_ARRIVAL = Comparator.comparingInt(edit -> edit.order);
 
+  final Work work;
+
   private final ValueType type;
   private final TreeMap<byte[], Edit> edits = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -65,9 +67,14 @@ public final class Table {
     }
   }
 
-  /** A null value gives an empty one. */
   public Table(ValueType type, byte @Nullable [] value) {
+    this(type, value, Work.unlimited());
+  }
+
+  /** A null value gives an empty one. */
+  public Table(ValueType type, byte @Nullable [] value, Work work) {
     this.type = type;
+    this.work = work;
     rows = value == null ? Rows.NONE : new Rows(value);
     size = rows.count;
     bytes = rows.bytes.length;
@@ -101,8 +108,11 @@ public final class Table {
     return !tentative.isEmpty();
   }
 
-  public boolean isWithinLimits() {
-    return size <= Rows.MAX_COUNT && bytes <= Limits.MAX_CHANGED_VALUE_BYTES;
+  /** A command asks as it ends, since its later fields may make room for its earlier ones. */
+  void checkBytes() {
+    if (isChanged() && bytes > Limits.MAX_CHANGED_VALUE_BYTES) {
+      throw new OverLimit(TOO_LARGE);
+    }
   }
 
   /** Ends a command, and keeps what it wrote. */
@@ -146,7 +156,11 @@ public final class Table {
 
   /** Returns whether the name is new. */
   boolean put(byte[] name, byte[] payload) {
-    return !write(name, payload);
+    boolean isNew = !write(name, payload);
+    if (size > MAX_SIZE) {
+      throw new OverLimit(TOO_LARGE); // No command both adds and removes.
+    }
+    return isNew;
   }
 
   /** Returns whether the name was there. */
@@ -159,6 +173,7 @@ public final class Table {
     int place = previous == null ? rows.find(name) : previous.replaces;
     boolean existed = payloadBytes(previous, place) >= 0;
     if (existed || payload != null) {
+      work.add(Work.Step.EDIT, 1);
       int kept = previous == null ? place : previous.order;
       var edit = new Edit(name, payload, place, existed ? kept : nextOrder++);
       edit.previous = previous;
@@ -189,6 +204,8 @@ public final class Table {
   Rows rows() {
     Invariant.check(tentative.isEmpty(), "only whole commands are merged");
     if (!edits.isEmpty()) {
+      work.add(Work.Step.ROW, rows.count);
+      work.add(Work.Step.BYTE, bytes);
       rows = merged();
       edits.clear();
       nextOrder = size;

@@ -76,6 +76,9 @@ public enum Verb {
   public static final String WRONG_TYPE =
       "WRONGTYPE Operation against a key holding the wrong kind of value";
 
+  /** Enough for a {@code GEOADD} of a full set. */
+  private static final int MAX_WORDS = 200_000;
+
   /** What a command does, as far as those who carry it care. */
   private enum Effect {
     /** Reads rows by name, and replies with a number. */
@@ -144,20 +147,51 @@ public enum Verb {
     return effect == Effect.RANKS || effect == Effect.TRIMS || showsRows();
   }
 
+  /** Throws the {@link OverLimit} that {@link #attempt} would throw whatever the key holds. */
+  public void checkLimits(List<byte[]> words) {
+    checkCount(words);
+    if (effect == Effect.LISTS) {
+      // Only these have options that can pass a limit.
+      var unused = attempt(words, 0, new Table(type, null));
+    }
+  }
+
   /**
    * Runs it. The caller then commits the table or rolls it back.
    *
    * @param table null if the key holds another type
    */
   public Result run(List<byte[]> words, long seed, @Nullable Table table) {
+    try {
+      return attempt(words, seed, table);
+    } catch (OverLimit limit) {
+      return limit.problem();
+    }
+  }
+
+  /** The same, but an error that Redis doesn't have is thrown, as an {@link OverLimit}. */
+  public Result attempt(List<byte[]> words, long seed, @Nullable Table table) {
+    checkCount(words);
     var run = new Run(this, words, seed, table);
     try {
       if (arity < 0 ? words.size() + 2 < -arity : words.size() + 2 != arity) {
         throw run.wrongCount();
       }
-      return dispatch(run);
+      if (table == null) {
+        return dispatch(run);
+      }
+      table.work.add(Work.Step.WORD, words.size());
+      Result result = dispatch(run);
+      table.checkBytes();
+      return result;
     } catch (Objection objection) {
       return new Result.Problem(objection.error);
+    }
+  }
+
+  private static void checkCount(List<byte[]> words) {
+    if (words.size() > MAX_WORDS) {
+      throw new OverLimit("ERR a command's arguments are over the limit of 200,000");
     }
   }
 

@@ -5,6 +5,7 @@ import io.steadytail.protocol.change.Command.Script;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Sequence;
+import io.steadytail.protocol.collection.Work;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
@@ -50,7 +51,7 @@ public final class ScriptRun {
     this.invocation = invocation;
     this.nowMillis = nowMillis;
     this.script = script;
-    sequence = new Sequence(found, nowMillis, _ -> false, Sequence.Scripts.NONE);
+    sequence = new Sequence(found, nowMillis, _ -> false, Sequence.Scripts.NONE, Work.unlimited());
     random = new SplittableRandom(invocation.seed());
   }
 
@@ -62,6 +63,10 @@ public final class ScriptRun {
     } catch (Rejected rejected) {
       objection = rejected.isAsInRedis() ? objection : rejected.getMessage();
       return objection == null ? rejected.reply() : null;
+    } catch (RuntimeException | AssertionError bug) {
+      // Thrown on into Lua's frames, it would end the process.
+      objection = "ERR a command met an internal error, " + bug.getClass().getName();
+      return null;
     }
   }
 

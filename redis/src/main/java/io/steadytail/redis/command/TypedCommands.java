@@ -4,6 +4,7 @@ import io.steadytail.protocol.change.Command.Typed;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Numbers;
+import io.steadytail.protocol.collection.OverLimit;
 import io.steadytail.protocol.collection.Result;
 import io.steadytail.protocol.collection.Scores;
 import io.steadytail.protocol.collection.Verb;
@@ -71,6 +72,11 @@ final class TypedCommands {
   private static Call call(byte[] key, Typed typed, Function<Result, Resp> format) {
     if (typed.bytes() > Commands.MAX_BYTES) {
       throw Rejected.unlikeRedis("ERR a command's arguments are over the limit of 4 MiB");
+    }
+    try {
+      typed.verb().checkLimits(typed.words());
+    } catch (OverLimit limit) {
+      throw Rejected.unlikeRedis(limit.problem().message());
     }
     var atom = new Atom(typed, answer -> format.apply(answer.result()));
     return typed.onlyLooks()

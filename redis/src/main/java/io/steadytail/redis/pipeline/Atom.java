@@ -74,6 +74,8 @@ public record Atom(Command command, Function<Answer, Resp> format) {
                   ? "ERR increment or decrement would overflow"
                   : "ERR increment would produce NaN or Infinity");
       case TOO_LARGE -> Resp.error(TOO_LARGE);
+      case TOO_MUCH_WORK -> Resp.error("ERR " + Answer.TOO_MUCH_WORK);
+      case FAILED -> Resp.error("ERR " + Answer.FAILED);
       case WRONG_TYPE -> WRONG_TYPE;
       case ABORTED -> Resp.NIL;
     };

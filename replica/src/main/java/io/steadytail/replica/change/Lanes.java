@@ -12,9 +12,12 @@ final class Lanes {
 
   private static final long LARGE_BYTES = 16 << 10;
 
+  private static final long MOST_LENT_BYTES = 16 << 20;
+
   private final Lane small;
   private final Lane large;
   private final Lane upkeep;
+  private long lentBytes;
 
   Lanes(Loop loop) {
     small = new Lane(loop, 2 << 20);
@@ -29,6 +32,20 @@ final class Lanes {
    */
   Lane.Turn take(long valueBytes, boolean again, Runnable start) {
     return (valueBytes < LARGE_BYTES ? small : large).take(ROUND_BYTES + valueBytes, again, start);
+  }
+
+  /**
+   * Whether there is room for a round's answers, which may be far longer than the value that its
+   * turn was taken for. If so, it must be {@linkplain #repay repaid}. Short ones always fit.
+   */
+  boolean lend(long bytes) {
+    boolean fits = bytes < LARGE_BYTES || lentBytes + bytes <= MOST_LENT_BYTES;
+    lentBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  void repay(long bytes) {
+    lentBytes -= bytes;
   }
 
   Lane.Turn takeForUpkeep(long valueBytes, Runnable start) {

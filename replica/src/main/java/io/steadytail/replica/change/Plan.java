@@ -37,7 +37,11 @@ sealed interface Plan {
       UnaryOperator<Request.Change> marking,
       List<Question> questions,
       Function<BitSet, Plan> then)
-      implements Plan {}
+      implements Plan {
+    long shownBytes() {
+      return questions.stream().mapToLong(Question::shownBytes).sum();
+    }
+  }
 
   /** The plan goes on once the scripts of the request at a place have run (C13). */
   record Interpret(int place, Interpreter.Job job, Function<Applied, Plan> then) implements Plan {}
@@ -47,7 +51,11 @@ sealed interface Plan {
    *
    * @param answers those that this round would give, if its receipt will have only a digest (C6)
    */
-  record Question(int place, byte @Nullable [] answers) {}
+  record Question(int place, byte @Nullable [] answers) {
+    int shownBytes() {
+      return answers == null ? 0 : answers.length;
+    }
+  }
 
   /** The base is an expiry tombstone that was not known before the prepare (C8). */
   record PrepareAgain(Version tombstone) implements Plan {}

@@ -11,7 +11,9 @@ import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.protocol.change.KeptAnswers;
+import io.steadytail.protocol.change.Sequence;
 import io.steadytail.protocol.change.Watch;
+import io.steadytail.protocol.collection.Work;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Time;
 import io.steadytail.replica.change.Receipts.Receipt;
@@ -242,6 +244,8 @@ final class Planner {
     private Content content;
     private boolean changed;
     private int sentBack;
+    private long workNanos;
+    private long answerBytes;
 
     Batch(Version base, Content found) {
       this.base = base;
@@ -251,7 +255,7 @@ final class Planner {
 
     /** Gives {@code then}'s plan, or first one that has a script run. */
     Plan apply(List<Request.Change> requests, int from, Permit permit, Supplier<Plan> then) {
-      for (int place = from; place < requests.size(); place++) {
+      for (int place = from; place < requests.size() && !isFull(); place++) {
         Request.Change request = requests.get(place);
         Receipt last = receipts.of(request.coordinator());
         if (last != null && last.number() >= request.number()) {
@@ -272,6 +276,11 @@ final class Planner {
         }
       }
       return then.get();
+    }
+
+    /** A round takes about as much as one request may. The rest wait for the next (C14). */
+    private boolean isFull() {
+      return workNanos >= Work.MAX_NANOS / 2 || answerBytes >= Answers.MAX_BYTES;
     }
 
     private Plan interpret(
@@ -330,8 +339,12 @@ final class Planner {
 
     private void applyNew(int place, Request.Change request, Permit permit) {
       if (mayShow(request)) {
-        Applied applied =
-            Commands.apply(request.commands(), content, time.knownMillis(), this::isUnchanged);
+        Work work = Work.ofARequest();
+        var sequence =
+            new Sequence(
+                content, time.knownMillis(), this::isUnchanged, Sequence.Scripts.NONE, work);
+        Applied applied = Commands.apply(request.commands(), sequence);
+        workNanos += work.spentNanos();
         take(place, request, Answers.fitting(request.commands(), content, applied), permit);
       }
     }
@@ -354,6 +367,7 @@ final class Planner {
           applied.result().exists() == (applied.result().value() != null),
           "a result has its value");
       receipts.add(request.coordinator(), new Receipt(request.number(), result, kept));
+      answerBytes += whole.length;
       questions.put(place, new Plan.Question(place, needed));
       answers.put(place, Optional.of(kept));
       changed |= applied.changes();

@@ -57,6 +57,11 @@ final class Proposer {
   private boolean readWaits;
   private Version knownExpiry = Version.ABSENT;
   private Lane.@Nullable Turn turn;
+
+  /** For answers that found no room, and so are part of the next turn. */
+  private long bookedBytes;
+
+  private long lentBytes;
   private @Nullable RollCall rollCall;
   private @Nullable Poll poll;
 
@@ -108,11 +113,16 @@ final class Proposer {
   }
 
   private void next() {
+    nextWithRoomFor(0);
+  }
+
+  private void nextWithRoomFor(long answerBytes) {
     endTurn();
+    bookedBytes = answerBytes;
     if (!hasWork()) {
       idle.run();
     } else if (readWaits || !queue.isEmpty()) {
-      turn = lanes.take(valueBytes(), retries.hasFailed(), this::onTurn);
+      turn = lanes.take(valueBytes() + bookedBytes, retries.hasFailed(), this::onTurn);
     } else {
       turn = lanes.takeForUpkeep(valueBytes(), this::onTurn);
     }
@@ -128,6 +138,8 @@ final class Proposer {
 
   private void endTurn() {
     poll = null;
+    lanes.repay(lentBytes);
+    lentBytes = 0;
     if (turn != null) {
       turn.end();
       turn = null;
@@ -240,7 +252,7 @@ final class Proposer {
     switch (whole) {
       case Plan.Interpret _ -> throw new AssertionError("its scripts have run");
       case Plan.Steps plan -> take(opening.ballot(), batch, plan, 0);
-      case Plan.Ask ask -> leaveTrace(opening.ballot(), batch, ask);
+      case Plan.Ask ask -> findRoom(opening.ballot(), batch, ask);
       case Plan.PrepareAgain(Version tombstone) -> {
         knownExpiry = tombstone;
         onTurn();
@@ -257,6 +269,17 @@ final class Proposer {
         batch.forEach(waiting -> answer(waiting, Optional.empty()));
         backOff(false, 0);
       }
+    }
+  }
+
+  /** A plan has had no effect yet, so it can be dropped (C14). */
+  private void findRoom(Ballot ballot, List<Waiting> batch, Plan.Ask ask) {
+    long lackingBytes = Math.max(0, ask.shownBytes() - bookedBytes);
+    if (lanes.lend(lackingBytes)) {
+      lentBytes += lackingBytes;
+      leaveTrace(ballot, batch, ask);
+    } else {
+      nextWithRoomFor(ask.shownBytes());
     }
   }
 

@@ -44,7 +44,7 @@ final class RollCall {
       Waiting waiting = batch.get(question.place());
       if (waiting.isAwaited(loop.nowNanos())) {
         silent.set(question.place());
-        shownBytes += question.answers() == null ? 0 : question.answers().length;
+        shownBytes += question.shownBytes();
         waiting.ask(question, yes -> hear(question.place(), yes));
       }
     }

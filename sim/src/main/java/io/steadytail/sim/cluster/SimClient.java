@@ -222,6 +222,9 @@ public final class SimClient {
   /** The history keeps only what a request found, so its answers must follow from that. */
   private static Content checkedResult(String key, List<Command> commands, List<Answer> answers) {
     Answer first = answers.getFirst();
+    if (first.status() == Answer.Status.FAILED) {
+      throw new Violation(key, "a command on " + key + " met a bug");
+    }
     // The coordinator ends a life at once if the clocks in its read had passed its time.
     for (List<Command> ran : List.of(commands, commands.stream().map(SimClient::ended).toList())) {
       Commands.Applied expected =

@@ -1,0 +1,78 @@
+package io.steadytail.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.collection.Verb;
+import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.history.Operation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Requests that are small, but cost much, share a round only up to its limits (C14). */
+class HeavyRoundScenariosTest extends RoundScene {
+  @RepeatedTest(2)
+  void aRoundTakesNoMoreRequestsOnceItHasWorkedLong() {
+    Command scan = typed(Verb.HSCAN, List.of("0", "MATCH", "?".repeat(1024)));
+    assertThat(roundsFor(20, nCopies(63, scan))).isGreaterThanOrEqualTo(5);
+  }
+
+  @RepeatedTest(2)
+  void aRoundTakesNoMoreRequestsOnceItsAnswersAreLong() {
+    Command set = typed(Verb.HSET, List.of("long", "v".repeat(10_000)));
+    saved(client.change(KEY, List.of(set), PATIENT, NOTHING));
+    Command get = typed(Verb.HMGET, nCopies(110, "long"));
+    assertThat(roundsFor(20, List.of(get))).isGreaterThanOrEqualTo(5);
+  }
+
+  @RepeatedTest(2)
+  void roundsOnManyKeysHoldOnlySoManyLongAnswersAtOnce() {
+    Set<Long> asked = new HashSet<>();
+    stop(
+        message -> {
+          if (message instanceof Reply.Pending question && question.value() != null) {
+            asked.add(question.ticket());
+          }
+          return false;
+        });
+    stop(Request.Change.class).to(b, c);
+    Gate confirmations = stop(Request.Confirm.class);
+    List<Command> commands =
+        List.of(
+            typed(Verb.HSET, List.of("long", "v".repeat(4000))),
+            typed(Verb.HMGET, nCopies(500, "long")));
+    List<Operation> calls =
+        IntStream.range(0, 20)
+            .mapToObj(i -> newClient().change("{" + KEY + "}" + i, commands, PATIENT, NOTHING))
+            .toList();
+    pass(40); // Within an era, after which the rounds could not go on (C10).
+    assertThat(asked).hasSizeBetween(8, 10);
+    confirmations.deliver();
+    calls.forEach(this::saved);
+  }
+
+  /** Each client sets a field of its own, and then looks. */
+  private int roundsFor(int clients, List<Command> looks) {
+    AtomicInteger proposals = count(PROPOSAL, a, b);
+    List<Operation> calls =
+        IntStream.range(0, clients)
+            .mapToObj(i -> typed(Verb.HSET, List.of("field-" + i, "1")))
+            .map(set -> Stream.concat(Stream.of(set), looks.stream()).toList())
+            .map(commands -> newClient().change(KEY, commands, PATIENT, NOTHING))
+            .toList();
+    calls.forEach(this::saved);
+    return proposals.get();
+  }
+
+  private static Command typed(Verb verb, List<String> words) {
+    return new Command.Typed(verb, words.stream().map(word -> word.getBytes(UTF_8)).toList(), 0);
+  }
+}
