@@ -5,6 +5,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Sequence;
+import io.steadytail.protocol.collection.Work;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,7 +51,7 @@ final class Replay {
   }
 
   private static Sequence startingFrom(Content content, long nowMillis) {
-    return new Sequence(content, nowMillis, _ -> false, Sequence.Scripts.NONE);
+    return new Sequence(content, nowMillis, _ -> false, Sequence.Scripts.NONE, Work.unlimited());
   }
 
   private static Command quiet(Command command) {
