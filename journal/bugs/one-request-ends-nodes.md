@@ -11,7 +11,7 @@
 **Cause.** Limits were checked before a request by its weight, which knows nothing of the value, and after it by its result. Nothing was checked in between.
 A round also took its place in a lane by the size of the value, though it holds its answers until they are confirmed. A coordinator then gave the same request to the next replica.
 
-**Fix.** Rule C14.
+**Fix.** Rule C15.
 
 | What | Bound |
 |---|---|
@@ -19,6 +19,7 @@ A round also took its place in a lane by the size of the value, though it holds 
 | The values and replies that it keeps | 32 MiB, checked after each command |
 | An exception or a broken invariant in a command | It is logged, and voids the request. Commands touch only their own copy of the key |
 | A command | 200,000 words, checked first. It stops at the 65,536th member |
+| A coordinator | It waits longer for a proposer if the request has many words |
 | A round | It takes no more requests after 60 ms of work or 4 MiB of answers |
 | A shard's rounds | 16 MiB of long answers. Further rounds start over in the lane of large values |
 
@@ -30,7 +31,7 @@ A clock in place of prices would let a coordinator and a proposer disagree, and 
 **Prices.** Twenty extreme requests were timed on a loaded machine. Those that used up the 120 ms took 83 to 198 ms, and the slowest legal one, a `ZADD` of 57,000 long fractions, 359 ms.
 That also showed one `GEOSEARCH` with `COUNT` measuring the same crowd some twenty times, so it now gives up its growing circles sooner.
 
-**Tests.** `CommandsTest`, `HeavyTransactionTest`, and `HeavyRoundScenariosTest`, with three breaks of C14 in `sim/teeth`. A seed fails if a command throws.
+**Tests.** `CommandsTest`, `HeavyTransactionTest`, and `HeavyRoundScenariosTest`, with three breaks of C15 in `sim/teeth`. A seed fails if a command throws.
 
 **Cost.** A transaction that needs more work than emptying and refilling a full collection now gets an error, and so does a command of over 200,000 words.
 The largest legal request still holds its shard for a tenth of a second or more.

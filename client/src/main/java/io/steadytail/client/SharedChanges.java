@@ -8,9 +8,9 @@ import io.steadytail.client.quorum.Context;
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
-import io.steadytail.protocol.change.Sharing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -237,7 +237,7 @@ final class SharedChanges {
     @Override
     public void succeeded(List<Answer> answers) {
       List<Caller> answered = confirmed.getOrDefault(answers.size(), callers);
-      if (answered.size() > 1 && Sharing.isVoid(answers)) {
+      if (answered.size() > 1 && Answers.areVoided(answers)) {
         // By halves, since a round for each of hundreds would outlast their deadlines.
         int half = answered.size() / 2;
         line.sendApart(answered.subList(half, answered.size()));

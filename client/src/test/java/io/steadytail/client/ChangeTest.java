@@ -17,6 +17,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Numbers;
+import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.quorum.Reply.Reason;
@@ -26,6 +27,7 @@ import io.steadytail.protocol.quorum.Stamp;
 import io.steadytail.protocol.quorum.Time;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -121,6 +123,25 @@ class ChangeTest {
     var next = run(INCREMENT);
     assertThat(sum(next)).isEqualTo(3);
     assertThat(next.tookNanos).isLessThan(5 * MILLI);
+  }
+
+  @Test
+  void aProposerThatIsBusyWithManyWordsIsNotLeftForTheNext() {
+    rig.node(FIRST).nanosPerRequest = 100 * MILLI;
+    run(new Command.Typed(Verb.SADD, nCopies(60_000, KEY), 0)).success();
+    assertThat(rig.heard(Request.Change.class)).hasSize(1);
+  }
+
+  @Test
+  void callersWhoAreTooMuchWorkOnlyTogetherGoAlone() {
+    Command draw =
+        new Command.Typed(Verb.SRANDMEMBER, List.of(bytes("-200000")), 0); // A reply too long.
+    List<Command> heavy = new ArrayList<>(nCopies(9, draw));
+    heavy.addFirst(new Command.Typed(Verb.SADD, List.of(KEY), 0));
+    heavy.addLast(new Command.Delete(null, false));
+    var callers = Stream.generate(() -> begin(heavy, 1000)).limit(3).toList();
+    rig.world.await(() -> callers.getLast().ended);
+    assertThat(callers).allMatch(caller -> caller.success().getFirst().isDone());
   }
 
   @Test

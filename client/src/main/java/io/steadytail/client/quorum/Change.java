@@ -195,17 +195,11 @@ public final class Change {
     return life.kind() == Life.Kind.AT && !life.isOver() && life.millis() <= time.millis();
   }
 
-  /** No operation is in progress here, so nothing else would end the batch and free its key. */
   private Commands.Applied tryOn(
       Content content, List<Command> commands, Predicate<Watch> unchanged) {
-    try {
-      Commands.Applied tried = Commands.apply(commands, content, time.knownMillis(), unchanged);
-      // A round that voided the request would still abort the watches of those who then go again.
-      return tried.changes() ? Answers.fitting(commands, content, tried) : tried;
-    } catch (RuntimeException bug) {
-      batch.failed(Failure.REFUSED, "its commands could not be worked out: " + bug);
-      throw bug;
-    }
+    Commands.Applied tried = Commands.apply(commands, content, time.knownMillis(), unchanged);
+    // A round that voided the request would still abort the watches of those who then go again.
+    return tried.changes() ? Answers.fitting(commands, content, tried) : tried;
   }
 
   private final class Reading implements Read.Listener {

@@ -51,6 +51,10 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   private final Listener listener;
   private final long halfwayNanos;
   private final int bytes;
+
+  /** A proposer is silent while it runs the commands. The next would only run them again. */
+  private final long workNanos;
+
   private final Votes<Reply.Stored> none = new Votes<>();
 
   private Request.Change request;
@@ -79,6 +83,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     halfwayNanos = beganNanos + (deadlineNanos - beganNanos) / 2;
     this.request = request;
     bytes = (int) Commands.bytes(request.commands());
+    workNanos = Commands.likelyNanos(request.commands());
   }
 
   @Override
@@ -202,7 +207,8 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
       return false;
     }
     long silentNanos = now - seat.call.notedNanos();
-    return silentNanos < patienceNanos || seat.route().requests.explain(silentNanos, now);
+    return silentNanos < patienceNanos + workNanos
+        || seat.route().requests.explain(silentNanos, now);
   }
 
   /** A round's silence says nothing of the proposer. Silence to this makes it count as dead. */

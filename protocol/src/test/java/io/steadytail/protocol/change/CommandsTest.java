@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** What one request may cost (C14), and what is left of one that fails. */
+/** What one request may cost (C15), and what is left of one that fails. */
 class CommandsTest {
   private static final Content LARGE_HASH = made(typed(Verb.HSET, "a", "v".repeat(1_000_000)));
   private static final Content FULL_SET = made(ofMembers(Verb.SADD, Table.MAX_SIZE));

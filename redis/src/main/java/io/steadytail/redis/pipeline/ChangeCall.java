@@ -10,7 +10,6 @@ import io.steadytail.protocol.change.Answers;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
-import io.steadytail.protocol.change.Sharing;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,7 +126,7 @@ public final class ChangeCall extends Call {
         new Step<List<Answer>>() {
           @Override
           public void succeeded(List<Answer> answers) {
-            if (!Sharing.isVoid(answers)) {
+            if (!Answers.areVoided(answers)) {
               shareOut(pipeline, replays ? Replay.answers(atoms, answers) : answers);
             } else if (riders.isEmpty()) {
               onVoided(pipeline, answers, deadlineNanos);
@@ -176,7 +175,9 @@ public final class ChangeCall extends Call {
       pipeline.finish(this, Failures.of(Failure.REFUSED, new String(reason, UTF_8)));
     } else if (!hasRoom && isUndoneByAScript(answers)) {
       runAgainWithRoom(pipeline);
-    } else if (!replays && Replay.mayHelp(atoms)) {
+    } else if (!replays
+        && answers.getFirst().status() == Answer.Status.TOO_LARGE
+        && Replay.mayHelp(atoms)) {
       replays = true;
       send(pipeline, deadlineNanos);
     } else {

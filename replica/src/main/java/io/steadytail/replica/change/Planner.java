@@ -278,7 +278,7 @@ final class Planner {
       return then.get();
     }
 
-    /** A round takes about as much as one request may. The rest wait for the next (C14). */
+    /** A round takes about as much as one request may. The rest wait for the next (C15). */
     private boolean isFull() {
       return workNanos >= Work.MAX_NANOS / 2 || answerBytes >= Answers.MAX_BYTES;
     }

@@ -272,7 +272,7 @@ final class Proposer {
     }
   }
 
-  /** A plan has had no effect yet, so it can be dropped (C14). */
+  /** A plan has had no effect yet, so it can be dropped (C15). */
   private void findRoom(Ballot ballot, List<Waiting> batch, Plan.Ask ask) {
     long lackingBytes = Math.max(0, ask.shownBytes() - bookedBytes);
     if (lanes.lend(lackingBytes)) {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** Requests that are small, but cost much, share a round only up to its limits (C14). */
+/** Requests that are small, but cost much, share a round only up to its limits (C15). */
 class HeavyRoundScenariosTest extends RoundScene {
   @RepeatedTest(2)
   void aRoundTakesNoMoreRequestsOnceItHasWorkedLong() {
