@@ -3,11 +3,13 @@ package io.steadytail.cluster;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.replica.Inventory;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Lease;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -32,8 +34,8 @@ public interface LocalNode {
   /** Erases the copies that an accepted loss went on without. */
   void discardSetAside();
 
-  /** Hands over how many values it has of each partition of which it has anything. */
-  void copies(Consumer<SortedMap<Integer, Long>> done);
+  /** Hands over what it has to give, after these losses by partition and those that it knows of. */
+  void copies(Map<Integer, AcceptedLoss> losses, Consumer<Inventory> done);
 
   /** Hands over the status of each shard that is open. */
   void inspect(Consumer<List<ShardStatus>> done);

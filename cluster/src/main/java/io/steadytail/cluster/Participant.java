@@ -208,8 +208,8 @@ final class Participant {
         condition.drain(drain.on(), drain.renewal());
         condition.report(false, link::send);
       }
-      case Control.AskCopies _ when condition.isStarted() ->
-          site.node().copies(values -> link.send(new Control.Copies(self.id(), values)));
+      case Control.AskCopies ask when condition.isStarted() ->
+          site.node().copies(ask.losses(), held -> link.send(Control.Copies.of(self.id(), held)));
       case Control.Discard _ -> {
         site.node().discardSetAside();
         condition.report(false, link::send);
@@ -221,7 +221,8 @@ final class Participant {
         condition.report(false, link::send);
       }
       case Control.AcceptLoss loss -> {
-        site.node().acceptLoss(new LossOrder(loss.number(), loss.nodes(), loss.keepers()));
+        site.node()
+            .acceptLoss(new LossOrder(loss.number(), loss.nodes(), loss.keepers(), loss.earlier()));
         condition.report(false, link::send);
       }
       default -> {}

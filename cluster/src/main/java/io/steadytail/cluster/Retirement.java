@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.protocol.map.ClusterMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -28,12 +29,12 @@ final class Retirement {
     this.site = site;
     this.isOpen = isOpen;
     this.end = end;
-    cluster = new AdminClient(site.loop(), site.network(), map);
+    cluster = new AdminClient(site.loop(), site.network(), map, site.seeds());
   }
 
   void check() {
     if (isOpen.getAsBoolean()) {
-      site.node().copies(copies -> check(copies.keySet()));
+      site.node().copies(Map.of(), held -> check(held.values().keySet()));
     } else {
       site.loop().schedule(RECHECK_NANOS / 10, this::check);
     }
@@ -47,9 +48,18 @@ final class Retirement {
     var _ =
         cluster
             .isAnyAtRisk(kept)
-            // With no cluster to ask it stops, as is expected of it. Its folder stays as it is.
-            .exceptionally(_ -> wasNeeded)
+            .exceptionally(_ -> isNeededUnasked())
             .thenAccept(needed -> site.loop().execute(needed ? this::stay : end));
+  }
+
+  /** With no cluster to ask it stops, as is expected of it. Its folder stays as it is. */
+  private boolean isNeededUnasked() {
+    if (!wasNeeded) {
+      LOG.warn(
+          "No node of the cluster answers, so this removed node can't tell whether its copies are"
+              + " the last. To offer them, start it again with seeds that name running nodes");
+    }
+    return wasNeeded;
   }
 
   private void stay() {

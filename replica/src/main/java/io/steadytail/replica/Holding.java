@@ -146,8 +146,8 @@ final class Holding {
         state.watermarks().loss());
   }
 
-  boolean isSetAside() {
-    return state.isSetAside();
+  PartitionState state() {
+    return state;
   }
 
   /** On an operator's word. If the node is a holder, it starts empty. */

@@ -132,7 +132,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
               Replica replica = of(partition);
               var word = new Acceptance(mark, namesSelf, removedOf(order), keepers);
               if (replica != null) {
+                replica.recall(order.earlier().getOrDefault(partition, AcceptedLoss.NONE));
                 replica.partition.accepted.accept(word, order.nodes());
+                watch(partition);
               }
               accepted.put(partition, word);
             });
@@ -142,9 +144,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     return order.nodes().stream().filter(shard.peers()::isRemoved).sorted().toList();
   }
 
-  boolean isSetAside(int partition) {
+  @Nullable PartitionState stateOf(int partition) {
     Holding holding = holdings.get(partition);
-    return holding != null && holding.isSetAside();
+    return holding == null ? null : holding.state();
   }
 
   void discardSetAside() {
@@ -297,7 +299,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
         holding.onMap(mapped);
       } else if (hasItems(store, partition)) {
         // Damage took the state, and these may be the last copies of the items.
-        add(partition, new PartitionState(mapped, true)).save();
+        var state = new PartitionState(mapped, true);
+        state.markLostKeys();
+        add(partition, state).save();
       }
     }
     if (damaged) {

@@ -1,5 +1,6 @@
 package io.steadytail.replica;
 
+import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,5 +12,15 @@ import java.util.Set;
  * @param nodes those whose present disks are given up
  * @param keepers for each partition in the cost that the operator saw, the nodes whose copies must
  *     be used, members or not. No other partition is covered
+ * @param earlier the last loss of each of those partitions that has had one
  */
-public record LossOrder(int number, Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {}
+public record LossOrder(
+    int number,
+    Set<Integer> nodes,
+    Map<Integer, List<Integer>> keepers,
+    Map<Integer, AcceptedLoss> earlier) {
+
+  public LossOrder(int number, Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
+    this(number, nodes, keepers, Map.of());
+  }
+}

@@ -17,6 +17,7 @@ import io.steadytail.replica.peer.Escrow;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.replica.peer.Incarnations;
 import io.steadytail.replica.peer.Standing;
+import io.steadytail.replica.peer.Watermarks;
 import io.steadytail.replica.purge.ExpirySweep;
 import io.steadytail.replica.purge.Lapse;
 import io.steadytail.replica.purge.Purge;
@@ -182,6 +183,16 @@ final class Replica {
     cleanAlongWith(peer);
     partition.barrier.noteShown(from, peer);
     rest.endIfUnsettled();
+  }
+
+  /**
+   * Hears of an earlier loss from an operator's order, since every member may have forgotten it.
+   */
+  void recall(AcceptedLoss earlier) {
+    if (!partition.isWhole() && earlier.mark() > state.watermarks().loss().mark()) {
+      checkForMissedLoss(earlier);
+      partition.inherit(new Watermarks(0, 0, earlier));
+    }
   }
 
   void close() {

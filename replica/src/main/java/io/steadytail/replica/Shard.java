@@ -22,6 +22,7 @@ import io.steadytail.replica.feed.FeedDesk;
 import io.steadytail.replica.partition.MirrorLink;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.AddressCheck.Finding;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Fitness;
@@ -34,7 +35,6 @@ import io.steadytail.replica.serve.Desk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,14 +138,12 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   @Override
-  public Map<Integer, Long> copies() {
-    Map<Integer, Long> values = new TreeMap<>();
+  public Inventory copies(Map<Integer, AcceptedLoss> losses) {
+    Inventory inventory = Inventory.empty();
     for (int partition = 0; partition < partitionCount; partition++) {
-      if (Holdings.hasItems(shard.store(), partition) && !isSetAside(partition)) {
-        values.put(partition, shard.store().size(partition).values());
-      }
+      offered(partition).addTo(inventory, losses.getOrDefault(partition, AcceptedLoss.NONE));
     }
-    return values;
+    return inventory;
   }
 
   @Override
@@ -243,7 +241,8 @@ public final class Shard implements ShardReplicas, Receiver {
       link.send(shard.peers().pong(ping));
     } else if (message instanceof PeerMessage.OfKeptCopy(Exchange call)
         && call.partition() < partitionCount) {
-      source.serveKeptCopy(link, call, isSetAside(call.partition()));
+      AcceptedLoss last = call.standing().watermarks().loss();
+      source.serveKeptCopy(link, call, offered(call.partition()).worthAfter(last));
     } else if (holdings != null && !retired) {
       onHoldersMessage(link, holdings, message);
     }
@@ -324,8 +323,8 @@ public final class Shard implements ShardReplicas, Receiver {
     return holdings;
   }
 
-  private boolean isSetAside(int partition) {
-    return holdings != null && holdings.isSetAside(partition);
+  private OfferedCopy offered(int partition) {
+    return OfferedCopy.of(shard.store(), partition, holdings);
   }
 
   private List<Replica> replicas() {

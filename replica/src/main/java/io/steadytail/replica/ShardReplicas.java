@@ -2,6 +2,7 @@ package io.steadytail.replica;
 
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -24,8 +25,8 @@ public interface ShardReplicas {
   /** Erases the copies that an accepted loss went on without. */
   void discardSetAside();
 
-  /** How many values the store has of each partition of which it has anything to give. */
-  Map<Integer, Long> copies();
+  /** What the store has to give, after these losses by partition and those that it knows of. */
+  Inventory copies(Map<Integer, AcceptedLoss> losses);
 
   ShardStatus status();
 

@@ -6,6 +6,7 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.LeaseWait;
+import io.steadytail.cluster.admin.Loss;
 import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.protocol.map.Member;
 import java.util.List;
@@ -41,7 +42,8 @@ public final class AcceptLossCommand implements Subcommand {
   @Override
   public Integer call() {
     Admin admin = new Admin(cluster);
-    LossCost cost = admin.call(client -> client.costOfLoss(names));
+    Loss loss = admin.call(client -> client.assessLoss(names));
+    LossCost cost = loss.cost();
     cost.lines().forEach(line -> System.out.println(StatusText.plain(line)));
     if (!cost.endsAWait()) {
       throw new CommandFailure("nothing was changed: that would end no partition's wait");
@@ -64,7 +66,7 @@ public final class AcceptLossCommand implements Subcommand {
       throw new CommandFailure("nothing was changed: to go ahead, repeat the command with --yes");
     }
     admin.call(client -> client.awaitLeases(force));
-    System.out.println(StatusText.of(admin.call(client -> client.acceptLoss(names))));
+    System.out.println(StatusText.of(admin.call(client -> client.acceptLoss(loss))));
     return 0;
   }
 

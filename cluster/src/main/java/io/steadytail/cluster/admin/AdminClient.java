@@ -26,10 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's calls. They may be made from any thread, and run on the loop. */
 public final class AdminClient {
-  private static final Duration POLL = Duration.ofMillis(400);
+  static final Duration POLL = Duration.ofMillis(400);
   private static final Duration REMOVAL_PATIENCE = Duration.ofSeconds(60);
 
   /** Several elections' worth, after which the Raft group is taken for lost. */
@@ -48,7 +49,12 @@ public final class AdminClient {
 
   /** For a node, which has a map already. */
   public AdminClient(Loop loop, Network network, ClusterMap map) {
-    inquiry = new Inquiry(loop, network, map);
+    this(loop, network, map, List.of());
+  }
+
+  /** The same, for one whose map may be so old that only the seeds still run. */
+  public AdminClient(Loop loop, Network network, ClusterMap map, List<Endpoint> seeds) {
+    inquiry = new Inquiry(loop, network, map, seeds);
   }
 
   /** What the network must speak. */
@@ -145,9 +151,9 @@ public final class AdminClient {
         });
   }
 
-  /** What {@link #acceptLoss} would cost. It changes nothing. */
-  public CompletableFuture<LossCost> costOfLoss(List<String> names) {
-    return afterCensus(false, now -> loss(now, names).thenApply(Loss::cost));
+  /** What would be left if these nodes' disks were given up. It changes nothing. */
+  public CompletableFuture<Loss> assessLoss(List<String> names) {
+    return afterCensus(false, now -> new LossSteps(inquiry, names).assess(now));
   }
 
   /** What {@link #awaitLeases} would take. It changes nothing. */
@@ -166,45 +172,26 @@ public final class AdminClient {
   }
 
   /**
-   * Lets waiting partitions go on without what these nodes' disks have lost. It first {@link
-   * #awaitLeases waits}, without force.
+   * Lets waiting partitions go on as was assessed, or fails and changes nothing if less is left by
+   * then. It first {@link #awaitLeases waits}, without force.
    */
+  public CompletableFuture<ClusterStatus> acceptLoss(Loss assessed) {
+    return acceptLoss(assessed.names(), assessed);
+  }
+
+  /** The same, at whatever the loss of these nodes' disks costs once the wait is over. */
   public CompletableFuture<ClusterStatus> acceptLoss(List<String> names) {
+    return acceptLoss(names, null);
+  }
+
+  private CompletableFuture<ClusterStatus> acceptLoss(List<String> names, @Nullable Loss assessed) {
     return afterCensus(
             false,
             now ->
                 new LeaseWait(inquiry, false)
                     .await(now)
-                    .thenCompose(then -> count(then, names))
-                    .thenCompose(then -> order(then, names)))
+                    .thenCompose(then -> new LossSteps(inquiry, names).accept(then, assessed)))
         .thenCompose(_ -> status());
-  }
-
-  /** A command that is refused, for its names or for want of rights, is not counted. */
-  private CompletableFuture<Census> count(Census now, List<String> names) {
-    return loss(now, names).thenCompose(_ -> LossCount.raise(inquiry, now));
-  }
-
-  private CompletableFuture<Boolean> order(Census now, List<String> names) {
-    return loss(now, names)
-        .thenCompose(loss -> inquiry.ask(now.map.present(), loss.order(), Report.class))
-        .thenAccept(heard -> requireAllHeard(now, heard.keySet()))
-        .thenCompose(_ -> inquiry.after(POLL));
-  }
-
-  /** A node that was down already is no failure: partitions that need it are in the cost. */
-  private static void requireAllHeard(Census now, Set<Endpoint> heard) {
-    List<Integer> missed =
-        now.map.present().stream()
-            .filter(node -> now.isServing(node.id()) && !heard.contains(node.control()))
-            .map(Member::id)
-            .toList();
-    if (!missed.isEmpty()) {
-      throw new IllegalStateException(
-          now.names(missed, ", ")
-              + " may not have heard, though other nodes may have gone ahead:"
-              + " repeat the command if status still shows partitions that wait");
-    }
   }
 
   /** The copies that a node keeps unused, since a loss was accepted without them. */
@@ -230,26 +217,6 @@ public final class AdminClient {
       throw new IllegalStateException("no answer from " + name);
     }
     return node;
-  }
-
-  /** Only an admin is answered, so a lack of rights shows before anything is decided. */
-  private CompletableFuture<Loss> loss(Census now, List<String> names) {
-    List<Member> nodes = now.map.members().values().stream().filter(n -> !n.isStandIn()).toList();
-    return inquiry
-        .askWithSeeds(nodes, new Control.AskCopies(), Control.Copies.class)
-        .thenApply(copies -> new Loss(now, heardOrRemoved(now, names), copies.values()));
-  }
-
-  /** A moment's silence is no reason to give up a disk that may hold all that is left (R11). */
-  private static NavigableSet<Integer> heardOrRemoved(Census now, List<String> names) {
-    NavigableSet<Integer> silent =
-        ids(now, names, node -> !now.isServing(node) && !now.map.isRemoved(node));
-    if (!silent.isEmpty()) {
-      throw new IllegalStateException(
-          "no answer from %s: start it, or first give it up for good: steadytail node remove %s"
-              .formatted(now.names(silent, ", "), now.names(silent, " ")));
-    }
-    return ids(now, names, _ -> true);
   }
 
   /**
@@ -303,8 +270,7 @@ public final class AdminClient {
     return inquiry.loop().nowNanos() + REMOVAL_PATIENCE.toNanos();
   }
 
-  private static NavigableSet<Integer> ids(
-      Census now, List<String> names, Predicate<Integer> keep) {
+  static NavigableSet<Integer> ids(Census now, List<String> names, Predicate<Integer> keep) {
     return names.stream()
         .map(name -> now.named(name).id())
         .filter(keep)

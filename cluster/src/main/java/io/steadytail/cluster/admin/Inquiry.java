@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ final class Inquiry {
   private final Loop loop;
   private final Network network;
   private final List<Endpoint> seeds;
+
+  /** The last map of the asker's own cluster, if it is a node. */
+  private @Nullable ClusterMap own;
+
   private @Nullable ClusterMap known;
   private int lineage;
 
@@ -45,10 +50,10 @@ final class Inquiry {
     this.seeds = seeds;
   }
 
-  /** Starts from a map, and asks its members. */
-  Inquiry(Loop loop, Network network, ClusterMap map) {
-    this(loop, network, map.present().stream().map(Member::control).toList());
-    known = map;
+  /** Starts from a map, and asks its members. If none answers, the seeds may have a newer one. */
+  Inquiry(Loop loop, Network network, ClusterMap map, List<Endpoint> seeds) {
+    this(loop, network, seeds);
+    own = map;
   }
 
   Loop loop() {
@@ -60,6 +65,9 @@ final class Inquiry {
   }
 
   CompletableFuture<Census> census(boolean withFigures) {
+    if (own != null) {
+      return censusOfOwn(own, withFigures);
+    }
     return (known == null ? pollSeeds() : CompletableFuture.completedFuture(known))
         .thenCompose(map -> census(map, withFigures, true));
   }
@@ -102,6 +110,22 @@ final class Inquiry {
     return elapsed;
   }
 
+  private CompletableFuture<Census> censusOfOwn(ClusterMap last, boolean withFigures) {
+    Predicate<ClusterMap> isNewer =
+        map -> map.clusterId().equals(last.clusterId()) && map.version() > last.version();
+    return census(last, withFigures, true)
+        .thenCompose(
+            now ->
+                now.reports.isEmpty() && !seeds.isEmpty()
+                    ? fetchMap(seeds, isNewer).thenCompose(map -> census(map, withFigures, true))
+                    : CompletableFuture.completedFuture(now))
+        .thenApply(
+            now -> {
+              own = now.map;
+              return now;
+            });
+  }
+
   private CompletableFuture<Census> census(ClusterMap map, boolean withFigures, boolean mayRepeat) {
     if (Generation.lineageOf(map.version()) < lineage) {
       known = null;
@@ -132,7 +156,7 @@ final class Inquiry {
                     ? census(map, withFigures, false)
                     : CompletableFuture.completedFuture(now);
               }
-              return fetchMap(ahead)
+              return fetchMap(ahead, _ -> true)
                   .exceptionally(_ -> map)
                   .thenCompose(
                       newer -> {
@@ -202,16 +226,18 @@ final class Inquiry {
         });
   }
 
-  private CompletableFuture<ClusterMap> fetchMap(List<Endpoint> from) {
+  private CompletableFuture<ClusterMap> fetchMap(
+      List<Endpoint> from, Predicate<ClusterMap> wanted) {
+    Predicate<MapDelta> suits = delta -> delta.advances(null) && wanted.test(delta.applyTo(null));
     CompletableFuture<ClusterMap> map = new CompletableFuture<>();
     new Survey<>(loop, network, Follow.FROM_NOTHING, MapDelta.class)
-        .until(_ -> true)
+        .until(suits)
         .ask(
             from,
             SEED_PATIENCE,
             survey -> {
               for (MapDelta delta : survey.answers().values()) {
-                if (delta.advances(null)) {
+                if (suits.test(delta)) {
                   map.complete(delta.applyTo(null));
                 }
               }

@@ -1,28 +1,33 @@
 package io.steadytail.cluster.admin;
 
+import static java.util.Comparator.comparingLong;
+
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What is left of the partitions that have lost two disks. The cost that is printed and the order
  * that is given both come from here, so every copy that is counted is used.
  */
-final class Loss {
+public final class Loss {
   private final Census census;
   private final NavigableSet<Integer> accepted;
   private final SortedMap<Integer, Control.Copies> copies = new TreeMap<>();
 
   /** By partition, if there are two or more. */
-  private final SortedMap<Integer, Set<Integer>> lostDisks = new TreeMap<>();
+  private final Map<Integer, Set<Integer>> lostDisks = new TreeMap<>();
 
   Loss(Census census, NavigableSet<Integer> accepted, Collection<Control.Copies> answers) {
     this.census = census;
@@ -47,10 +52,76 @@ final class Loss {
   Control.AcceptLoss order() {
     SortedMap<Integer, List<Integer>> keepers = new TreeMap<>();
     lostDisks.keySet().forEach(partition -> keepers.put(partition, keepers(partition)));
-    return new Control.AcceptLoss(census.map.header().losses(), accepted, keepers);
+    return new Control.AcceptLoss(census.map.header().losses(), accepted, keepers, earlier());
   }
 
-  LossCost cost() {
+  List<String> names() {
+    return accepted.stream().map(census::name).toList();
+  }
+
+  /** The last loss of each partition that has had one. A good member knows best. */
+  SortedMap<Integer, AcceptedLoss> earlier() {
+    SortedMap<Integer, AcceptedLoss> earlier = new TreeMap<>();
+    lostDisks.forEach(
+        (partition, lost) -> {
+          List<Integer> good =
+              members(partition).stream().filter(node -> !lost.contains(node)).toList();
+          copies.values().stream()
+              .filter(answer -> good.isEmpty() || good.contains(answer.node()))
+              .flatMap(answer -> Stream.ofNullable(answer.losses().get(partition)))
+              .max(comparingLong(AcceptedLoss::mark).thenComparingInt(loss -> loss.used().size()))
+              .ifPresent(last -> earlier.put(partition, last));
+        });
+    return earlier;
+  }
+
+  /** Fails if a removed node offers a copy, and can't tell whether it was given up before. */
+  void requireAllJudged() {
+    Set<Integer> afterLoss = earlier().keySet();
+    List<Integer> unable =
+        copies.values().stream()
+            .filter(answer -> answer.givenUp() == null && census.map.isRemoved(answer.node()))
+            .filter(answer -> answer.values().keySet().stream().anyMatch(afterLoss::contains))
+            .map(Control.Copies::node)
+            .toList();
+    if (!unable.isEmpty()) {
+      throw new IllegalStateException(
+          ("nothing was changed: an earlier accept-loss may have given up the copies on %s, whose"
+                  + " release can't tell. Start this release there, and repeat the command")
+              .formatted(census.names(unable, ", ")));
+    }
+  }
+
+  /** Fails if this would give up anything that {@code assessed} did not. */
+  void requireNoWorseThan(Loss assessed) {
+    Set<Integer> gone = new TreeSet<>();
+    lostDisks.forEach(
+        (partition, lost) -> {
+          Set<Integer> lostBefore = assessed.lostDisks.getOrDefault(partition, Set.of());
+          lost.stream().filter(node -> !lostBefore.contains(node)).forEach(gone::add);
+          List<Integer> keepers = keepers(partition);
+          assessed.keepers(partition).stream()
+              .filter(node -> !keepers.contains(node))
+              .forEach(gone::add);
+        });
+    List<Integer> silent =
+        gone.stream()
+            .filter(node -> assessed.copies.containsKey(node) && !copies.containsKey(node))
+            .toList();
+    if (!silent.isEmpty()) {
+      throw new IllegalStateException(
+          ("nothing was changed: no answer from %s, whose copies were counted. Start what has"
+                  + " stopped, and repeat the command")
+              .formatted(assessed.census.names(silent, ", ")));
+    } else if (!gone.isEmpty()) {
+      throw new IllegalStateException(
+          ("nothing was changed: copies on %s have been lost since the cost was worked out."
+                  + " Repeat the command to see the new cost")
+              .formatted(census.names(gone, ", ")));
+    }
+  }
+
+  public LossCost cost() {
     int withGoodCopy = 0;
     int withBadCopies = 0;
     long keysInBadCopies = 0;
@@ -79,7 +150,8 @@ final class Loss {
         withNothing,
         stillWaiting,
         waitingFor.stream().map(census::name).toList(),
-        unheard());
+        unheard(),
+        givenUp());
   }
 
   private Set<Integer> needed(int partition, Set<Integer> lost) {
@@ -115,6 +187,16 @@ final class Loss {
         .filter(node -> !copies.containsKey(node.id()))
         .filter(node -> !census.map.isRemoved(node.id()) || accepted.contains(node.id()))
         .map(Member::name)
+        .toList();
+  }
+
+  private List<String> givenUp() {
+    return copies.values().stream()
+        .filter(
+            answer ->
+                answer.givenUp() != null
+                    && answer.givenUp().stream().anyMatch(lostDisks::containsKey))
+        .map(answer -> census.name(answer.node()))
         .toList();
   }
 

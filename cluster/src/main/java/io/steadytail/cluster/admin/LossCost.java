@@ -12,6 +12,7 @@ import java.util.List;
  * @param withNothing those of which no running node holds a key
  * @param stillWaiting those that have lost two copies, and also need the nodes {@code waitingFor}
  * @param unheard the nodes that don't say what they have, and so are not used
+ * @param givenUp the nodes with copies that an earlier loss went on without, which are not used
  */
 public record LossCost(
     int withGoodCopy,
@@ -20,7 +21,8 @@ public record LossCost(
     int withNothing,
     int stillWaiting,
     List<String> waitingFor,
-    List<String> unheard) {
+    List<String> unheard,
+    List<String> givenUp) {
 
   /** Whether any partition would go on. */
   public boolean endsAWait() {
@@ -55,6 +57,11 @@ public record LossCost(
           ("No answer from %s. A former or removed member may still have a copy, which is used only"
                   + " if that node runs now. Otherwise it is kept, but never read.")
               .formatted(String.join(", ", unheard)));
+    }
+    if (endsAWait() && !givenUp.isEmpty()) {
+      lines.add(
+          "An earlier accept-loss went on without some copies on %s. Those are kept, but not used."
+              .formatted(String.join(", ", givenUp)));
     }
     return lines;
   }

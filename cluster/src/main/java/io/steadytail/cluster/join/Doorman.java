@@ -17,8 +17,9 @@ public final class Doorman {
 
   public static String removedMessage(String name) {
     return name
-        + " has been removed from the cluster and can't come back. To use this machine again,"
-        + " start it with an empty folder and a new name.";
+        + " has been removed from the cluster and can't come back. Keep its folder until"
+        + " 'steadytail status' is healthy: started at its old address, it offers its copies to"
+        + " 'accept-loss'. To use this machine again, give it another folder and a new name.";
   }
 
   /**

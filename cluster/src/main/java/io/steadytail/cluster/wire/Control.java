@@ -11,8 +11,10 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.replica.Contact;
+import io.steadytail.replica.Inventory;
 import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.Shortage;
+import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
@@ -221,19 +223,41 @@ public sealed interface Control extends Message {
    *
    * @param number the map's count, this one included
    * @param keepers for each partition that is to go on, the nodes whose copies it must use
+   * @param earlier the last loss of each of those partitions that has had one
    */
   record AcceptLoss(
-      int number, NavigableSet<Integer> nodes, SortedMap<Integer, List<Integer>> keepers)
+      int number,
+      NavigableSet<Integer> nodes,
+      SortedMap<Integer, List<Integer>> keepers,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> earlier)
       implements Control {}
 
   /** Erases the copies that a node has set aside. Answered by {@link Report}. */
   record Discard() implements Control {}
 
-  /** Answered by {@link Copies}, even by a removed node. */
-  record AskCopies() implements Control {}
+  /**
+   * Answered by {@link Copies}, even by a removed node.
+   *
+   * @param losses by partition, those that may have gone on without its copy
+   */
+  record AskCopies(@JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> losses)
+      implements Control {}
 
-  /** How many values a node has of each partition of which it has anything. */
-  record Copies(int node, SortedMap<Integer, Long> values) implements Control {}
+  /**
+   * A node's {@link Inventory}.
+   *
+   * @param givenUp null from release 0.4.0, which offers those copies too
+   */
+  record Copies(
+      int node,
+      SortedMap<Integer, Long> values,
+      @JsonSetter(nulls = Nulls.SET) @Nullable NavigableSet<Integer> givenUp,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, AcceptedLoss> losses)
+      implements Control {
+    public static Copies of(int node, Inventory held) {
+      return new Copies(node, held.values(), held.givenUp(), held.losses());
+    }
+  }
 
   /**
    * The first step of finishing an upgrade: the node's folder is to refuse any release that lacks

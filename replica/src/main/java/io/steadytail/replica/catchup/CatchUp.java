@@ -335,6 +335,7 @@ public final class CatchUp {
     BooleanSupplier wanted = thisAttempt();
     new Sift(
             partition,
+            this::rules,
             course(plan).needed(),
             answered -> rules().areEnough(plan, answered),
             answered -> rules().areComplete(plan, answered),
@@ -375,9 +376,10 @@ public final class CatchUp {
   /** On less than two good disks' word it would keep failed writes, and pass for clean (R1). */
   private void siftBeforeCopying(List<Integer> voting, Runnable over) {
     BooleanSupplier wanted = thisAttempt();
-    Predicate<Map<Integer, Standing>> twoGood = answered -> rules().areTwoGood(answered);
+    Predicate<Map<Integer, Standing>> twoGood = answered -> rules().areTwoTrusted(answered);
     new Sift(
             partition,
+            this::rules,
             voting,
             twoGood,
             twoGood,

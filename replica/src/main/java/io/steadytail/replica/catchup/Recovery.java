@@ -203,11 +203,11 @@ record Recovery(Situation own) {
 
   /** Whether these peers hold every acknowledged write even without this replica's own disk. */
   boolean areComplete(Plan plan, Map<Integer, Standing> answered) {
-    return plan.throughSeal() || areTwoGood(answered) || hasTrustee(plan, answered);
+    return plan.throughSeal() || areTwoTrusted(answered) || hasTrustee(plan, answered);
   }
 
-  boolean areTwoGood(Map<Integer, Standing> answered) {
-    return showing(answered, this::isGood).size() >= 2;
+  boolean areTwoTrusted(Map<Integer, Standing> answered) {
+    return those(answered, node -> worthOf(node, answered) == Worth.TRUSTED).size() >= 2;
   }
 
   /**
@@ -223,19 +223,20 @@ record Recovery(Situation own) {
         && lostDisks(answered).size() >= 2;
   }
 
-  /**
-   * Whether a copy may hold some of those writes. Only the holders can have seen any since a
-   * snapshot. An older copy could only add failed ones, and so cost a sound disk its later writes.
-   */
-  boolean isWorthSalvaging(int keeper, Map<Integer, Standing> answered) {
-    return own.placement().holders().contains(keeper)
-        || own.placement().members().stream().filter(node -> isLost(node, answered)).count() >= 2;
+  /** What a node's copy counts for, given those that answered. Silence is nothing against it. */
+  Worth worthOf(int node, Map<Integer, Standing> answered) {
+    List<Integer> members = own.placement().members();
+    return members.contains(node)
+        ? Worth.ofMember(isLost(node, answered), mayBeSnapshot(node, answered))
+        : Worth.ofOutsider(
+            node == own.placement().newcomer(),
+            members.stream().filter(member -> isLost(member, answered)).count());
   }
 
   /** The members whose disks don't count, given those that answered. */
   List<Integer> lostDisks(Map<Integer, Standing> answered) {
     return own.placement().members().stream()
-        .filter(node -> isLost(node, answered) || mayBeSnapshot(node, answered))
+        .filter(node -> worthOf(node, answered) != Worth.TRUSTED)
         .toList();
   }
 

@@ -23,10 +23,10 @@ final class Relief {
       // The pair's fence stands in for one of its own: no vote that it has cast counts any more.
       Predicate<Map<Integer, Standing>> suffice =
           answered ->
-              rules.get().areTwoGood(answered)
+              rules.get().areTwoTrusted(answered)
                   && answered.values().stream()
                       .allMatch(peer -> peer.fence().out() == partition.shard.self());
-      new Sift(partition, pair, suffice, suffice, false, wanted, _ -> done.run()).start();
+      new Sift(partition, rules, pair, suffice, suffice, false, wanted, _ -> done.run()).start();
     } else {
       int source = pair.get(partition.id % pair.size());
 

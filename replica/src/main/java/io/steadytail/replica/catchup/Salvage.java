@@ -57,7 +57,7 @@ final class Salvage {
     }
     return keepers()
         .filter(node -> node != partition.shard.self() && !pulled.containsKey(node))
-        .filter(node -> rules.get().isWorthSalvaging(node, pulled))
+        .filter(node -> rules.get().worthOf(node, pulled).givesValues())
         .filter(node -> passes.getOrDefault(node, 0) < PASSES)
         .toList();
   }
@@ -85,7 +85,7 @@ final class Salvage {
    */
   void pull(
       int keeper, Map<Integer, Standing> pulled, BooleanSupplier wanted, Consumer<Boolean> done) {
-    long vouched = Sift.vouchedUpTo(partition, pulled);
+    long vouched = Sift.vouchedUpTo(partition, rules.get(), pulled);
     pull =
         new Pull(
             partition,

@@ -6,6 +6,7 @@ import io.steadytail.core.pace.Cost;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
+import io.steadytail.engine.Position;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
 import io.steadytail.replica.partition.Partition;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -37,11 +39,13 @@ import java.util.stream.Stream;
  *
  * <p>An old copy may also hold a failed write that no voter had left, and that conditional writes
  * have since gone on without (R1). So it drops every version that its peers have not reached, if
- * they hold all acknowledged writes.
+ * they hold all acknowledged writes. A peer that may be a snapshot ({@link Worth#DOUBTED}) holds
+ * all that matter only if this copy is the older of the two.
  */
 final class Sift {
   private final Partition partition;
   private final Store store;
+  private final Supplier<Recovery> rules;
   private final List<Integer> sources;
   private final Predicate<Map<Integer, Standing>> suffice;
   private final Predicate<Map<Integer, Standing>> complete;
@@ -56,12 +60,14 @@ final class Sift {
    * @param doubtful those that may be deleted
    * @param deleted the keys for which a peer has shown a tombstone
    * @param unshared those that may be failed writes
+   * @param rivals the keys whose entry would replace a conditional write that it is not based on
    * @param rest what the store gave beyond one message's worth, and where it goes on
    */
   private record Page(
       Map<ByteBuffer, Entry> doubtful,
       Set<ByteBuffer> deleted,
       Map<ByteBuffer, Entry> unshared,
+      Set<ByteBuffer> rivals,
       Map<Integer, Standing> answered,
       Store.Page rest) {
     List<byte[]> keysInQuestion() {
@@ -80,6 +86,7 @@ final class Sift {
    */
   Sift(
       Partition partition,
+      Supplier<Recovery> rules,
       List<Integer> sources,
       Predicate<Map<Integer, Standing>> suffice,
       Predicate<Map<Integer, Standing>> complete,
@@ -88,6 +95,7 @@ final class Sift {
       Consumer<Boolean> done) {
     this.partition = partition;
     this.store = partition.shard.store();
+    this.rules = rules;
     this.sources = sources;
     this.suffice = suffice;
     this.complete = complete;
@@ -128,7 +136,12 @@ final class Sift {
     var left = new Store.Page(entries.subList(cut, entries.size()), found.nextPlace());
     Page page =
         new Page(
-            new LinkedHashMap<>(), new HashSet<>(), new LinkedHashMap<>(), new TreeMap<>(), left);
+            new LinkedHashMap<>(),
+            new HashSet<>(),
+            new LinkedHashMap<>(),
+            new HashSet<>(),
+            new TreeMap<>(),
+            left);
     for (Entry entry : entries.subList(0, cut)) {
       page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
       if (missed.isOldCopy()) {
@@ -182,6 +195,10 @@ final class Sift {
     }
     page.unshared()
         .computeIfPresent(key, (_, ours) -> held.isAtLeast(ours.version()) ? null : ours);
+    Entry unshared = page.unshared().get(key);
+    if (unshared != null && held.step() > 1 && held.writer() != unshared.version().writer()) {
+      page.rivals().add(key);
+    }
   }
 
   private void judge(Page page) {
@@ -190,19 +207,44 @@ final class Sift {
       return;
     }
     boolean isComplete = complete.test(page.answered());
-    long vouched = vouchedUpTo(partition, page.answered());
+    Recovery now = rules.get();
+    long vouched = vouchedUpTo(partition, now, page.answered());
+    boolean areTwoGood = witnesses(now, page.answered(), Worth::showsDeletes).count() >= 2;
     for (Entry entry : page.doubtful().values()) {
       boolean wasPurged =
           entry.version().counter() <= doubtfulUpTo(missed)
-              && (isComplete || entry.version().counter() <= vouched);
+              && (isComplete || areTwoGood || entry.version().counter() <= vouched);
       if (vouched >= 0 && (wasPurged || page.deleted().contains(ByteBuffer.wrap(entry.key())))) {
         drop(entry);
       }
     }
-    if (isComplete) {
+    if (isComplete || (areTwoGood && !partition.state.mayHaveLostState())) {
       page.unshared().values().forEach(this::drop);
+    } else if (areTwoGood
+        && witnesses(now, page.answered(), Worth.DOUBTED::equals).anyMatch(this::sawAnotherDisk)) {
+      // Nothing shows which is older. So only what would cost a sound peer its writes is dropped.
+      page.unshared().values().stream().filter(entry -> mayUndo(page, entry)).forEach(this::drop);
     }
     endPage(page);
+  }
+
+  /** Whether a peer last pulled from this node in a history that was never this store's. */
+  private boolean sawAnotherDisk(Standing peer) {
+    return !store.replication().hasEverReached(new Position(peer.cursor().position().opening(), 0));
+  }
+
+  /** A conditional delete may have left nothing but a settled floor (C9). */
+  private boolean mayUndo(Page page, Entry unshared) {
+    return page.rivals().contains(ByteBuffer.wrap(unshared.key()))
+        || (page.doubtful().containsKey(ByteBuffer.wrap(unshared.key()))
+            && unshared.version().counter() <= missed.purgedUpTo());
+  }
+
+  private static Stream<Standing> witnesses(
+      Recovery rules, Map<Integer, Standing> answered, Predicate<Worth> wanted) {
+    return answered.entrySet().stream()
+        .filter(peer -> wanted.test(rules.worthOf(peer.getKey(), answered)))
+        .map(Map.Entry::getValue);
   }
 
   /**
@@ -210,10 +252,10 @@ final class Sift {
    * none is good, this one included. One that was catching up during a purge may lack it for that
    * reason alone.
    */
-  static long vouchedUpTo(Partition partition, Map<Integer, Standing> answered) {
-    long own = partition.state.isBad() ? -1 : partition.state.completeUpTo();
-    return answered.values().stream()
-        .filter(partition::isGood)
+  static long vouchedUpTo(Partition partition, Recovery rules, Map<Integer, Standing> answered) {
+    boolean isGood = rules.worthOf(partition.shard.self(), answered).showsDeletes();
+    long own = isGood ? partition.state.completeUpTo() : -1;
+    return witnesses(rules, answered, Worth::showsDeletes)
         .mapToLong(peer -> peer.stability().completeUpTo())
         .reduce(own, Math::max);
   }

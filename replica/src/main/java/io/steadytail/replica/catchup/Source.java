@@ -88,12 +88,12 @@ public final class Source {
   }
 
   /** Serves whatever the store has of the partition, after an accepted loss, or else nothing. */
-  public void serveKeptCopy(Link link, Exchange call, boolean setAside) {
+  public void serveKeptCopy(Link link, Exchange call, Worth worth) {
     Copy copy = new Copy(call.partition(), call, null, true);
-    if (setAside) {
-      serveAsEmpty(link, copy, call);
-    } else {
+    if (worth.givesValues()) {
       serve(link, copy, call);
+    } else {
+      serveAsEmpty(link, copy, call);
     }
   }
 

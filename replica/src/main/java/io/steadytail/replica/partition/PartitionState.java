@@ -45,6 +45,7 @@ public final class PartitionState {
   private DiskTrust trust;
 
   private @Nullable Fence unconfirmed;
+  private boolean mayHaveLostState;
   private Eras eras = Eras.FIRST;
   private @Nullable PurgeMark purgeMark;
   private long completeUpTo = Stability.COMPLETE;
@@ -185,7 +186,13 @@ public final class PartitionState {
   /** A lost tombstone may have uncovered an old value, just as a rollback would (R8). */
   public void markLostKeys() {
     markDamaged();
+    mayHaveLostState |= !eras.isOldCopy();
     eras = eras.withClean(Math.min(0, eras.clean()));
+  }
+
+  /** Whether damage may have taken its count of fences, so that it only seems an old copy. */
+  public boolean mayHaveLostState() {
+    return mayHaveLostState;
   }
 
   /** For a copy that may hold failed writes which the others have gone on without (R1). */
@@ -222,6 +229,7 @@ public final class PartitionState {
     }
     caughtUpRank = fenceRank;
     unconfirmed = null;
+    mayHaveLostState = false;
     foundedUnder = null;
     eras = eras.withClean(eras.admission());
   }
@@ -502,6 +510,7 @@ public final class PartitionState {
             .setWatermarks(Protos.write(watermarks))
             .addAllIncarnations(Protos.write(incarnations))
             .setCaughtUpRank(caughtUpRank)
+            .setMayHaveLostState(mayHaveLostState)
             .setStranded(Protos.write(stranded));
     switch (mode) {
       case Sealed _ -> out.setSealed(true);
@@ -540,6 +549,7 @@ public final class PartitionState {
     state.eras = Protos.read(in.getEras());
     state.watermarks = Protos.read(in.getWatermarks());
     state.incarnations = Protos.readIncarnations(in.getIncarnationsList());
+    state.mayHaveLostState = in.getMayHaveLostState();
     state.caughtUpRank = in.getCaughtUpRank();
     for (SavedState.PeerCursor each : in.getCursorsList()) {
       state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));

@@ -9,6 +9,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.catchup.Situation.Age;
 import io.steadytail.replica.catchup.Situation.Link;
 import io.steadytail.replica.catchup.Situation.Members;
+import io.steadytail.replica.partition.DiskTrust;
 import io.steadytail.replica.peer.Acceptance;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
@@ -144,6 +145,10 @@ final class RecoveryTest {
               .noneMatch(p -> p.is == Is.WHOLE && p.fence.term() > found.term());
     }
 
+    boolean isKnown(int node) {
+      return node == own.self() || peer(node).is != Is.SILENT;
+    }
+
     boolean counts(int node) {
       return hasGoodDisk(node) && !isUncheckable(node);
     }
@@ -197,6 +202,47 @@ final class RecoveryTest {
           }
         });
     assertThat(reached).containsExactlyInAnyOrder(Decision.class.getPermittedSubclasses());
+  }
+
+  @Test
+  void eachCopyIsWorthWhatIsTrueOfIt() {
+    Set<Worth> reached = new HashSet<>();
+    forEveryCase(
+        each -> {
+          Recovery rules = new Recovery(each.own);
+          Map<Integer, Standing> answers = each.answers();
+          List<Integer> heard = MEMBERS.stream().filter(each::isKnown).toList();
+          for (int member : heard) {
+            Worth worth = rules.worthOf(member, answers);
+            reached.add(worth);
+            each.require(worth.givesValues(), "no member's values are passed over");
+            each.require(
+                worth.showsDeletes() == each.hasGoodDisk(member), "good disks show deletes");
+            each.require((worth == Worth.TRUSTED) == each.counts(member), "no snapshot is trusted");
+          }
+          boolean lostTwo = heard.stream().filter(node -> !each.hasGoodDisk(node)).count() >= 2;
+          Worth outsider = rules.worthOf(D, answers);
+          reached.add(outsider);
+          each.require(!outsider.showsDeletes(), "only a member's lack of a key means anything");
+          each.require(
+              outsider.givesValues() == (lostTwo || each.own.placement().newcomer() == D),
+              "a former member is of use only once two disks are really lost");
+          each.require(
+              rules.areTwoTrusted(answers)
+                  == (heard.stream().filter(answers::containsKey).filter(each::counts).count()
+                      >= 2),
+              "only peers that meet every quorum show that a write has failed");
+        });
+    assertThat(reached).containsExactlyInAnyOrder(Worth.values());
+  }
+
+  @Test
+  void anOfferedCopyGivesOnlyValuesAndNoneOnceALossHasGoneOnWithoutIt() {
+    for (DiskTrust trust : DiskTrust.values()) {
+      assertThat(Worth.ofOffered(trust, true)).isEqualTo(Worth.GIVEN_UP);
+      assertThat(Worth.ofOffered(trust, false))
+          .isEqualTo(trust == DiskTrust.SET_ASIDE ? Worth.GIVEN_UP : Worth.VALUES_ONLY);
+    }
   }
 
   @Test

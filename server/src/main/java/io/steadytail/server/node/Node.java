@@ -22,10 +22,12 @@ import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Codec;
 import io.steadytail.protocol.quorum.QuorumCodec;
+import io.steadytail.replica.Inventory;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.Provenance;
 import io.steadytail.replica.ShardReplicas;
 import io.steadytail.replica.ShardStatus;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Lease;
 import io.steadytail.replica.peer.PeerCodec;
 import io.steadytail.scheduler.Scheduler;
@@ -33,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -327,12 +328,12 @@ public final class Node {
     }
 
     @Override
-    public void copies(Consumer<SortedMap<Integer, Long>> done) {
-      Node.this.<Map<Integer, Long>>gatherOpen(
-          (open, answer) -> answer.accept(open.replicas().copies()),
+    public void copies(Map<Integer, AcceptedLoss> losses, Consumer<Inventory> done) {
+      Node.this.<Inventory>gatherOpen(
+          (open, answer) -> answer.accept(open.replicas().copies(losses)),
           byShard -> {
-            var all = new TreeMap<Integer, Long>();
-            byShard.forEach(all::putAll);
+            Inventory all = Inventory.empty();
+            byShard.forEach(all::addAll);
             done.accept(all);
           });
     }

@@ -64,7 +64,7 @@ final class ShardLane {
             lane.loop(),
             lane.network(),
             new Endpoint(settings.host(), settings.port(), index, settings.name()));
-    peers = new PeersAtVersion(network);
+    peers = new PeersAtVersion(network, maps);
     coordinator =
         new Coordinator(lane.loop(), network, maps, settings.coordinator()).sharingArrays();
   }

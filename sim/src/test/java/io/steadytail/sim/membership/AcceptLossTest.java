@@ -3,9 +3,11 @@ package io.steadytail.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.cluster.admin.Loss;
 import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.testkit.SimNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** What an operator is told before a loss is accepted. */
 class AcceptLossTest {
+  private static final List<String> ALL = List.of("node-0", "node-1", "node-2");
+
   private final Datacentre centre = Datacentre.of(3);
 
   @Test
@@ -21,12 +25,12 @@ class AcceptLossTest {
     empty(1, 2);
 
     assertThat(cost("node-1", "node-2"))
-        .isEqualTo(new LossCost(32, 0, 0, 0, 0, List.of(), List.of()));
+        .isEqualTo(new LossCost(32, 0, 0, 0, 0, List.of(), List.of(), List.of()));
     assertThat(cost("node-1"))
-        .isEqualTo(new LossCost(0, 0, 0, 0, 32, List.of("node-2"), List.of()));
+        .isEqualTo(new LossCost(0, 0, 0, 0, 32, List.of("node-2"), List.of(), List.of()));
     empty(0);
     assertThat(cost("node-0", "node-1", "node-2"))
-        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of()));
+        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of(), List.of()));
     centre.runFor(5);
     assertThat(centre.status().unavailablePartitions()).isEqualTo(32);
   }
@@ -86,6 +90,81 @@ class AcceptLossTest {
 
   @Test
   void aRemovedNodeThatIsStartedAgainGivesItsCopies() {
+    long values = writeAndRemoveFirstNode();
+    Machine removed = centre.node(0);
+
+    empty(1, 2);
+    assertThat(cost("node-0", "node-1", "node-2"))
+        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of("node-0"), List.of()));
+
+    removed.start();
+    centre.runFor(5);
+    assertThat(cost("node-0", "node-1", "node-2").keysInBadCopies()).isPositive().isEqualTo(values);
+    centre.command(admin -> admin.acceptLoss(List.of("node-0", "node-1", "node-2")));
+    centre.await(_ -> removed.failure != null);
+    assertThat(valuesOn("node-1")).isEqualTo(values);
+  }
+
+  @Test
+  void soDoesOneThatKnowsNoneOfThePresentNodesButAsSeeds() {
+    long values = writeAndRemoveFirstNode();
+    Machine removed = centre.node(0);
+    List<Machine> pair = centre.allBut(removed);
+    SimNetwork.Filter noCopying = (_, _, message, _) -> !(message instanceof PeerMessage.Exchange);
+    centre.network.addFilter(noCopying);
+    List<Machine> successors = centre.build(3);
+    successors.forEach(Machine::start);
+    centre.await(_ -> successors.stream().allMatch(machine -> machine.started));
+    pair.forEach(Machine::kill);
+    centre.network.removeFilter(noCopying);
+    centre.remove(pair.toArray(Machine[]::new));
+
+    removed.start();
+    centre.runFor(20);
+
+    assertThat(removed.failure).isNull();
+    centre.command(admin -> admin.awaitLeases(true));
+    centre.command(admin -> admin.acceptLoss(ALL));
+    centre.awaitBalanced();
+    assertThat(valuesOn("node-3")).isEqualTo(values);
+  }
+
+  @Test
+  void nothingIsChangedIfACopyThatWasCountedFallsSilent() {
+    long values = writeAndRemoveFirstNode();
+    Machine removed = centre.node(0);
+    empty(1, 2);
+    removed.start();
+    centre.runFor(5);
+    Loss assessed = centre.command(admin -> admin.assessLoss(ALL));
+
+    removed.freeze();
+
+    assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(assessed)))
+        .hasMessageContaining("nothing was changed: no answer from node-0");
+    centre.runFor(10);
+    assertThat(centre.status().unavailablePartitions()).isEqualTo(32);
+    removed.thaw();
+    centre.command(admin -> admin.acceptLoss(assessed));
+    centre.await(_ -> removed.failure != null);
+    assertThat(valuesOn("node-1")).isEqualTo(values);
+  }
+
+  @Test
+  void norIfAnotherDiskIsLostMeanwhile() {
+    empty(1, 2);
+    Loss assessed = centre.command(admin -> admin.assessLoss(ALL));
+
+    empty(0);
+
+    assertThatThrownBy(() -> centre.command(admin -> admin.acceptLoss(assessed)))
+        .hasMessageContaining("nothing was changed: copies on node-0 have been lost");
+    centre.runFor(10);
+    assertThat(centre.status().unavailablePartitions()).isEqualTo(32);
+  }
+
+  /** Returns how many values the node holds. It has heard of its removal, and stopped. */
+  private long writeAndRemoveFirstNode() {
     CheckedLoad load = new CheckedLoad(centre);
     centre.runFor(3);
     load.finish();
@@ -96,17 +175,8 @@ class AcceptLossTest {
     centre.remove(removed);
     removed.start();
     centre.runFor(5);
-    assertThat(removed.failure).contains("has been removed");
-    empty(1, 2);
-    assertThat(cost("node-0", "node-1", "node-2"))
-        .isEqualTo(new LossCost(0, 0, 0, 32, 0, List.of(), List.of("node-0")));
-
-    removed.start();
-    centre.runFor(5);
-    assertThat(cost("node-0", "node-1", "node-2").keysInBadCopies()).isPositive().isEqualTo(values);
-    centre.command(admin -> admin.acceptLoss(List.of("node-0", "node-1", "node-2")));
-    centre.await(_ -> removed.failure != null);
-    assertThat(valuesOn("node-1")).isEqualTo(values);
+    assertThat(removed.failure).contains("has been removed", "Keep its folder");
+    return values;
   }
 
   private long valuesOn(String name) {
@@ -114,7 +184,7 @@ class AcceptLossTest {
   }
 
   private LossCost cost(String... names) {
-    return centre.command(admin -> admin.costOfLoss(List.of(names)));
+    return centre.command(admin -> admin.assessLoss(List.of(names))).cost();
   }
 
   private void empty(int... nodes) {

@@ -507,9 +507,9 @@ class AcceptLossScenariosTest extends Scene {
   }
 
   private LossCost costOfLoss(SimNode... nodes) {
-    var cost = cluster.operator().admin().costOfLoss(Stream.of(nodes).map(SimNode::name).toList());
+    var cost = cluster.operator().admin().assessLoss(Stream.of(nodes).map(SimNode::name).toList());
     await(cost::isDone);
-    return cost.join();
+    return cost.join().cost();
   }
 
   private void createAfterAFloorThatOnlyCKnowsOf() {

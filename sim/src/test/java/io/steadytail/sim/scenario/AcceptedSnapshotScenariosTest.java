@@ -134,6 +134,59 @@ class AcceptedSnapshotScenariosTest extends Scene {
 
   @Scenario
   void norDoesOneOnAnOldCopyOfThePartnersDisk() {
+    assertAnOldCopyOfAUndoesNothing(NOTHING);
+  }
+
+  @Scenario
+  void evenIfDamageHasTakenThatCopysState() {
+    assertAnOldCopyOfAUndoesNothing(this::loseStateOfA);
+  }
+
+  /** Without its state, A has counted fewer fences than B knows of, as an old copy has. */
+  @Scenario
+  void aPartnerThatHasLostItsStateGivesTheWritesSinceTheSnapshot() {
+    create(ADDED);
+    loseWritesOnB();
+    assertDamagedAGivesItsWrites(NOTHING);
+  }
+
+  @Scenario
+  void soItDoesThoughItRestartsBeforeTheOrder() {
+    loseWritesOnB();
+    assertDamagedAGivesItsWrites(() -> restart(a));
+  }
+
+  @Scenario
+  void orThoughTheSnapshotIsOlderThanItsDisk() {
+    Snapshot old = snapshotOfSealedB();
+    wipeShards(a);
+    awaitWhole(a, b);
+    writeAndPutBBackTo(old);
+    assertDamagedAGivesItsWrites(NOTHING);
+  }
+
+  private void assertDamagedAGivesItsWrites(Runnable beforeTheOrder) {
+    loseStateOfA();
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    pass(500);
+    beforeTheOrder.run();
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    String added = valueOn(a, ADDED);
+
+    cluster.operator().acceptLoss(List.of(a, b));
+
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, last);
+    assertEveryPairReads(ADDED, added);
+    assertEveryPairReads("deleted", null);
+  }
+
+  private void loseStateOfA() {
+    SavedStates.loseAlongWith(this, a, "a key that was never written");
+  }
+
+  private void assertAnOldCopyOfAUndoesNothing(Runnable beforeItStarts) {
     Gate repair = stopRepair();
     putOnlyOn(a, ADDED);
     Snapshot old = dataOf(a).snapshot();
@@ -147,6 +200,7 @@ class AcceptedSnapshotScenariosTest extends Scene {
     awaitSeal(a, b);
     List.of(a, b).forEach(SimNode::cutPower);
     dataOf(a).rollBack(old);
+    beforeItStarts.run();
     List.of(a, b, c).forEach(SimNode::start);
     await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR));
     cluster.operator().acceptLoss(List.of(a, b));
@@ -227,7 +281,10 @@ class AcceptedSnapshotScenariosTest extends Scene {
 
   private void loseWritesOnB() {
     put("deleted");
-    Snapshot old = snapshotOfSealedB();
+    writeAndPutBBackTo(snapshotOfSealedB());
+  }
+
+  private void writeAndPutBBackTo(Snapshot old) {
     put(KEY);
     last = put(KEY);
     put(ADDED);

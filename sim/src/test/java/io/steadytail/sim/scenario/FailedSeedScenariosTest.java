@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.sim.cluster.Releases;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import java.util.List;
 
 /** Histories in which random runs found {@code accept-loss} not to use a copy that was left. */
 class FailedSeedScenariosTest extends Scene {
   /** Nobody can tell it from a write that A acknowledged after the snapshot that it may be. */
   @Scenario("seeds 500046784 and 520063377 of 0.4.0")
-  void aValueIsKeptThatOnlyADamagedDiskHoldsBesideAPossibleSnapshot() throws Exception {
+  void aValueIsKeptThatOnlyADamagedDiskHoldsBesideAPossibleSnapshot() {
     b.crash();
     awaitSeal(a, c);
     stopRepair();
@@ -23,14 +22,12 @@ class FailedSeedScenariosTest extends Scene {
     assertThat(valueOn(c, KEY)).isEqualTo(value);
     awaitWhole(a, b, c);
 
-    KnownBug.expectFailure(
-        "the damaged disk's value",
-        () -> assertThat(valueOn(c, KEY)).as("the damaged disk's value").isEqualTo(value));
+    assertThat(valueOn(c, KEY)).as("the damaged disk's value").isEqualTo(value);
   }
 
-  /** The members don't hear C (R14), so it must not offer them its copy until it is upgraded. */
+  /** The members would not hear a peer on C's release (R14). */
   @Scenario("seeds 530016726 and 730003777 of 0.4.0")
-  void aRemovedNodeThatMissedAnUpgradeIsNotAwaitedForEver() throws Exception {
+  void aRemovedNodeThatMissedAnUpgradeIsNotAwaitedForEver() {
     String value = put(KEY);
     pass(200);
     for (SimNode node : List.of(a, b)) {
@@ -47,22 +44,9 @@ class FailedSeedScenariosTest extends Scene {
     await(() -> cluster.map().clusterVersion() == Releases.NEXT.newest());
     pass(3000);
 
-    KnownBug.expectFailure(
-        "has ended the wait",
-        () -> {
-          if (c.isRunning()) {
-            cluster.operator().acceptLoss(List.of(a, b, c));
-            await(cluster.operator()::isIdle);
-            pass(5000);
-            assertThat(a.isWhole()).as("the command has ended the wait").isTrue();
-          }
-        });
-
-    cluster.releases().install(c, Releases.NEXT);
-    c.crash();
-    c.start();
-    await(c::hasStarted);
     cluster.operator().acceptLoss(List.of(a, b, c));
-    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
+
+    awaitWhole(a, b);
+    assertThat(valueOn(a, KEY)).isEqualTo(value);
   }
 }

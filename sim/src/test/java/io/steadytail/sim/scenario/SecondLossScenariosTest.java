@@ -1,0 +1,168 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.protocol.change.Command;
+import io.steadytail.replica.LossOrder;
+import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A copy that one accepted loss gave up stays so at the next (R11). In each scenario A and B wrote
+ * a value without C, that was given up, and a conditional write now ranks below it.
+ */
+class SecondLossScenariosTest extends Scene {
+  private SimNode n;
+  private String since;
+
+  @Scenario
+  void aRemovedNodeThatMissedTheFirstUndoesNothingOnAGoodCopy() {
+    goOnWithoutB();
+    lose(a, n);
+    startRemoved(b);
+
+    var assessed = cluster.operator().admin().assessLoss(List.of(a.name(), n.name()));
+    await(assessed::isDone);
+    assertThat(assessed.join().cost().givenUp()).containsExactly(b.name());
+    cluster.operator().acceptLoss(List.of(a, n));
+
+    awaitWhole(a, n, c);
+    assertEveryPairReads(KEY, since);
+  }
+
+  @Scenario
+  void evenIfTheOrderListsItsCopy() {
+    goOnWithoutB();
+    lose(a, n);
+    startRemoved(b);
+
+    var order = new LossOrder(2, Set.of(a.id(), n.id()), Map.of(0, List.of(b.id(), c.id())));
+    List.of(a, n, c).forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(order)));
+
+    awaitWhole(a, n, c);
+    assertEveryPairReads(KEY, since);
+  }
+
+  @Scenario
+  void orIfOnlyAnotherRemovedNodeRemembersTheFirst() {
+    goOnWithoutB();
+    removeAndLose(c, a, n);
+    List.of(c, b).forEach(this::startRemoved);
+
+    cluster.operator().acceptLoss(List.of(a, n, c));
+
+    awaitWhole(a, n);
+    assertThat(get()).isEqualTo(since);
+  }
+
+  @Scenario
+  void orOnlyTheManifestOfADamagedDiskDoes() {
+    goOnWithoutB();
+    List.of(a, n, c).forEach(SimNode::crash);
+    SavedStates.loseAlongWith(this, c, "a key that was never written");
+    c.start();
+    lose(a, n);
+    startRemoved(b);
+
+    cluster.operator().acceptLoss(List.of(a, n, c));
+
+    awaitWhole(a, n, c);
+    assertEveryPairReads(KEY, since);
+  }
+
+  @Scenario
+  void aMembersDiskIsSetAsideThoughOnlyARemovedNodeRemembersTheFirst() {
+    Snapshot givenUp = goOnWithoutB();
+    removeAndLose(c, a, n);
+    startRemoved(c);
+    rollBack(a, givenUp);
+    await(a::hasStarted);
+    pass(1000);
+
+    cluster.operator().acceptLoss(List.of(a, b, n, c));
+
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    var _ = cluster.operator().admin().discardSetAside(a.name());
+    assertThat(get()).isEqualTo(since);
+  }
+
+  @Scenario
+  void aCopyStaysAsideThoughItsNodeIsRemovedAndRestarts() {
+    Snapshot givenUp = goOnWithoutB();
+    rollBack(a, givenUp);
+    await(() -> isAt(a, Stage.SET_ASIDE));
+    pass(500);
+    removeAndLose(a, n);
+    a.start();
+    pass(3000);
+    a.crash();
+    a.start();
+    pass(3000);
+
+    cluster.operator().acceptLoss(List.of(a, n, c));
+
+    awaitWhole(n, c);
+    assertThat(get()).isEqualTo(since);
+  }
+
+  /** Returns the disk that A had before. */
+  private Snapshot goOnWithoutB() {
+    put("kept");
+    pass(200);
+    c.crash();
+    awaitSeal(a, b);
+    put(KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    Snapshot givenUp = dataOf(a).snapshot();
+    wipeShards(a);
+    c.start();
+    cluster.operator().remove(b);
+    await(() -> cluster.map().isRemoved(b.id()));
+    n = cluster.addNode();
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b));
+    await(() -> cluster.hasReplaced(b));
+    awaitWhole(a, n, c);
+
+    var append = new Command.Append(client.newValue(KEY, 30));
+    saved(client.change(KEY, List.of(append), PATIENT, NOTHING));
+    pass(500);
+    since = valueOn(c, KEY);
+    return givenUp;
+  }
+
+  private String get() {
+    return saved(newClient().get(KEY, true, PATIENT, NOTHING)).value();
+  }
+
+  private void lose(SimNode... nodes) {
+    List.of(nodes).forEach(this::wipeShards);
+    await(() -> Stream.of(nodes).allMatch(node -> isAt(node, Stage.WAITING_FOR_OPERATOR)));
+  }
+
+  private void removeAndLose(SimNode removed, SimNode... wiped) {
+    List<SimNode> members = cluster.members();
+    members.forEach(SimNode::crash);
+    members.stream().filter(node -> !node.equals(removed)).forEach(SimNode::start);
+    cluster.operator().remove(removed);
+    lose(wiped);
+    await(() -> cluster.map().isRemoved(removed.id()));
+  }
+
+  private void startRemoved(SimNode node) {
+    node.start();
+    await(node::hasStarted);
+    pass(3000);
+    assertThat(node.isRunning()).isTrue();
+  }
+
+  private static boolean isAt(SimNode node, Stage stage) {
+    return node.behind().stream().anyMatch(copy -> copy.stage() == stage);
+  }
+}
