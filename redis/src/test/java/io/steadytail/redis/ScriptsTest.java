@@ -1,18 +1,31 @@
 package io.steadytail.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.TestServer.Client;
+import io.steadytail.redis.script.Invocation;
+import io.steadytail.redis.script.Invocation.Mode;
 import io.steadytail.transport.Authenticator;
+import io.steadytail.transport.NettyLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +194,36 @@ class ScriptsTest {
   }
 
   @Test
+  void aCallDrawsTheSameNumbersInEachRunAndEveryBitOfItsSeedCounts() throws Exception {
+    byte[] source = "return math.random() .. ' ' .. math.random()".getBytes(UTF_8);
+    List<Command> calls =
+        IntStream.range(0, 2 * Long.SIZE)
+            .mapToObj(i -> new Invocation(source, 0, List.of(), Mode.READ, false, 1L << (i / 2)))
+            .<Command>map(Invocation::toCommand)
+            .toList();
+    List<String> drawn =
+        interpret(calls).stream().map(ran -> new String(ran.reply(), UTF_8)).toList();
+    assertThat(Set.copyOf(drawn)).hasSize(Long.SIZE).allMatch(each -> frequency(drawn, each) == 2);
+  }
+
+  @Test
+  void aScriptsOwnSeedGivesValkeysNumbersAndEndsWithIt() throws IOException {
+    Set<String> after = new HashSet<>();
+    for (int i = 0; i < 2; i++) {
+      assertThat(eval("math.randomseed(42) return math.random(1000)")).isEqualTo(":745");
+      after.add(eval("return math.random() .. math.random()"));
+    }
+    assertThat(after).hasSize(2);
+  }
+
+  @Test
+  void bytesThatAreNoScriptFailTheirRequestAndNotTheProcess() throws Exception {
+    assertThat(interpret(List.of(new Command.Script(new byte[1], 100, false, 0))))
+        .extracting(Answer::status)
+        .containsExactly(Answer.Status.FAILED);
+  }
+
+  @Test
   void aLongReplyIsAppliedOnceAndInItsPlace() throws IOException {
     String script = "EVAL \"return redis.call('incr', KEYS[1]) .. (' '):rep(%d)\" 1 n";
     assertThat(
@@ -239,6 +282,15 @@ class ScriptsTest {
         .contains(cause, "changed nothing");
     assertThat(eval("return redis.call('get', KEYS[1])")).isEqualTo("old");
     assertThat(server.store.values).containsOnlyKeys("k");
+  }
+
+  private List<Answer> interpret(List<Command> scripts) throws Exception {
+    var job = new Interpreter.Job(new byte[0], scripts, Content.ABSENT, 0, Set.of());
+    var ran = new CompletableFuture<Commands.Applied>();
+    try (var loop = new NettyLoop("caller", ran::completeExceptionally)) {
+      loop.execute(() -> server.store.scripts.run(job, loop, ran::complete));
+      return ran.get().answers();
+    }
   }
 
   private String eval(String script) throws IOException {

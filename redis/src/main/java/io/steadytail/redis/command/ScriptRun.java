@@ -80,6 +80,11 @@ public final class ScriptRun {
     return !command.writes() || invocation.mode() == Invocation.Mode.WRITE;
   }
 
+  /** A positive number, which is the same in each run of this call. */
+  public int nextSeed() {
+    return random.nextInt(1, Integer.MAX_VALUE);
+  }
+
   /** The error of a script that can't run here. */
   public @Nullable String objection() {
     return objection;

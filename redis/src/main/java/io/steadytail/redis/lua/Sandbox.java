@@ -35,7 +35,8 @@ final class Sandbox {
   private boolean spoilt;
 
   Sandbox() throws IOException, ReflectiveOperationException {
-    for (String name : List.of("sandbox", "resp", "redis", "cjson", "cmsgpack", "struct", "bit")) {
+    for (String name :
+        List.of("sandbox", "resp", "redis", "cjson", "cmsgpack", "struct", "bit", "random")) {
       try (InputStream file = Sandbox.class.getResourceAsStream(name + ".lua")) {
         chunks.add(Objects.requireNonNull(file, name).readAllBytes());
       }
@@ -57,8 +58,7 @@ final class Sandbox {
                 call.keys(),
                 Resp.bytesOf(
                     new Resp.Array(call.arguments().stream().map(Resp::of).toList()), false),
-                call.resp3() ? 3 : 2,
-                (int) call.seed());
+                call.resp3() ? 3 : 2);
     run = null;
     reply = reply == null ? NO_MEMORY : reply;
     if (spoilt || reply[0] == STOP) {
@@ -97,6 +97,7 @@ final class Sandbox {
       }
       case "allows" ->
           Objects.requireNonNull(run).allows(text(operand)).map(may -> may ? 1 : 0).orElse(-1);
+      case "seed" -> Objects.requireNonNull(run).nextSeed();
       case "text" -> text(operand);
       case "sha1" -> bytes(ScriptCache.digestOf(text(operand)));
       case "double" -> ByteBuffer.allocate(Double.BYTES).putDouble((double) operand).array();

@@ -3,7 +3,7 @@
 -- Invariants: a script can reach nothing but what `globals` lists, and leaves nothing behind for
 -- the next. Once `stopped` is set, no pcall lets it go on, and the host starts Lua anew.
 
-local callHost, resp, redis, cjson, cmsgpack, struct, bit = ...
+local callHost, resp, redis, cjson, cmsgpack, struct, bit, random = ...
 
 local MOST_SECONDS = 0.25
 local MOST_KB = 64 * 1024
@@ -149,6 +149,8 @@ end
 resp = resp(kit)
 local resetJson
 cjson, resetJson = cjson(kit)
+local drawRandom, seedRandom, resetRandom = random(kit)
+math.random, math.randomseed = builtIn(drawRandom), builtIn(seedRandom)
 
 local globals = {
   _VERSION = _VERSION, assert = assert, error = error, gcinfo = gcinfo, getmetatable = getmetatable,
@@ -296,7 +298,7 @@ end
 
 local compiled = {}
 
-local function evaluate(source, key, keys, arguments, version, seed)
+local function evaluate(source, key, keys, arguments, version)
   local script, problem = compiled[source]
   if not script then
     script, problem = compile((source:gsub("^#![^\n]*", "")), "@user_script")
@@ -309,7 +311,7 @@ local function evaluate(source, key, keys, arguments, version, seed)
 
   globals.KEYS, globals.ARGV = {}, resp.decode(arguments)
   for i = 1, keys do globals.KEYS[i] = key end
-  math.randomseed(seed)
+  resetRandom()
   resp.version = 2
   resetJson()
   local ok, result = unlessStopped(xpcall(script, describe))
