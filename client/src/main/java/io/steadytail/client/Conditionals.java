@@ -6,6 +6,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Numbers;
+import io.steadytail.protocol.collection.Result;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,23 +27,38 @@ final class Conditionals {
         : new Command.Put(value.clone(), life, When.ALWAYS, expected.clone(), false);
   }
 
-  static Answer checked(Answer answer) {
-    return switch (answer.status()) {
-      case DONE, SKIPPED, ABORTED -> answer;
-      case NOT_AN_INTEGER -> throw new WrongValueException("the value is not a 64-bit integer");
-      case NOT_A_NUMBER -> throw new WrongValueException("the value is not a number");
-      case OVERFLOW -> throw new WrongValueException("the sum is out of range");
-      case TOO_LARGE ->
-          throw new WrongValueException("a conditional write takes values of at most 1 MiB");
-      case TOO_MUCH_WORK -> throw new WrongValueException(Answer.TOO_MUCH_WORK);
-      case FAILED -> throw new WrongValueException(Answer.FAILED);
-      case WRONG_TYPE -> throw WrongValueException.holding(answer.before().type());
+  static Answer checked(Command command, Answer answer) {
+    if (answer.hasFailed(command)) {
+      throw new WrongValueException(reasonOf(answer));
+    }
+    return answer;
+  }
+
+  static String reasonOf(Answer failed) {
+    if (failed.status() != Answer.Status.WRONG_TYPE
+        && failed.reply() != null
+        && failed.result() instanceof Result.Problem(String message)) {
+      return message.substring(message.indexOf(' ') + 1);
+    }
+    return switch (failed.status()) {
+      case DONE, SKIPPED, ABORTED -> throw new IllegalArgumentException("it has not failed");
+      case NOT_AN_INTEGER -> "the value is not a 64-bit integer";
+      case NOT_A_NUMBER -> "the value is not a number";
+      case OVERFLOW -> "the sum is out of range";
+      case TOO_LARGE -> "a conditional write takes values of at most 1 MiB";
+      case TOO_MUCH_WORK -> Answer.TOO_MUCH_WORK;
+      case FAILED -> Answer.FAILED;
+      case WRONG_TYPE -> holding(failed.before().type());
     };
+  }
+
+  private static String holding(ValueType type) {
+    return "the key holds a " + type.redisName();
   }
 
   static byte @Nullable [] stringOf(Operations.@Nullable Found found) {
     if (found != null && found.type() != ValueType.STRING) {
-      throw WrongValueException.holding(found.type());
+      throw new WrongValueException(holding(found.type()));
     }
     return found == null ? null : found.value();
   }

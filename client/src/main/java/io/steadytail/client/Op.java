@@ -61,18 +61,18 @@ public final class Op<T> {
 
   static Op<Result> command(Verb verb, List<?> words, long seed) {
     var typed = new Command.Typed(verb, words.stream().map(Op::bytesOf).toList(), seed);
-    return new Op<>(List.of(typed), answers -> checked(answers.getFirst()));
+    return new Op<>(List.of(typed), answers -> answers.getFirst().result());
   }
 
   /**
-   * Does this and then the next, and returns the next's result. As in Redis, one that fails does
-   * not undo or stop the other.
+   * Does this and then the next, and returns the next's result. If either fails, neither is
+   * applied.
    */
   public <R> Op<R> then(Op<R> next) {
     return with(next, (first, second) -> second);
   }
 
-  /** The same, with a result made of both. */
+  /** The same, with a result made of both. If {@code join} throws, both stay applied. */
   public <U, R> Op<R> with(Op<U> next, BiFunction<T, U, R> join) {
     int own = commands.size();
     return new Op<>(
@@ -90,9 +90,8 @@ public final class Op<T> {
 
   /** Does nothing, and returns nothing, if the key may have been written since it was watched. */
   public Op<Optional<T>> ifUnchanged(Watched watched) {
-    Command guard = new Command.IfUnchanged(watched.watch(), commands.size());
     return new Op<>(
-        Stream.concat(Stream.of(guard), commands.stream()).toList(),
+        after(new Command.IfUnchanged(watched.watch(), commands.size())),
         answers ->
             answers.getFirst().status() == Answer.Status.ABORTED
                 ? Optional.empty()
@@ -113,32 +112,48 @@ public final class Op<T> {
     return new Op<>(commands, convert.andThen(next));
   }
 
-  T resultOf(List<Answer> answers) {
-    return convert.apply(answers);
+  /** What is sent. A single command that fails changes nothing by itself. */
+  List<Command> request() {
+    return commands.size() == 1 ? commands : after(new Command.AllOrNothing(commands.size()));
+  }
+
+  /** Takes the answers to its {@link #request}. */
+  T outcomeOf(List<Answer> all) {
+    List<Answer> answers = all.subList(all.size() - commands.size(), all.size());
+    for (int i = 0; i < answers.size(); i++) {
+      if (answers.get(i).hasFailed(commands.get(i))) {
+        throw failure(answers.get(i), answers.stream().anyMatch(Answer::isDone));
+      }
+    }
+    return resultOf(answers);
   }
 
   T lookAt(@Nullable Found found) {
-    return resultOf(
-        Commands.apply(commands, found == null ? Content.ABSENT : found.content(), 0).answers());
+    return outcomeOf(
+        Commands.apply(request(), found == null ? Content.ABSENT : found.content(), 0).answers());
+  }
+
+  private T resultOf(List<Answer> answers) {
+    return convert.apply(answers);
+  }
+
+  private List<Command> after(Command guard) {
+    return Stream.concat(Stream.of(guard), commands.stream()).toList();
   }
 
   private static <T> Op<T> of(Command command, Function<Answer, T> convert) {
-    return new Op<>(
-        List.of(command), answers -> convert.apply(Conditionals.checked(answers.getFirst())));
+    return new Op<>(List.of(command), answers -> convert.apply(answers.getFirst()));
   }
 
   private static byte[] bytesOf(Object word) {
     return word instanceof byte[] bytes ? bytes.clone() : word.toString().getBytes(UTF_8);
   }
 
-  private static Result checked(Answer answer) {
-    if (answer.reply() == null || answer.status() == Answer.Status.WRONG_TYPE) {
-      Conditionals.checked(answer);
-    }
-    Result result = answer.result();
-    if (result instanceof Result.Problem(String message)) {
-      throw new WrongValueException(message.substring(message.indexOf(' ') + 1));
-    }
-    return result;
+  private static RuntimeException failure(Answer failed, boolean othersApplied) {
+    String reason = Conditionals.reasonOf(failed);
+    return othersApplied
+        ? new UncertainException(
+            reason + ", but a node of release 0.4.0 has applied the rest of the chain")
+        : new WrongValueException(reason);
   }
 }

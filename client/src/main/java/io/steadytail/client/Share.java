@@ -29,8 +29,8 @@ final class Share {
     List<Command> own = new ArrayList<>(commands);
     for (int i = 0; i < own.size(); i++) {
       int following = own.size() - 1 - i;
-      if (own.get(i) instanceof Command.IfUnchanged guard && guard.commands() > following) {
-        own.set(i, new Command.IfUnchanged(guard.watch(), following));
+      if (own.get(i) instanceof Command.Guard guard && guard.commands() > following) {
+        own.set(i, guard.governing(following));
       }
     }
     return own;

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,17 +254,28 @@ public final class SteadytailClient implements AutoCloseable {
 
   /** Runs an operation of {@link Hashes}, {@link Sets}, {@link SortedSets} or {@link Geo}. */
   public <T> T run(byte[] key, Op<T> op) {
-    return await(view -> view.runAsync(key, op));
+    // A blocking call ends on a loop, where no function of the application's may run.
+    try {
+      return await(view -> view.submit(key, op, Function.<Supplier<T>>identity())).get();
+    } catch (SteadytailException failure) {
+      throw failure.traceHere();
+    }
   }
 
   public <T> CompletableFuture<T> runAsync(byte[] key, Op<T> op) {
+    return submit(key, op, Supplier::get);
+  }
+
+  private <T, R> CompletableFuture<R> submit(
+      byte[] key, Op<T> op, Function<Supplier<T>, R> finish) {
     if (Commands.onlyLook(op.commands)) {
-      var promise = new Promise<@Nullable Found, T>(op::lookAt);
+      var promise = new Promise<@Nullable Found, R>(found -> finish.apply(() -> op.lookAt(found)));
       operations.read(key, true, deadline(), promise);
       return promise.future;
     }
-    var promise = new Promise<List<Answer>, T>(op::resultOf);
-    operations.change(key, op.commands, deadline(), promise);
+    var promise =
+        new Promise<List<Answer>, R>(answers -> finish.apply(() -> op.outcomeOf(answers)));
+    operations.change(key, op.request(), deadline(), promise);
     return promise.future;
   }
 
@@ -358,7 +370,7 @@ public final class SteadytailClient implements AutoCloseable {
       byte[] key, Command command, Function<Answer, R> convert) {
     var promise =
         new Promise<List<Answer>, R>(
-            answers -> convert.apply(Conditionals.checked(answers.getFirst())));
+            answers -> convert.apply(Conditionals.checked(command, answers.getFirst())));
     operations.change(key, List.of(command), deadline(), promise);
     return promise.future;
   }
@@ -397,11 +409,15 @@ public final class SteadytailClient implements AutoCloseable {
 
     @Override
     public void succeeded(T result) {
+      R converted;
       try {
-        future.complete(convert.apply(result));
-      } catch (RuntimeException unusable) {
+        converted = convert.apply(result);
+      } catch (Throwable unusable) {
+        // It may be the application's, and would only be thrown again if the telling were repeated.
         future.completeExceptionally(unusable);
+        return;
       }
+      future.complete(converted);
     }
 
     @Override

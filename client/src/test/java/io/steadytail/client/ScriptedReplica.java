@@ -6,6 +6,7 @@ import io.steadytail.core.Item;
 import io.steadytail.core.Loop;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answers;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.KeptAnswers;
@@ -45,6 +46,10 @@ final class ScriptedReplica implements Receiver {
   boolean sealed;
   boolean dropsHedges;
   boolean losesAnswers;
+
+  /** As release 0.4.0 does. */
+  volatile boolean passesOverChains;
+
   long prepareNanos;
   long diskReads;
   long missesLeftOut;
@@ -249,8 +254,15 @@ final class ScriptedReplica implements Receiver {
 
   private Commands.Applied run(Request.Change change) {
     Content found = Content.of(item(change.key()));
-    return Answers.fitting(
-        change.commands(), found, Commands.apply(change.commands(), found, nowMillis));
+    List<Command> commands =
+        change.commands().stream()
+            .map(
+                each ->
+                    passesOverChains && each instanceof Command.AllOrNothing chain
+                        ? chain.governing(0)
+                        : each)
+            .toList();
+    return Answers.fitting(commands, found, Commands.apply(commands, found, nowMillis));
   }
 
   private void storeThen(Item item, Runnable then) {

@@ -132,6 +132,61 @@ class SteadytailClientTest {
   }
 
   @Test
+  void aChainThatThrowsWrongValueHasChangedNothing() {
+    client.put(KEY, bytes("12.50"));
+    Op<Boolean> wrong = Hashes.put(KEY, KEY);
+    Op<Boolean> put = Op.put(bytes("13"), Expiry.NEVER);
+    for (Op<?> chain :
+        List.of(
+            wrong.expiring(Expiry.after(PATIENCE)),
+            wrong.then(Op.delete()),
+            put.then(wrong),
+            Op.delete().then(wrong).then(Hashes.increment(KEY, 1)),
+            put.then(wrong)
+                .ifUnchanged(client.watch(KEY))
+                .then(Op.delete())
+                .then(put)
+                .then(wrong))) {
+      assertThatThrownBy(() -> client.run(KEY, chain)).isInstanceOf(WrongValueException.class);
+      assertThat(client.get(KEY)).isEqualTo(bytes("12.50"));
+      assertThat(client.lookUp(KEY).expiresAtMillis()).isZero();
+    }
+  }
+
+  @Test
+  void aChainThatAnOlderNodeAppliesInPartIsNotCalledUnapplied() {
+    replicas.forEach(replica -> replica.passesOverChains = true);
+    Op<Boolean> chain = Op.put(KEY, Expiry.NEVER).then(Hashes.put(KEY, KEY));
+    assertThatThrownBy(() -> client.run(KEY, chain))
+        .isInstanceOf(UncertainException.class)
+        .hasMessageContaining("has applied the rest");
+    assertThat(client.get(KEY)).isEqualTo(KEY);
+  }
+
+  @Test
+  void aBlockingCallJoinsItsResultsOnTheCallersThread() {
+    for (Op<?> op : List.of(Hashes.size(), Op.delete())) {
+      Op<Thread> joined = op.with(op, (_, _) -> Thread.currentThread());
+      assertThat(client.run(KEY, joined)).isSameAs(Thread.currentThread());
+    }
+  }
+
+  @Test
+  void anErrorFromTheFunctionThatJoinsEndsOnlyItsCall() {
+    client.onRestart(fatal::add);
+    var error = new AssertionError("the application's");
+    Op<Boolean> op =
+        Op.delete()
+            .with(
+                Op.delete(),
+                (_, _) -> {
+                  throw error;
+                });
+    assertThat(client.runAsync(KEY, op)).failsWithin(PATIENCE).withThrowableThat().withCause(error);
+    assertThatThrownBy(() -> client.run(KEY, op)).isSameAs(error);
+  }
+
+  @Test
   void itTimesEachCallUnderItsKind() {
     client.put(KEY, bytes("12.50"));
     client.get(KEY);

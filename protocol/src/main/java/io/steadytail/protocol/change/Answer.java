@@ -44,8 +44,8 @@ public record Answer(
     /** The key holds another type than the command works on. */
     WRONG_TYPE,
     /**
-     * It did not run, since the key has changed: see {@link Command.IfUnchanged}. If it has a
-     * reply, it is a {@link #refusal}.
+     * A {@link Command.Guard} has kept it from running, or has undone it. If it has a reply, it is
+     * a {@link #refusal}.
      */
     ABORTED,
     /** Nothing of its request was applied, since that would hold up a replica for too long. */
@@ -61,6 +61,22 @@ public record Answer(
 
   Answer withoutValues() {
     return new Answer(status, before.withValue(null), after.withValue(null), nowMillis, reply);
+  }
+
+  /** It still shows what it did, which a later answer takes back. */
+  Answer undone() {
+    return new Answer(Status.ABORTED, before, after, nowMillis);
+  }
+
+  /** Whether the command ended in an error. A condition that is not met is none. */
+  public boolean hasFailed(Command command) {
+    return switch (status) {
+      case DONE -> false;
+      case ABORTED -> reply != null;
+      case SKIPPED ->
+          command instanceof Command.Typed && reply != null && ResultWire.isProblem(reply);
+      default -> true;
+    };
   }
 
   public boolean isDone() {

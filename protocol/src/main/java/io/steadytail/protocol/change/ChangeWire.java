@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.steadytail.core.ValueType;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command.Add;
 import io.steadytail.protocol.change.Command.AddDecimal;
 import io.steadytail.protocol.change.Command.Append;
@@ -84,6 +85,7 @@ public final class ChangeWire {
         out.writeByte(SCRIPT).writeInt(script.replyBytes()).writeBoolean(script.inTransaction());
         Wire.writeValue(out.writeLong(script.passedMillis()), script.call());
       }
+      case Command.AllOrNothing(int commands) -> write(out, idleWatch(commands));
       case Command.IfUnchanged(Watch watch, int commands) -> {
         Wire.writeVersion(out.writeByte(IF_UNCHANGED), watch.version());
         out.writeBoolean(watch.exists()).writeInt(watch.era()).writeInt(commands);
@@ -120,11 +122,25 @@ public final class ChangeWire {
         long passedMillis = in.readLong();
         yield new Command.Script(readOperand(in), replyBytes, inTransaction, passedMillis);
       }
-      case IF_UNCHANGED ->
-          new Command.IfUnchanged(
-              new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt()), in.readInt());
+      case IF_UNCHANGED -> readGuard(in);
       default -> throw new IllegalArgumentException("unknown command " + type);
     };
+  }
+
+  /**
+   * How {@link Command.AllOrNothing} travels: as a watch that never holds and guards nothing, with
+   * the count for its era. Release 0.4.0 passes over that, and would drop the link for a new type.
+   */
+  private static Command idleWatch(int count) {
+    return new Command.IfUnchanged(new Watch(Version.ABSENT, true, count), 0);
+  }
+
+  private static Command readGuard(ByteBuf in) {
+    var watch = new Watch(Wire.readVersion(in), in.readBoolean(), in.readInt());
+    Command guard = new Command.IfUnchanged(watch, in.readInt());
+    return watch.era() > 0 && guard.equals(idleWatch(watch.era()))
+        ? new Command.AllOrNothing(watch.era())
+        : guard;
   }
 
   private static void writeLife(ByteBuf out, Life life) {

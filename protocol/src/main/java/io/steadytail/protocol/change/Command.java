@@ -64,8 +64,31 @@ public sealed interface Command {
     PRESENT
   }
 
-  /** Aborts so many of the {@code commands} after it, unless the key is as it was watched. */
-  record IfUnchanged(Watch watch, int commands) implements Command {
+  /** Governs so many of the {@link #commands} after it, and changes nothing itself. */
+  sealed interface Guard extends Command {
+    int commands();
+
+    /** The same, for another number of commands. */
+    Command governing(int count);
+
+    @Override
+    default int since() {
+      return ClusterVersion.TYPES;
+    }
+
+    @Override
+    default boolean readsValue() {
+      return false;
+    }
+
+    @Override
+    default boolean mayGrow() {
+      return false;
+    }
+  }
+
+  /** Aborts its commands, unless the key is as it was watched. */
+  record IfUnchanged(Watch watch, int commands) implements Guard {
     public IfUnchanged {
       if (commands < 0) {
         throw new IllegalArgumentException("a watch guards " + commands + " commands");
@@ -73,18 +96,27 @@ public sealed interface Command {
     }
 
     @Override
-    public int since() {
-      return ClusterVersion.TYPES;
+    public Command governing(int count) {
+      return new IfUnchanged(watch, count);
+    }
+  }
+
+  /**
+   * If one of its commands {@linkplain Answer#hasFailed fails}, that one leaves the key as this
+   * found it, and the others are aborted. Within another, it only joins that one.
+   *
+   * <p>A node of release 0.4.0 aborts the guard itself, and runs the commands without it.
+   */
+  record AllOrNothing(int commands) implements Guard {
+    public AllOrNothing {
+      if (commands < 1) {
+        throw new IllegalArgumentException("all or nothing of " + commands + " commands");
+      }
     }
 
     @Override
-    public boolean readsValue() {
-      return false;
-    }
-
-    @Override
-    public boolean mayGrow() {
-      return false;
+    public Command governing(int count) {
+      return count == 0 ? new Look(false) : new AllOrNothing(count);
     }
   }
 

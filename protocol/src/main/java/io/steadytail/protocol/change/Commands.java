@@ -4,7 +4,6 @@ import io.steadytail.core.Limits;
 import io.steadytail.protocol.change.Command.Expire;
 import io.steadytail.protocol.change.Command.Put;
 import io.steadytail.protocol.collection.Work;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -135,19 +134,18 @@ public final class Commands {
    * others need. So one that takes too much work or memory, or meets a bug, stops and is voided.
    */
   public static Applied apply(List<Command> commands, Sequence sequence) {
-    List<Answer> answers = new ArrayList<>(commands.size());
+    var chains = new Chains(sequence);
     Set<byte[]> held = Collections.newSetFromMap(new IdentityHashMap<>(2));
     long heldBytes = 0;
     try {
       for (Command command : commands) {
-        Answer answer = sequence.run(command);
-        answers.add(answer);
+        Answer answer = chains.run(command);
         heldBytes += bytesAdded(held, answer.after().value()) + bytesAdded(held, answer.reply());
         if (heldBytes > MAX_HELD_BYTES) {
           return Applied.voided(commands, sequence.voiding(Answer.Status.TOO_LARGE));
         }
       }
-      return new Applied(answers, sequence.result());
+      return new Applied(chains.answers, sequence.result());
     } catch (Work.Exhausted e) {
       return Applied.voided(commands, sequence.voiding(Answer.Status.TOO_MUCH_WORK));
     } catch (RuntimeException | AssertionError bug) {

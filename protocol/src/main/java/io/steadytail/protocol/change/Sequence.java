@@ -19,6 +19,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs commands on a key one by one, all at one instant. One that fails changes nothing. */
@@ -67,7 +68,9 @@ public final class Sequence {
     var step = new Step(content, nowMillis);
     Answer answer;
     if (toAbort > 0) {
-      toAbort--;
+      // The commands of a guard that is aborted must not run unguarded.
+      toAbort =
+          Math.max(toAbort - 1, command instanceof Command.Guard guard ? guard.commands() : 0);
       answer = step.not(Status.ABORTED);
     } else if (command instanceof Command.IfUnchanged guard
         && (changed || !unchanged.test(guard.watch()))) {
@@ -98,6 +101,23 @@ public final class Sequence {
   /** The very same object as the base, unless some command is done. */
   public Content result() {
     return changed && table != null ? content.withValue(table.value()) : content;
+  }
+
+  /** Returns what undoes all later commands, and then gives the content. It is for one use. */
+  Supplier<Content> savepoint() {
+    Content savedContent = content;
+    boolean savedChanged = changed;
+    Table savedTable = table == null ? null : table.copy();
+    return () -> {
+      changed = savedChanged;
+      table = savedTable;
+      content = savedContent;
+      return content;
+    };
+  }
+
+  void abortNext(int commands) {
+    toAbort = Math.max(toAbort, commands);
   }
 
   /** What each command answers if none is applied after all. */
@@ -145,7 +165,7 @@ public final class Sequence {
         case Command.Restore(ValueType type, byte[] value, Life life) ->
             live(new Content(value, value.length, 0, type), life);
         case Look unused -> not(Status.SKIPPED);
-        case Command.IfUnchanged unused -> not(Status.SKIPPED);
+        case Command.Guard unused -> not(Status.SKIPPED);
         case Put put ->
             allows(put) ? live(Content.of(put.value(), 0), put.life()) : not(Status.SKIPPED);
         case Delete delete ->

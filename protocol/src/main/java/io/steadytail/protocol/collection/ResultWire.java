@@ -37,6 +37,10 @@ public final class ResultWire {
     return read(ByteBuffer.wrap(bytes));
   }
 
+  public static boolean isProblem(byte[] bytes) {
+    return bytes[0] == PROBLEM;
+  }
+
   static int bytesOf(Result result) {
     return 1
         + switch (result) {

@@ -81,6 +81,18 @@ public final class Table {
     nextOrder = size;
   }
 
+  /** One that later commands leave as it is. It copies only the list of edits. */
+  public Table copy() {
+    Invariant.check(tentative.isEmpty(), "only whole commands are copied");
+    work.add(Work.Step.ITEM, edits.size());
+    var copy = new Table(type, rows.bytes, work);
+    copy.edits.putAll(edits);
+    copy.size = size;
+    copy.bytes = bytes;
+    copy.nextOrder = nextOrder;
+    return copy;
+  }
+
   /** Whether bytes from outside, as from a backup, are a value of this type. */
   public static boolean isValue(ValueType type, byte[] value) {
     return type == ValueType.STRING

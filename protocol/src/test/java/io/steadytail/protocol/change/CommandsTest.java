@@ -5,6 +5,8 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.steadytail.core.ValueType;
 import io.steadytail.protocol.change.Answer.Status;
 import io.steadytail.protocol.change.Command.Typed;
@@ -14,7 +16,10 @@ import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.collection.Work;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,56 @@ class CommandsTest {
     assertVoided(List.of(expire, typed(Verb.HSET, "a", "1")), broken, Status.FAILED);
     assertThat(typed(Verb.HGET, "a").lookAt(broken))
         .isEqualTo(new Result.Problem("ERR " + Answer.FAILED));
+  }
+
+  /** As when callers share a request, so the table has edits that are not merged yet. */
+  @Test
+  void aChainThatFailsIsAsIfItHadNeverBeenSent() {
+    var random = new Random(1);
+    List<Command> choice =
+        List.of(
+            typed(Verb.HSET, "a", "text"),
+            typed(Verb.HSET, "b", "1"),
+            typed(Verb.HINCRBY, "a", "1"),
+            typed(Verb.HINCRBY, "b", "1"),
+            typed(Verb.HDEL, "a"),
+            typed(Verb.HGETALL),
+            new Command.Add(1),
+            new Command.Delete(null, false),
+            new Command.Expire(Life.at(5), 0, false));
+    int undone = 0;
+    for (int trial = 0; trial < 2000; trial++) {
+      List<Command> request = new ArrayList<>();
+      List<Command> sound = new ArrayList<>();
+      for (int chains = 0; chains < 6; chains++) {
+        List<Command> chain = random.ints(3, 0, choice.size()).mapToObj(choice::get).toList();
+        Content found = Commands.apply(sound, Content.ABSENT, 0).result();
+        Applied bare = Commands.apply(chain, found, 0);
+        boolean fails =
+            IntStream.range(0, 3).anyMatch(i -> bare.answers().get(i).hasFailed(chain.get(i)));
+        undone += fails && bare.changes() ? 1 : 0;
+        sound.addAll(fails ? List.of() : chain);
+        request.add(new Command.AllOrNothing(chain.size()));
+        request.addAll(chain);
+      }
+      ByteBuf sent = Unpooled.buffer();
+      ChangeWire.writeCommands(sent, request);
+      Applied applied = Commands.apply(ChangeWire.readCommands(sent), Content.ABSENT, 0);
+      Applied expected = Commands.apply(sound, Content.ABSENT, 0);
+      List<Answer> heard = Answers.decode(Answers.encode(request, applied.answers()));
+      assertThat(applied.result().value()).isEqualTo(expected.result().value());
+      assertThat(heard.getLast().after().withValue(null))
+          .isEqualTo(expected.result().withValue(null));
+      assertThat(effectsOf(heard)).isEqualTo(effectsOf(expected.answers()));
+    }
+    assertThat(undone).isGreaterThan(1000);
+  }
+
+  private static List<String> effectsOf(List<Answer> answers) {
+    return answers.stream()
+        .filter(Answer::isDone)
+        .map(done -> done.after().withValue(null) + Arrays.toString(done.reply()))
+        .toList();
   }
 
   /** Also on the wire, where release 0.4.0 must find a status that it knows. */

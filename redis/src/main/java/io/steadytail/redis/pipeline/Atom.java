@@ -108,7 +108,7 @@ public record Atom(Command command, Function<Answer, Resp> format) {
       case Command.Add _,
           Command.AddDecimal _,
           Command.Append _,
-          Command.IfUnchanged _,
+          Command.Guard _,
           Command.Restore _,
           Command.Script _ ->
           false;
