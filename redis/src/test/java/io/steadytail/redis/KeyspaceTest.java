@@ -167,6 +167,24 @@ class KeyspaceTest {
   }
 
   @Test
+  void aFlushThatTriesAKeyAgainDeletesNoOtherTwice() throws Exception {
+    client.pipeline("SET {page}lock old", "SET slow{page} old");
+    server.onLoop(() -> server.store.hold(true));
+    client.send("FLUSHDB\r\n");
+    eventually(() -> assertThat(server.store.values).containsOnlyKeys("slow{page}"));
+    assertThat(server.connect().call("SET", "{page}lock", "mine", "NX")).isEqualTo("+OK");
+
+    server.onLoop(
+        () -> {
+          server.store.refusedOnce.add("slow{page}");
+          return server.store.hold(false);
+        });
+
+    assertThat(client.reply()).isEqualTo("+OK");
+    assertThat(server.store.values).containsOnlyKeys("{page}lock");
+  }
+
+  @Test
   void walksThatWaitedLongForOneThatFailsAreRefusedUntried() throws Exception {
     server.store.values.put("slow", new byte[1]);
     server.onLoop(() -> server.store.hold(true));

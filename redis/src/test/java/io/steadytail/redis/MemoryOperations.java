@@ -49,6 +49,7 @@ final class MemoryOperations implements Operations {
 
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
   final Map<String, Failure> writeFailures = new ConcurrentHashMap<>();
+  final Set<String> refusedOnce = ConcurrentHashMap.newKeySet();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
   final Set<Integer> coldNodes = ConcurrentHashMap.newKeySet();
@@ -62,6 +63,8 @@ final class MemoryOperations implements Operations {
 
   /** Whether it refuses a write that gives a life, as replicas do while their clocks disagree. */
   volatile boolean refusesLives;
+
+  volatile boolean watchesHold;
 
   /** What runs the scripts of its changes. */
   volatile Interpreter scripts = SCRIPTS;
@@ -98,7 +101,7 @@ final class MemoryOperations implements Operations {
     later(text(key), outcome, () -> outcome.succeeded(found(key)));
   }
 
-  /** There are no versions here, so every watched write aborts. */
+  /** There are no versions here, so every watched write aborts, unless {@link #watchesHold}. */
   @Override
   public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
     var watch = new Watch(Version.ABSENT, false, 0);
@@ -163,7 +166,7 @@ final class MemoryOperations implements Operations {
                 new Interpreter.Job(key, commands, contentOf(key), 0, Set.of()), loop, store);
           } else {
             Content base = contentOf(key);
-            Commands.Applied tried = Commands.apply(commands, base, 0);
+            Commands.Applied tried = Commands.apply(commands, base, 0, _ -> watchesHold);
             store.accept(tried.changes() ? Answers.fitting(commands, base, tried) : tried);
           }
         });
@@ -230,7 +233,7 @@ final class MemoryOperations implements Operations {
     Runnable end =
         () -> {
           running--;
-          Failure late = failures.get(key);
+          Failure late = refusedOnce.remove(key) ? Failure.REFUSED : failures.get(key);
           if (late == null) {
             effect.run();
           } else {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Several stretches of partitions are scanned side by side, or an empty store alone would take
  * longer than clients wait. Invariant: a key belongs to one stretch, and a page counts only once it
- * is done, so no key counts twice.
+ * is done, so no key counts twice. A page is listed once, so no key is deleted twice.
  */
 public final class WalkCall extends Call {
   private static final int PAGE_KEYS = 128;
@@ -123,6 +123,7 @@ public final class WalkCall extends Call {
     private final int end;
     private long cursor;
     private int attempts;
+    private @Nullable Deletes unfinished;
     private Runnable stepEnded = () -> {};
 
     Stretch(Pipeline pipeline, int first, int end) {
@@ -148,6 +149,8 @@ public final class WalkCall extends Call {
       }
       if (error != null || pipeline.isAbandoned()) {
         endStep(true);
+      } else if (unfinished != null) {
+        unfinished.startSlice();
       } else {
         pipeline
             .operations()
@@ -163,7 +166,8 @@ public final class WalkCall extends Call {
               .filter(wanted.forOnePage())
               .toList();
       if (purpose == Purpose.DELETE && !found.isEmpty()) {
-        new Deletes(page, found).startSlice();
+        unfinished = new Deletes(page, found);
+        unfinished.startSlice();
         return;
       }
       count += found.size();
@@ -189,6 +193,7 @@ public final class WalkCall extends Call {
 
     private void turn(ScanPage page) {
       attempts = 0;
+      unfinished = null;
       cursor = page.nextCursor();
       endStep(cursor == 0 || ScanCursor.partitionOf(cursor) >= end);
     }
@@ -203,51 +208,58 @@ public final class WalkCall extends Call {
     }
 
     /**
-     * One page's, a slice at a time, since a page has all keys that share a hash. If any fails, the
-     * page is listed again.
+     * One page's, a slice at a time, since a page has all keys that share a hash. Only those that
+     * were refused are tried again: the others may have been written since.
      */
-    private final class Deletes implements Outcome<Boolean> {
+    private final class Deletes {
       private final ScanPage page;
-      private final List<byte[]> found;
-      private int issued;
+      private final List<byte[]> left;
       private int running;
       private @Nullable Failure failure;
       private String reason = "";
 
       Deletes(ScanPage page, List<byte[]> found) {
         this.page = page;
-        this.found = found;
+        left = new ArrayList<>(found);
       }
 
       void startSlice() {
-        List<byte[]> slice = found.subList(issued, Math.min(issued + PAGE_KEYS, found.size()));
-        issued += slice.size();
+        List<byte[]> first = left.subList(0, Math.min(PAGE_KEYS, left.size()));
+        List<byte[]> slice = List.copyOf(first);
+        first.clear();
+        failure = null;
         running = slice.size();
         long deadlineNanos = pipeline.deadlineNanos();
-        slice.forEach(key -> pipeline.operations().delete(key, deadlineNanos, this));
+        slice.forEach(key -> pipeline.operations().delete(key, deadlineNanos, outcomeOf(key)));
       }
 
-      @Override
-      public boolean isAwaited() {
-        return mayWrite.getAsBoolean();
-      }
+      private Outcome<Boolean> outcomeOf(byte[] key) {
+        return new Outcome<>() {
+          @Override
+          public boolean isAwaited() {
+            return mayWrite.getAsBoolean();
+          }
 
-      @Override
-      public void succeeded(Boolean existed) {
-        mayHaveDeleted = true;
-        ended();
-      }
+          @Override
+          public void succeeded(Boolean existed) {
+            mayHaveDeleted = true;
+            ended();
+          }
 
-      /** A delete that may yet land could undo a write that follows the reply, so it is told of. */
-      @Override
-      public void failed(Failure how, String why) {
-        if (how == Failure.UNCERTAIN) {
-          mayHaveDeleted = true;
-          giveUp(how, why);
-        }
-        failure = how;
-        reason = why;
-        ended();
+          // One that may yet land could undo a write that follows the reply, so it is told of.
+          @Override
+          public void failed(Failure how, String why) {
+            if (how == Failure.UNCERTAIN) {
+              mayHaveDeleted = true;
+              giveUp(how, why);
+            } else {
+              left.addFirst(key);
+            }
+            failure = how;
+            reason = why;
+            ended();
+          }
+        };
       }
 
       private void ended() {
@@ -256,7 +268,7 @@ public final class WalkCall extends Call {
         }
         if (failure != null) {
           Stretch.this.failed(failure, reason);
-        } else if (issued == found.size()) {
+        } else if (left.isEmpty()) {
           turn(page);
         } else if (error != null || pipeline.isStopping() || pipeline.isAbandoned()) {
           endStep(false); // The next step ends the stretch, and says why.
