@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The stages by which the server ends a connection, once every command that has arrived is
  * answered. Were it to close within a batch, redis-py's cluster client would send all of that
  * again, the applied commands too. Within a transaction, Lettuce would send the rest, which would
- * then run without the first part.
+ * then run without the first part. After a {@code WATCH}, it and ioredis would send the transaction
+ * unguarded.
  */
 final class Departure {
   /** How long a client has to come to a pause, once its connection is to end. */
@@ -74,11 +75,16 @@ final class Departure {
 
   /** The last command of a batch has been refused. */
   void onBatchEnded() {
-    if (pipeline.isStopping() && session.isInTransaction()) {
+    if (pipeline.isStopping() && awaitsExec()) {
       loop.schedule(GRACE_NANOS, () -> refuseTheRest(pipeline.whyStopping()));
     } else if (pipeline.isStopping()) {
       session.end();
     }
+  }
+
+  /** A watch gets only so long, since its client may have forgotten it. */
+  private boolean awaitsExec() {
+    return session.isInTransaction() || (session.isWatching() && !discardsInput());
   }
 
   boolean hasBegun() {

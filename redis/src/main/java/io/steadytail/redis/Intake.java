@@ -59,9 +59,12 @@ final class Intake {
     return !hasRequests() && parser.isBetweenRequests();
   }
 
-  /** Whether every command that has arrived is answered, and no transaction is open. */
+  /** Whether every command that has arrived is answered, and no transaction or watch is open. */
   boolean isAtAPause() {
-    return isBetweenRequests() && pipeline.isEmpty() && !session.isInTransaction();
+    return isBetweenRequests()
+        && pipeline.isEmpty()
+        && !session.isInTransaction()
+        && !session.isWatching();
   }
 
   long grantedBytes() {

@@ -69,6 +69,21 @@ class ConditionalTest {
     assertThat(server.store.values).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"WATCH refused", "WATCH one two"})
+  void aWatchThatFailedStopsTheNextTransactionAndNoMore(String watch) throws IOException {
+    server.store.watchesHold = true;
+    server.store.failures.put("refused", Failure.REFUSED);
+
+    for (String next : List.of("WATCH k", "PING")) {
+      assertThat(firstWords(watch, next, "MULTI", "INCR k", "EXEC").subList(1, 3))
+          .allMatch(reply -> reply.startsWith("+"));
+      assertThat(server.store.values).isEmpty();
+
+      assertThat(client.pipeline(next, "MULTI", "INCR k", "EXEC", "DEL k")).endsWith("[:1]", ":1");
+    }
+  }
+
   @Test
   void aCommandWithABadArgumentFailsByItself() throws IOException {
     assertThat(client.pipeline("MULTI", "SET a 1", "SET a 2 EX 0", "INCR a", "EXEC").getLast())

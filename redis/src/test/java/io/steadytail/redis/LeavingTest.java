@@ -118,6 +118,28 @@ class LeavingTest {
     assertThat(client.atEnd()).isTrue();
   }
 
+  /** ioredis would send the transaction on a new connection, where nothing guards it. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1500})
+  void aWatchIsAnsweredToItsExec(int thinkingMillis) throws Exception {
+    assertThat(client.call("WATCH", "k")).isEqualTo("+OK");
+    server.loop.execute(server.front::leave);
+    Thread.sleep(thinkingMillis);
+
+    client.send("MULTI\r\nINCR k\r\nEXEC\r\n");
+
+    assertThat(client.rest()).matches("\\+OK\r\n\\+QUEUED\r\n(\\*-1|-REFUSED .*)\r\n");
+  }
+
+  @Test
+  void aForgottenWatchDoesNotKeepItsConnection() throws Exception {
+    client.call("WATCH", "k");
+
+    server.loop.execute(server.front::leave);
+
+    assertThat(client.atEnd()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"FLUSHDB", "DEL"})
   void aLongCommandEndsEarlyAndSaysHowFarItGot(String name) throws Exception {

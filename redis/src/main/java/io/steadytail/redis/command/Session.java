@@ -78,6 +78,11 @@ public final class Session {
     return transaction != null;
   }
 
+  /** Whether its client counts on a watch, which a new connection would lack. */
+  public boolean isWatching() {
+    return watching != null && watching.isReliedOn();
+  }
+
   /** As in Redis, it is -1 outside a transaction. */
   int queuedCommands() {
     return transaction == null ? -1 : transaction.size();
@@ -205,10 +210,11 @@ public final class Session {
     if (transaction != null) {
       throw new Rejected("ERR Command 'watch' not allowed inside a transaction");
     }
-    if (watching == null) {
+    // Pools send no UNWATCH after a WATCH that failed, so that one must not hold the place.
+    if (watching == null || !watching.hasBegun()) {
       // A key that is too long is refused next, and must leave a watch that has failed.
-      watching =
-          new Watching(words.bytes(1).length > Limits.MAX_KEY_BYTES ? new byte[0] : words.bytes(1));
+      byte[] key = words.bytes(1).length > Limits.MAX_KEY_BYTES ? new byte[0] : words.bytes(1);
+      watching = new Watching(key, watching != null);
     }
     return watching.plan(words.keys());
   }

@@ -9,6 +9,7 @@ import io.steadytail.protocol.change.Watch;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.ChangeCall;
+import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.ReadCall;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
@@ -82,7 +83,9 @@ final class Transaction {
   private Resp queue(Call call) {
     Atom atom = call.asAtom();
     if (atom == null || (key != null && !Arrays.equals(key, call.firstKey()))) {
-      throw notOnOneKey();
+      throw watching == null || watching.hasBegun()
+          ? notOnOneKey()
+          : Rejected.unlikeRedis(Failures.refused("this connection's last WATCH failed"));
     }
     if (atom.isTooLarge()) {
       throw Rejected.unlikeRedis(Atom.TOO_LARGE);
