@@ -50,12 +50,14 @@ public final class ChangeFeed implements AutoCloseable {
   private final AtomicLong bytesAhead = new AtomicLong();
   private FeedCursor cursor;
   private int readersLeft;
+  private boolean owesFirstCursor;
   private boolean closed;
 
   private ChangeFeed(ClientSettings settings, FeedOptions options) {
     lanes = Lanes.connect(settings);
     patience = settings.connectTimeout();
     readersLeft = lanes.all().size();
+    owesFirstCursor = options.skipsExisting() && options.cursor() == null;
     try {
       ClusterMap map = lanes.map();
       if (map.clusterVersion() < ClusterVersion.FEED) {
@@ -101,9 +103,18 @@ public final class ChangeFeed implements AutoCloseable {
     }
   }
 
-  /** Returns what has arrived, as soon as there is anything, or else after the wait. */
+  /**
+   * Returns what has arrived, as soon as there is anything, or else after the wait. If existing
+   * keys were {@link FeedOptions#skippingExisting skipped}, the first batch has only a cursor to
+   * save.
+   */
   public Batch poll(Duration wait) {
     checkRunning();
+    if (owesFirstCursor) {
+      owesFirstCursor = false;
+      return new Batch(
+          List.of(), cursor.upToEventsOf(steps.stream().flatMap(Optional::stream).toList()));
+    }
     List<Optional<FeedStep>> arrived = new ArrayList<>();
     Optional.ofNullable(await(steps, wait.toNanos())).ifPresent(arrived::add);
     steps.drainTo(arrived);

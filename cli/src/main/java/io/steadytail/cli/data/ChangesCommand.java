@@ -99,7 +99,8 @@ public final class ChangesCommand implements Subcommand {
     var lines = new JsonLines(new FileOutputStream(FileDescriptor.out));
     var stalls = new Stalls();
     try (var feed = ChangeFeed.open(ConsumerOptions.settingsOf(cluster), options)) {
-      long savedNanos = System.nanoTime();
+      // The first cursor is saved at once, or --from-now would skip again after a stop.
+      long savedNanos = System.nanoTime() - SAVE_EVERY.toNanos();
       while (!feed.hasEnded()) {
         ChangeFeed.Batch batch = feed.poll(SAVE_EVERY);
         batch.events().forEach(lines::print);

@@ -3,17 +3,22 @@ package io.steadytail.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.client.ChangeFeed;
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.Expiry;
 import io.steadytail.client.Hashes;
 import io.steadytail.client.Sets;
 import io.steadytail.client.SortedSets;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.client.feed.FeedCursor;
+import io.steadytail.client.feed.FeedEvent;
+import io.steadytail.client.feed.FeedOptions;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -79,6 +84,49 @@ class FeedIT {
     assertThat(cluster.run(follow).failed()).contains("damaged");
     cluster.run("changes", "--forget=search").succeeded();
     Shell.eventually(() -> assertThat(cluster.run("status").succeeded()).doesNotContain("search"));
+  }
+
+  @Test
+  void aConsumerThatSkipsExistingKeysHasACursorBeforeItsFirstEvent() throws Exception {
+    var settings = ClientSettings.of(cluster.seed());
+    var options = FeedOptions.all().withPrefix(bytes("j:")).skippingExisting();
+    client.put(bytes("j:old"), bytes("1"));
+    FeedCursor saved = null;
+    try (var stopped = ChangeFeed.open(settings, options)) {
+      client.put(bytes("j:new"), bytes("1"));
+      cluster.run("changes", "--once", "--prefix=j:").succeeded(); // The feed reads ahead.
+      var batch = stopped.poll(Duration.ZERO);
+      for (; batch.events().isEmpty(); batch = stopped.poll(Duration.ofSeconds(1))) {
+        saved = batch.cursor();
+      }
+    }
+    client.delete(bytes("j:new"));
+
+    List<FeedEvent> events = new ArrayList<>();
+    try (var resumed = ChangeFeed.open(settings, options.from(saved).untilCaughtUp())) {
+      while (!resumed.hasEnded()) {
+        events.addAll(resumed.poll(Duration.ofSeconds(1)).events());
+      }
+    }
+    assertThat(events).hasAtLeastOneElementOfType(FeedEvent.Delete.class);
+  }
+
+  @Test
+  void fromNowMissesNoDeleteAfterAKillAtItsFirstLine() throws Exception {
+    String follow = "changes --from-now --prefix=n: --cursor " + dir.resolve("now.cursor");
+    String line = "exec %s %s --dir %s".formatted(Shell.STEADYTAIL, follow, cluster.dir);
+    Process killed = new ProcessBuilder("bash", "-c", line).start();
+    try {
+      while (killed.isAlive() && killed.getInputStream().available() == 0) {
+        client.put(bytes("n:1"), bytes("1"));
+      }
+    } finally {
+      killed.destroyForcibly().waitFor();
+    }
+    client.delete(bytes("n:1"));
+
+    assertThat(changesIn(cluster.run((Object[]) (follow + " --once").split(" ", -1))))
+        .contains("{'event':'delete','key':'n:1'}");
   }
 
   @Test

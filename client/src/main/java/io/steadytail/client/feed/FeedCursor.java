@@ -8,6 +8,7 @@ import io.steadytail.protocol.net.Wire;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -98,6 +99,19 @@ public final class FeedCursor {
   public FeedCursor after(List<FeedStep> steps) {
     var moved = new TreeMap<>(byPartition);
     steps.forEach(step -> moved.putAll(step.progress));
+    return new FeedCursor(cluster, prefix, moved);
+  }
+
+  /** How far these steps take a consumer that has none of their events. */
+  public FeedCursor upToEventsOf(List<FeedStep> steps) {
+    var moved = new TreeMap<>(byPartition);
+    Set<Integer> stopped = new HashSet<>();
+    for (FeedStep step : steps) {
+      step.events.forEach(event -> stopped.add(event.partition()));
+      step.partitions().stream()
+          .filter(partition -> !stopped.contains(partition))
+          .forEach(partition -> moved.put(partition, step.progress.get(partition)));
+    }
     return new FeedCursor(cluster, prefix, moved);
   }
 

@@ -63,6 +63,9 @@ public record FeedOptions(
   /**
    * Without a cursor, writes from before the feed is open may be left out. A partition that can't
    * be read within 10 s is listed all the same.
+   *
+   * <p>Save the cursor of the first batch, which has no events. A consumer that starts again
+   * without a cursor skips again, and is not told what it has missed.
    */
   public FeedOptions skippingExisting() {
     return new FeedOptions(
