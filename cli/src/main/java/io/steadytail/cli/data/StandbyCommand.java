@@ -45,7 +45,9 @@ public final class StandbyCommand implements Subcommand {
       if (survey.gate().role() == Role.STANDBY) {
         Checkpoint saved = sites.await(() -> Roles.progressOf(site, survey));
         System.out.println(
-            saved.isComplete() ? describe(saved) : "No mirror has finished a copy into it.");
+            saved.isComplete()
+                ? describe("It has", saved)
+                : "No mirror has finished a copy into it.");
       }
     }
   }
@@ -88,10 +90,13 @@ public final class StandbyCommand implements Subcommand {
           boolean force) {
     try (var sites = new Sites()) {
       Site site = sites.connect(cluster);
+      boolean repeated = sites.await(site.gates::look).gate().role() == Role.PRIMARY;
       Checkpoint saved = sites.await(() -> Roles.promote(site, force));
       printRole(sites, site);
       if (saved.isComplete()) {
-        System.out.println(describe(saved) + " Later ones may be missing.");
+        System.out.println(
+            describe(repeated ? "When first promoted, it had" : "It has", saved)
+                + " Later ones may be missing.");
       }
     }
   }
@@ -183,9 +188,9 @@ public final class StandbyCommand implements Subcommand {
     return survey;
   }
 
-  private static String describe(Checkpoint saved) {
-    return "It has every write that its source acknowledged before %s, which is %s ago."
-        .formatted(Instant.ofEpochMilli(saved.asOfMillis()), since(saved.asOfMillis()));
+  private static String describe(String itHas, Checkpoint saved) {
+    return "%s every write that its source acknowledged before %s, which is %s ago."
+        .formatted(itHas, Instant.ofEpochMilli(saved.asOfMillis()), since(saved.asOfMillis()));
   }
 
   /** Otherwise the old source would keep its deletes for a mirror that will never run again. */

@@ -51,12 +51,17 @@ public final class Gates {
 
   /** Looks at the first partition only. */
   public CompletableFuture<Survey> glance() {
-    return new Canvass(WriteGate.FIRST, 1, Gates::isQuorum).start();
+    return new Canvass(WriteGate.FIRST, 1, 1, Gates::isQuorum).start();
   }
 
   /** Ends once two voters of each partition have saved that gate, or a higher one. */
   public CompletableFuture<Survey> raise(WriteGate gate) {
-    return new Canvass(gate, map().placements().size(), Gates::isQuorum).start();
+    return new Canvass(gate, partitions(), partitions(), Gates::isQuorum).start();
+  }
+
+  /** The same, but it ends with the first partition to answer, and shows only that. */
+  public CompletableFuture<Survey> raiseAnywhere(WriteGate gate) {
+    return new Canvass(gate, partitions(), 1, Gates::isQuorum).start();
   }
 
   /**
@@ -72,7 +77,7 @@ public final class Gates {
                         .filter(
                             vote -> vote.quiet() && vote.gate().generation() == closed.generation())
                         .toList());
-    return new Canvass(WriteGate.FIRST, map().placements().size(), isEnough).start();
+    return new Canvass(WriteGate.FIRST, partitions(), partitions(), isEnough).start();
   }
 
   private static boolean isQuorum(List<GateState> votes) {
@@ -84,11 +89,18 @@ public final class Gates {
     return votes.size() == MEMBERS || isQuorum(votes.stream().filter(GateState::sealed).toList());
   }
 
+  private int partitions() {
+    return map().placements().size();
+  }
+
   private ClusterMap map() {
     return requireNonNull(maps.current());
   }
 
-  /** Asks every voter, again and again, until each partition has enough votes that combine. */
+  /**
+   * Asks every voter, again and again, until the needed partitions each have enough votes that
+   * combine.
+   */
   private final class Canvass {
     private final WriteGate gate;
     private final Predicate<List<GateState>> isEnough;
@@ -99,11 +111,13 @@ public final class Gates {
 
     private final Set<ShardLinks.Shard> asked = new HashSet<>();
     private Survey survey = Survey.EMPTY;
+    private int needed;
 
     private record Voter(int node, ShardLinks.Shard shard) {}
 
-    Canvass(WriteGate gate, int partitions, Predicate<List<GateState>> isEnough) {
+    Canvass(WriteGate gate, int partitions, int needed, Predicate<List<GateState>> isEnough) {
       this.gate = gate;
+      this.needed = needed;
       this.isEnough = isEnough;
       IntStream.range(0, partitions).forEach(each -> undecided.put(each, new TreeMap<>()));
     }
@@ -151,7 +165,8 @@ public final class Gates {
 
     private void count(int node, GateState state) {
       Map<Integer, GateState> heard = undecided.get(state.partition());
-      if (heard == null) {
+      // A replica that began to vote while it answered shows its old gate.
+      if (heard == null || !state.gate().isAtLeast(gate)) {
         return;
       }
       heard.put(node, state);
@@ -160,8 +175,9 @@ public final class Gates {
       if (isEnough.test(votes)) {
         survey = survey.with(votes);
         undecided.remove(state.partition());
+        needed--;
       }
-      if (undecided.isEmpty()) {
+      if (needed == 0) {
         result.complete(survey);
       }
     }

@@ -63,6 +63,11 @@ public final class HoldSender {
     keepMillis = 0;
   }
 
+  /** Undoes {@link #forget}. */
+  public void keep() {
+    keepMillis = options.keep().toMillis();
+  }
+
   /**
    * Reports now, and from now on.
    *

@@ -121,7 +121,8 @@ final class Pass {
       return;
     }
     era = Math.min(era, answer.stamp().era());
-    asOfMillis = Math.min(asOfMillis, answer.nowMillis());
+    asOfMillis =
+        Math.min(asOfMillis, answer.nowMillis() == 0 ? before.asOfMillis() : answer.nowMillis());
     if (stage == Stage.PARTNERS_LIST) {
       firstVote = answer;
       ofPartner = answer.page();

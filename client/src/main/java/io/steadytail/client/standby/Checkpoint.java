@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far a standby has got. It is the value of a key there, so it is as safe as the data, and the
- * gate keeps a replaced mirror from writing it. Any checkpoint stays true as the standby moves on.
+ * gate keeps a replaced mirror from writing it. Any checkpoint stays true as the mirror moves on.
  *
- * @param generation of the standby's gate. The cursor counts only within it
+ * @param generation of the standby's gate. Once the cluster is made a standby anew, nothing here
+ *     counts, since applications may have written to it
  * @param losses the standby's, as a {@link Survey} gives them. After another, nothing here counts
  * @param asOfMillis it has every write that the source acknowledged before then, or a newer one.
  *     Zero until it has been complete
@@ -48,11 +49,13 @@ public record Checkpoint(
     return key -> !Arrays.equals(key, first) && !Arrays.equals(key, second);
   }
 
-  /** Itself, unless it is of another source, or the standby has lost writes since. */
-  public Checkpoint ifTrueOf(UUID source, Survey standby) {
-    return cursor != null && cursor.cluster().equals(source) && losses == standby.losses()
-        ? this
-        : NONE;
+  /** Itself, unless the cluster that holds it has since become a standby anew, or lost writes. */
+  Checkpoint ifTrueOf(Survey standby) {
+    return generation == standby.gate().lastStandby() && losses == standby.losses() ? this : NONE;
+  }
+
+  Checkpoint ifFrom(UUID source) {
+    return cursor != null && cursor.cluster().equals(source) ? this : NONE;
   }
 
   public boolean isComplete() {

@@ -74,8 +74,7 @@ public final class Mirror {
         Roles.claim(standby, this::checkFollows)
             .thenCompose(
                 claim ->
-                    standby
-                        .checkpoint()
+                    Roles.progressOf(standby, claim.survey())
                         .thenAccept(saved -> begin(claim.gate(), claim.survey(), saved))));
     return end;
   }
@@ -87,7 +86,7 @@ public final class Mirror {
 
   private void begin(WriteGate own, Survey survey, Checkpoint saved) {
     checkHolds(own, survey.gate());
-    run = new Run(own, survey.losses(), saved.ifTrueOf(source.id(), survey));
+    run = new Run(own, survey.losses(), saved);
     run.start();
   }
 
@@ -174,11 +173,10 @@ public final class Mirror {
       writer = standby.holderOf(gate);
       writes = new Writes(standby, writer);
       sweeps = new Sweeps(source, standby, writer, writes, Mirror.this::watch);
-      boolean resumes = saved.generation() == gate.generation();
-      FeedOptions options = feed.from(resumes ? saved.cursor() : null);
+      FeedOptions options = feed.from(saved.cursor());
       applied = FeedCursor.start(source.map(), options);
       asOfMillis = saved.asOfMillis();
-      drained = resumes ? saved.drained() : 0;
+      drained = saved.drained();
       drain = new Drain(source, drained);
       reader =
           new FeedReader(
@@ -301,6 +299,8 @@ public final class Mirror {
         // The roles are swapped. Until it stops, its reports would renew a hold that nobody needs.
         reader.holds.forget();
         reader.holds.report(this::onReported);
+      } else {
+        reader.holds.keep(); // A mirror for the way back may have started during the switch.
       }
       return drain.onGate(ofSource);
     }

@@ -54,7 +54,7 @@ public final class Roles {
    * Makes a standby a primary, which no mirror can write to.
    *
    * @param force whether to do so even if it has never held all of its source
-   * @return how far it had got
+   * @return how far it had got, also if it was promoted already
    */
   public static CompletableFuture<Checkpoint> promote(Site standby, boolean force) {
     return standby
@@ -68,7 +68,8 @@ public final class Roles {
                           require(
                               force || saved.isComplete() || found.gate().role() != Role.STANDBY,
                               "no mirror has finished a copy into this standby, so keys may be missing: --force promotes it all the same");
-                          return open(standby, Role.CLOSED).thenApply(opened -> saved);
+                          return open(standby, found.gate(), Role.CLOSED)
+                              .thenApply(opened -> saved);
                         }));
   }
 
@@ -80,11 +81,33 @@ public final class Roles {
 
   /** Undoes {@link #close}. */
   public static CompletableFuture<?> open(Site site) {
-    return open(site, Role.STANDBY);
+    return site.gates.look().thenCompose(found -> open(site, found.gate(), Role.STANDBY));
   }
 
-  private static CompletableFuture<Survey> open(Site site, Role refused) {
-    return claim(site, unless(site, refused)).thenCompose(claim -> set(site, claim.gate.opened()));
+  static CompletableFuture<Survey> open(Site site, WriteGate seen, Role refused) {
+    unless(site, refused).accept(seen);
+    return claimAbove(site, seen).thenCompose(claim -> set(site, claim.gate.opened()));
+  }
+
+  /**
+   * Gives a cluster back the role that it had under a claim, after the closing that followed it.
+   *
+   * <p>Between the two, another command may have made it a standby, and opened a new primary. That
+   * command has then been through every partition, so any one of them can tell.
+   */
+  static CompletableFuture<Survey> undoClosing(Site site, WriteGate claimed) {
+    WriteGate closed = claimed.closed();
+    return site.gates
+        .raiseAnywhere(closed)
+        .thenCompose(
+            found -> {
+              require(
+                  found.gate().lastStandby() <= claimed.generation(),
+                  "another command came between, and may have opened another primary, so "
+                      + describe(site, found.gate())
+                      + ": see 'steadytail standby status' on both sides");
+              return set(site, claimed.role() == Role.PRIMARY ? closed.opened() : closed);
+            });
   }
 
   /**
@@ -97,7 +120,7 @@ public final class Roles {
       Site source, Site old, Consumer<FeedEvent> unmirrored, Runnable save) {
     return lookAtSource(source, old)
         .thenCompose(
-            ofSource -> source.checkpoint().thenApply(saved -> saved.ifTrueOf(old.id(), ofSource)))
+            ofSource -> progressOf(source, ofSource).thenApply(saved -> saved.ifFrom(old.id())))
         .thenCompose(
             saved ->
                 old.gates
@@ -120,9 +143,9 @@ public final class Roles {
         .thenCompose(marked -> dropCheckpoint(source));
   }
 
-  /** How far a standby has got. Any other cluster has got nowhere. */
+  /** How far a standby has got, or had got when it was last promoted. */
   public static CompletableFuture<Checkpoint> progressOf(Site site, Survey survey) {
-    return site.checkpoint().thenApply(saved -> saved.ifTrueOf(survey.gate().source(), survey));
+    return site.checkpoint().thenApply(saved -> saved.ifTrueOf(survey));
   }
 
   public static String describe(Site site, WriteGate gate) {
@@ -142,9 +165,14 @@ public final class Roles {
         .thenCompose(
             found -> {
               check.accept(found.gate());
-              WriteGate own = found.gate().claimed(site.loop.random());
-              return set(site, own).thenApply(survey -> new Claim(own, survey));
+              return claimAbove(site, found.gate());
             });
+  }
+
+  /** It fails if the role has changed since that gate was seen. */
+  private static CompletableFuture<Claim> claimAbove(Site site, WriteGate seen) {
+    WriteGate own = seen.claimed(site.loop.random());
+    return set(site, own).thenApply(survey -> new Claim(own, survey));
   }
 
   static CompletableFuture<Survey> set(Site site, WriteGate gate) {
@@ -191,10 +219,10 @@ public final class Roles {
             claim -> {
               WriteGate closed = claim.gate.closed();
               WriteGate marked = closed.following(source.id(), ofSource.lastLoss());
-              WriteGate undone = claim.gate.role() == Role.PRIMARY ? closed.opened() : closed;
               return set(standby, closed)
                   .thenCompose(survey -> isEmpty(standby, standby.holderOf(closed), true))
-                  .thenCompose(empty -> set(standby, empty ? marked : undone));
+                  .thenCompose(
+                      empty -> empty ? set(standby, marked) : undoClosing(standby, claim.gate));
             })
         .thenApply(
             survey -> {

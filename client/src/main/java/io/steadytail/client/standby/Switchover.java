@@ -15,7 +15,8 @@ import java.util.function.Predicate;
  * mirror must be running.
  *
  * <p>Invariant: the two never take writes at once. The old primary may be opened again only until
- * it has been made a standby, and the new one is opened only after that.
+ * it has been made a standby, and the new one is opened only after that. Until then the mirror
+ * keeps its term.
  */
 public final class Switchover {
   private final Site old;
@@ -60,42 +61,43 @@ public final class Switchover {
     WriteGate closed = before.closed();
     closedNanos = old.loop.nowNanos();
     long deadlineNanos = deadline();
-    CompletableFuture<Roles.Claim> ready =
+    CompletableFuture<Survey> ready =
         Roles.set(old, closed)
             .thenCompose(
                 survey ->
                     awaitCheckpoint(
                         ofNext, saved -> saved.drained() == closed.generation(), deadlineNanos))
-            .thenCompose(drained -> Roles.claim(next, this::checkFollows))
+            // This changes nothing, but shows that the standby can be opened, and by this user.
+            .thenCompose(drained -> Roles.set(next, ofNext.gate()))
             .thenApply(
-                claim -> {
+                now -> {
                   Roles.require(
-                      claim.survey().losses() == ofNext.losses(),
-                      "a loss was accepted at the standby");
-                  return claim;
+                      now.losses() == ofNext.losses(), "a loss was accepted at the standby");
+                  return now;
                 });
     return within(ready)
         .exceptionallyCompose(
             failure ->
-                Roles.set(old, before.role() == Role.PRIMARY ? closed.opened() : closed)
+                Roles.undoClosing(old, before)
                     .thenCompose(undone -> CompletableFuture.failedFuture(failure)))
-        .thenCompose(
-            claim ->
-                Roles.set(old, closed.following(next.id(), claim.survey().lastLoss()))
-                    .thenCompose(demoted -> Roles.set(next, claim.gate().opened())));
+        .thenCompose(now -> swap(closed.following(next.id(), now.lastLoss()), now));
   }
 
   /** Each may now be the other's standby, and only the checkpoint says which way it was going. */
   private CompletableFuture<Survey> resume(WriteGate demoted, Survey ofNext) {
-    return next.checkpoint()
+    // A primary's gate need not say when it was a standby, and to open it again does no harm.
+    boolean opened = ofNext.gate().role() == Role.PRIMARY;
+    return (opened ? next.checkpoint() : Roles.progressOf(next, ofNext))
         .thenAccept(
             saved ->
                 Roles.require(
-                    saved.ifTrueOf(old.id(), ofNext).drained() + 1 == demoted.generation(),
+                    saved.ifFrom(old.id()).drained() + 1 == demoted.generation(),
                     Roles.describe(old, demoted) + " already"))
-        .thenCompose(checked -> Roles.set(old, demoted))
-        .thenCompose(survey -> Roles.claim(next, Roles.unless(next, Role.CLOSED)))
-        .thenCompose(claim -> Roles.set(next, claim.gate().opened()));
+        .thenCompose(checked -> swap(demoted, ofNext));
+  }
+
+  private CompletableFuture<Survey> swap(WriteGate demoted, Survey ofNext) {
+    return Roles.set(old, demoted).thenCompose(all -> Roles.open(next, ofNext.gate(), Role.CLOSED));
   }
 
   private void checkFollows(WriteGate gate) {

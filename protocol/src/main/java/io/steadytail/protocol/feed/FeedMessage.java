@@ -56,6 +56,7 @@ public sealed interface FeedMessage extends LongHaul {
    *
    * @param purged the era of the last purge that it knows of
    * @param loss the mark of the partition's last accepted loss, or zero
+   * @param nowMillis the earliest that the time may be, or zero if it can't tell
    * @param verdicts one for each check
    */
   record Answer(
@@ -141,6 +142,7 @@ public sealed interface FeedMessage extends LongHaul {
    * One voter at one instant.
    *
    * @param loss the mark of the partition's last accepted loss, or zero
+   * @param nowMillis as an {@link Answer}'s
    * @param quiet whether it is closed and whole, and knows of no unfinished write
    * @param sealed whether it has a part in every write
    */

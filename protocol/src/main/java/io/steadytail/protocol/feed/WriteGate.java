@@ -15,14 +15,17 @@ import java.util.random.RandomGenerator;
  * @param term its holder's requests are admitted, unless the role is primary
  * @param source the cluster that a standby follows
  * @param sourcesLoss the mark of the last accepted loss there that it may follow
+ * @param lastStandby the last generation in which the cluster was a standby, or zero if none is
+ *     known
  */
-public record WriteGate(long generation, long term, Role role, UUID source, long sourcesLoss) {
+public record WriteGate(
+    long generation, long term, Role role, UUID source, long sourcesLoss, long lastStandby) {
   /** What applications write under. */
   public static final long NO_TERM = 0;
 
   private static final UUID NO_SOURCE = new UUID(0, 0);
 
-  public static final WriteGate FIRST = new WriteGate(0, NO_TERM, Role.PRIMARY, NO_SOURCE, 0);
+  public static final WriteGate FIRST = new WriteGate(0, NO_TERM, Role.PRIMARY, NO_SOURCE, 0, 0);
 
   private static final int MOST_CHANGES_PER_CLAIM = 2;
 
@@ -43,19 +46,19 @@ public record WriteGate(long generation, long term, Role role, UUID source, long
   /** The random part keeps apart two claims that start from one gate. */
   public WriteGate claimed(RandomGenerator random) {
     long next = term + MOST_CHANGES_PER_CLAIM + 1 + random.nextLong(1L << 36);
-    return new WriteGate(generation, next, role, source, sourcesLoss);
+    return new WriteGate(generation, next, role, source, sourcesLoss, lastStandby);
   }
 
   public WriteGate opened() {
-    return new WriteGate(term + 1, term + 1, Role.PRIMARY, NO_SOURCE, 0);
+    return new WriteGate(term + 1, term + 1, Role.PRIMARY, NO_SOURCE, 0, lastStandby);
   }
 
   public WriteGate closed() {
-    return new WriteGate(term + 1, term + 1, Role.CLOSED, NO_SOURCE, 0);
+    return new WriteGate(term + 1, term + 1, Role.CLOSED, NO_SOURCE, 0, lastStandby);
   }
 
   public WriteGate following(UUID cluster, long itsLoss) {
-    return new WriteGate(term + 1, term + 1, Role.STANDBY, cluster, itsLoss);
+    return new WriteGate(term + 1, term + 1, Role.STANDBY, cluster, itsLoss, term + 1);
   }
 
   public boolean follows(UUID cluster) {
@@ -72,8 +75,18 @@ public record WriteGate(long generation, long term, Role role, UUID source, long
     return writersTerm == (role == Role.STANDBY ? term : NO_TERM);
   }
 
+  public boolean isAtLeast(WriteGate other) {
+    return equals(other) || BY_AGE.compare(this, other) >= 0;
+  }
+
+  /** A gate that arrives late may replace a standby's of which its command knows nothing. */
   public WriteGate orLater(WriteGate other) {
-    return equals(other) || BY_AGE.compare(this, other) > 0 ? this : other;
+    WriteGate later = isAtLeast(other) ? this : other;
+    long last = Math.max(lastStandby, other.lastStandby);
+    return last == later.lastStandby
+        ? later
+        : new WriteGate(
+            later.generation, later.term, later.role, later.source, later.sourcesLoss, last);
   }
 
   /** The same in every process, which an enum's is not. It is part of a partition's sum. */
@@ -82,10 +95,11 @@ public record WriteGate(long generation, long term, Role role, UUID source, long
     return Long.hashCode(31 * generation + term);
   }
 
+  /** Each role needs only one of the last two components, so they share a place. */
   public void write(ByteBuf out) {
     out.writeLong(generation).writeLong(term).writeByte(role.ordinal());
     out.writeLong(source.getMostSignificantBits()).writeLong(source.getLeastSignificantBits());
-    out.writeLong(sourcesLoss);
+    out.writeLong(role == Role.STANDBY ? sourcesLoss : lastStandby);
   }
 
   public static WriteGate read(ByteBuf in) {
@@ -96,6 +110,9 @@ public record WriteGate(long generation, long term, Role role, UUID source, long
       throw new IllegalArgumentException("impossible write gate");
     }
     var source = new UUID(in.readLong(), in.readLong());
-    return new WriteGate(generation, term, Role.values()[role], source, in.readLong());
+    return Role.values()[role] == Role.STANDBY
+        ? new WriteGate(generation, term, Role.STANDBY, source, in.readLong(), generation)
+        : new WriteGate(
+            generation, term, Role.values()[role], source, 0, Math.min(in.readLong(), generation));
   }
 }

@@ -100,7 +100,7 @@ final class Answering {
         partition.stamp(),
         partition.state.eras().purged(),
         partition.state.watermarks().loss().mark(),
-        nowMillis,
+        partition.time.leastMillis(),
         verdicts,
         after == null ? null : list(partition, after, question.upTo(), nowMillis));
   }

@@ -84,7 +84,7 @@ final class GateRaising {
             partition.stamp(),
             partition.gate(),
             partition.state.watermarks().loss().mark(),
-            partition.time.shown().millis(),
+            partition.time.leastMillis(),
             quiet,
             partition.holdsEveryWrite()));
   }

@@ -65,7 +65,7 @@ public final class Holds {
         () -> {
           for (Reached reached : request.partitions().subList(first, end)) {
             Partition partition = held.partitionAt(reached.partition());
-            if (partition == null || !partition.votes()) {
+            if (partition == null || !partition.votes() || partition.time.leastMillis() == 0) {
               continue;
             } else if (request.keepMillis() == 0) {
               forget(partition, request.name());
@@ -90,7 +90,7 @@ public final class Holds {
   /** Returns false if the partition has no room for another consumer. */
   private boolean note(Partition partition, FeedMessage.Hold request, Reached reached) {
     Consumers known = partition.state.watermarks().consumers();
-    long nowMillis = partition.time.shown().millis();
+    long nowMillis = partition.time.leastMillis();
     Hold saved = known.named(request.name());
     Hold lasting = saved != null && saved.lastsAt(nowMillis) ? saved : null;
     long asOfMillis = Math.min(reached.asOfMillis(), nowMillis);

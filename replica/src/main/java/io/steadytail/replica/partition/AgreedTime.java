@@ -71,6 +71,16 @@ public final class AgreedTime {
     return Math.max(Math.min(provenMillis, partition.shard.loop().wallMillis()), provenByPeers());
   }
 
+  /**
+   * The earliest that the time may be, or zero if no two clocks have been compared. Unlike {@link
+   * #agreedMillis}, it counts on from the last readings.
+   */
+  public long leastMillis() {
+    long now = partition.shard.now();
+    comparePairs(partition.shard.peers().readOwnClock(now), now);
+    return earliestMillis == Long.MIN_VALUE ? 0 : earliestMillis + (now - agreedNanos) / MILLI;
+  }
+
   /** For a request that waits for an expiry, which the next routine ping would prove too late. */
   public void askPeers() {
     for (int node : partition.state.placement().members()) {

@@ -6,61 +6,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.client.feed.FeedEvent;
-import io.steadytail.client.feed.Survey;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Roles;
-import io.steadytail.client.standby.Switchover;
 import io.steadytail.client.standby.Verification;
-import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.net.Link;
-import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
-import io.steadytail.replica.ShardStatus;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
-import io.steadytail.sim.cluster.Regions.App;
 import io.steadytail.sim.cluster.Regions.Job;
-import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.RepetitionInfo;
 
-/** East is the primary, and west its standby. Each has one partition. */
-class StandbyScenariosTest {
-  private static final String KEY = "fare";
-
-  private Regions regions;
-  private SimCluster east;
-  private SimCluster west;
-  private App inEast;
-  private App inWest;
-
-  @BeforeEach
-  void found(RepetitionInfo repetition) {
-    var world = new SimWorld(repetition.getCurrentRepetition());
-    regions = new Regions(world, Blueprint.onePartition(), Blueprint.onePartition());
-    east = regions.east;
-    west = regions.west;
-    inEast = regions.app(east);
-    inWest = regions.app(west);
-  }
-
+class StandbyScenariosTest extends StandbyScene {
   @Scenario
   void aStandbyServesReadsAndRefusesWritesUntilItIsPromoted() {
     done(inEast.put(KEY, 1));
@@ -536,34 +505,6 @@ class StandbyScenariosTest {
         regions.start(east, west, (from, to) -> new Verification(from, to).run()).await();
   }
 
-  private Survey survey(SimCluster cluster) {
-    return (Survey) regions.start(cluster, site -> site.gates.look()).await();
-  }
-
-  private Job markAndMirror() {
-    regions.start(east, west, Roles::mark).await();
-    return mirror();
-  }
-
-  private Job mirror() {
-    Job mirror = regions.mirror(east, west);
-    regions.awaitCaughtUp(west);
-    return mirror;
-  }
-
-  private Job promote() {
-    return regions.start(west, site -> Roles.promote(site, false));
-  }
-
-  private Job swap(SimCluster old, SimCluster next) {
-    return regions.start(
-        old, next, (from, to) -> new Switchover(from, to, Duration.ofSeconds(2)).run());
-  }
-
-  private Job rejoin(List<FeedEvent> saved) {
-    return regions.start(west, east, (from, to) -> Roles.rejoin(from, to, saved::add, () -> {}));
-  }
-
   /** Returns the gate that still stops the scans. */
   private Gate interruptASweep() {
     missADelete();
@@ -585,61 +526,10 @@ class StandbyScenariosTest {
     regions.keep = Duration.ofHours(1);
   }
 
-  private void lose(SimCluster cluster, List<SimNode> nodes) {
-    for (SimNode node : nodes) {
-      node.crash();
-      node.disks().stream().skip(1).forEach(disk -> disk.wipeAllBut(SpareMap.FILE));
-      node.start();
-    }
-    regions.world.await(() -> nodes.stream().allMatch(StandbyScenariosTest::waitsForOperator));
-    cluster.operator().acceptLoss(nodes);
-    regions.world.await(() -> cluster.members().stream().allMatch(SimNode::isWhole));
-  }
-
-  private static boolean waitsForOperator(SimNode node) {
-    return node.behind().stream()
-        .anyMatch(copy -> copy.stage() == ShardStatus.Stage.WAITING_FOR_OPERATOR);
-  }
-
-  private void awaitPurge(SimCluster cluster) {
-    regions.world.await(
-        () ->
-            cluster.members().stream()
-                .allMatch(node -> node.storeOf(0).get(0, KEY.getBytes(UTF_8)) == null));
-  }
-
-  private void assertRefusesWrites(App app) {
-    for (var write : List.of(app.put(KEY, 9), app.putHash(KEY, 9), app.delete(KEY))) {
-      assertThatThrownBy(() -> done(write)).hasMessageContainingAll("REFUSED", "read-only");
-    }
-  }
-
-  private Gate stopRaising(Role role) {
-    return new Gate(
-        east,
-        message -> message instanceof FeedMessage.RaiseGates raise && raise.gate().role() == role);
-  }
-
-  private static Gate stop(SimCluster cluster, Class<? extends Message> kind) {
-    return new Gate(cluster, kind::isInstance);
-  }
-
-  private static Predicate<Message> mirrored(Class<? extends Request> kind) {
-    return message -> message instanceof Mirrored mirrored && kind.isInstance(mirrored.request());
-  }
-
   private static boolean isOfARound(Body body) {
     return body instanceof Body.Step
         || body instanceof Body.Promise
         || body instanceof Body.Voted
         || body instanceof Body.Outbid;
-  }
-
-  private <T> T done(CompletableFuture<T> call) {
-    return regions.await(call);
-  }
-
-  private void pass(int millis) {
-    regions.world.runFor(Duration.ofMillis(millis));
   }
 }

@@ -1,0 +1,138 @@
+package io.steadytail.sim.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.steadytail.client.standby.Roles;
+import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.feed.WriteGate.Role;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.Regions.Job;
+import io.steadytail.sim.cluster.SimNode;
+import java.time.Duration;
+import java.util.ArrayList;
+
+/** Commands that change roles, while they stall, overlap or meet a restart. */
+class RoleChangeScenariosTest extends StandbyScene {
+  @Scenario
+  void aReplicaThatBeginsToVoteWhileItAnswersHasNotSavedTheGate() {
+    SimNode late = east.withId(2);
+    stop(east, FeedMessage.RaiseGates.class).to(east.withId(3));
+    regions.interval = Duration.ofSeconds(1); // Its calls then outlast all this.
+    Job close = regions.start(east, Roles::close);
+    Gate toFirst = stopRaising(Role.CLOSED).to(east.withId(1));
+    Gate toLate = stopRaising(Role.CLOSED).to(late).awaitCatch();
+    late.disks().getLast().hang(true); // Its answer will wait for this write.
+    done(inEast.put("other", 1));
+    new Gate(east, Gate.exchange(_ -> true));
+    toFirst.deliver();
+    pass(20);
+    east.members().forEach(SimNode::pause); // That suspends their leases for a moment.
+    pass(200);
+    toLate.deliver();
+    east.members().forEach(SimNode::resume);
+    pass(200);
+    late.disks().getLast().hang(false);
+    close.await();
+
+    stop(east, Request.class).to(east.withId(1));
+
+    assertThatThrownBy(() -> done(inEast.put(KEY, 1))).hasMessageContaining("REFUSED");
+  }
+
+  @Scenario
+  void aSwitchThatGivesUpLeavesTheMirrorRunning() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    Gate raising =
+        new Gate(
+                west,
+                message ->
+                    message instanceof FeedMessage.RaiseGates raise && raise.gate().term() > 0)
+            .from(swap);
+    closing.deliver();
+    raising.awaitCatch();
+
+    assertThat(swap.refusal()).contains("did not catch up");
+    raising.deliver();
+
+    done(inEast.put(KEY, 1));
+    pass(1000);
+    assertThat(mirror.result).isNotDone();
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aSwitchThatAnotherHasOvertakenDoesNotOpenTheOldPrimary() {
+    Job overtaken = overtakeASwitch();
+
+    String refusal = overtaken.refusal();
+
+    assertRefusesWrites(inEast);
+    assertThat(refusal).contains("another command came between");
+    done(inWest.put(KEY, 1));
+    rejoin(new ArrayList<>()).await();
+  }
+
+  @Scenario
+  void anOvertakenSwitchNeedsNoWordFromTheNewPrimary() {
+    Job overtaken = overtakeASwitch();
+    stop(west, Message.class).from(overtaken);
+
+    overtaken.refusal();
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aSwitchThatLosesTheStandbyOpensTheSourceAgain() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    west.members().forEach(SimNode::crash);
+    closing.deliver();
+
+    assertThat(swap.refusal()).contains("did not catch up");
+    done(inEast.put(KEY, 1));
+  }
+
+  @Scenario
+  void aMirrorThatStartsDuringASwitchHasDeletesKept() {
+    done(inEast.put(KEY, 1));
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate demotion = stopRaising(Role.STANDBY).awaitCatch();
+    Gate opening = stop(west, FeedMessage.RaiseGates.class).from(swap);
+    demotion.deliver();
+    opening.awaitCatch();
+    Job back = regions.mirror(west, east);
+    pass(500);
+    opening.deliver();
+    swap.await();
+    regions.awaitCaughtUp(east);
+    pass(500);
+    back.kill();
+
+    done(inWest.delete(KEY));
+    pass(20_000);
+
+    assertThat(west.members())
+        .allMatch(node -> node.storeOf(0).get(0, KEY.getBytes(UTF_8)) != null, "keep the delete");
+  }
+
+  /** Both claim east. The one with the higher term stalls, and closes it once the other is done. */
+  private Job overtakeASwitch() {
+    markAndMirror();
+    Job first = swap(east, west);
+    Gate firstClosing = stopRaising(Role.CLOSED).from(first).awaitCatch();
+    Job second = swap(east, west);
+    Gate secondClosing = stopRaising(Role.CLOSED).from(second).awaitCatch();
+    firstClosing.deliver();
+    first.await();
+    secondClosing.deliver();
+    return second;
+  }
+}
