@@ -64,7 +64,7 @@ public final class CatchUp {
     this.notBeforeNanos = shard.now();
     this.behindSinceNanos = shard.now();
     this.round = new Round(partition, source -> rules().mayLoseWith(source));
-    this.salvage = new Salvage(partition, this::rules);
+    this.salvage = new Salvage(partition, this::rules, lastShown);
     this.lastShown = lastShown;
     this.progress = firstStep(partition);
   }
@@ -452,7 +452,7 @@ public final class CatchUp {
         round.pulled(),
         wanted,
         taken -> {
-          if (wanted.getAsBoolean() && taken) {
+          if (wanted.getAsBoolean() && (taken || salvage.isOvertaken(round.pulled()))) {
             // That may have taken long, so the members get the last word.
             round.clear();
           } else if (wanted.getAsBoolean()) {

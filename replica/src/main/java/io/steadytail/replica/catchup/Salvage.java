@@ -9,6 +9,7 @@ import io.steadytail.engine.Position;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.partition.Partition;
 import io.steadytail.replica.peer.AcceptedLoss;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Peers;
 import io.steadytail.replica.peer.Standing;
@@ -36,13 +37,15 @@ final class Salvage {
 
   private final Partition partition;
   private final Supplier<Recovery> rules;
+  private final Map<Integer, Standing> lastShown;
   private final Map<Integer, Integer> passes = new TreeMap<>();
   private final Map<Integer, Position> heads = new TreeMap<>();
   private @Nullable Pull pull;
 
-  Salvage(Partition partition, Supplier<Recovery> rules) {
+  Salvage(Partition partition, Supplier<Recovery> rules, Map<Integer, Standing> lastShown) {
     this.partition = partition;
     this.rules = rules;
+    this.lastShown = lastShown;
   }
 
   void clear() {
@@ -80,6 +83,11 @@ final class Salvage {
     return peer == null || peer.silentNanos() > partition.shard.settings().sealAfter().toNanos();
   }
 
+  /** Whether a member has become whole since it was pulled, so that a keeper may have left. */
+  boolean isOvertaken(Map<Integer, Standing> pulled) {
+    return unfinished(pulled).map(lastShown::get).anyMatch(now -> now != null && now.whole());
+  }
+
   /**
    * @param done hears whether the keeper's copy has been dealt with
    */
@@ -99,6 +107,9 @@ final class Salvage {
               if (wanted.getAsBoolean() && last != null) {
                 passes.merge(keeper, all ? PASSES : 1, Integer::sum);
                 heads.put(keeper, requireNonNull(pull).listedTo());
+              } else if (wanted.getAsBoolean()) {
+                // A member's news that it is whole may have been lost.
+                unfinished(pulled).forEach(node -> partition.call(node, new Body.Hello(), _ -> {}));
               }
               done.accept(all);
             });
@@ -113,6 +124,12 @@ final class Salvage {
             Stream.of(partition.state.placement().newcomer())
                 .filter(node -> node != Member.NONE && !peers.isRemoved(node)))
         .distinct();
+  }
+
+  private static Stream<Integer> unfinished(Map<Integer, Standing> pulled) {
+    return pulled.entrySet().stream()
+        .filter(peer -> !peer.getValue().whole())
+        .map(Map.Entry::getKey);
   }
 
   private boolean mayBeDeleted(Entry kept) {

@@ -271,6 +271,30 @@ class AcceptLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void aSlowRebuildDoesNotWaitForARemovedNodeThatHasSinceStopped() {
+    put(KEY);
+    pass(200);
+    removeCBehindItsBack();
+    SimNode n = cluster.addNode();
+    await(() -> cluster.hasReplaced(c));
+    List.of(b, n).forEach(this::emptyData);
+    awaitOperator(b, n);
+    c.resume();
+    pass(3000);
+    Gate slow = stop(PeerMessage.OfKeptCopy.class).from(n);
+    Gate quick = stop(PeerMessage.OfKeptCopy.class).from(b);
+    cluster.operator().acceptLoss(List.of(b, n));
+    slow.awaitCatch();
+    quick.lift();
+    await(() -> !c.isRunning());
+    slow.lift();
+
+    pass(10_000);
+
+    assertThat(n.behind()).isEmpty();
+  }
+
+  @Scenario
   void aRemovedNodeBringsNoPurgedKeyBackWhileAGoodCopyRemains() {
     put(KEY);
     pass(200);
