@@ -46,4 +46,4 @@ Both manifests list the last loss that each partition's items have not missed. T
 
 - `accept-loss` needs the map's leader, and takes about half a second longer.
 - If a named node restarts before the partition has two good disks again, `status` can ask for the command again.
-- If all three members were removed, nobody can pass the order to a node that joins later.
+- If all three members were removed, nobody could pass the order to a node that joined later. [Any node now does](bugs/later-node-misses-the-order.md).

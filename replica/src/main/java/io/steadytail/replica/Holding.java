@@ -7,6 +7,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.partition.Doubt;
 import io.steadytail.replica.partition.PartitionState;
 import io.steadytail.replica.partition.ShardContext;
+import io.steadytail.replica.peer.Acceptance;
 import io.steadytail.replica.peer.Fitness;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.PeerMessage;
@@ -135,7 +136,7 @@ final class Holding {
   }
 
   /** The state must be saved. A node that has only hearsay passes on none but its own map's. */
-  Moved answer(long call) {
+  Moved answer(long call, Acceptance order) {
     Tenure told = isMisled() ? Tenure.hearsay(mapped) : tenure();
     return new Moved(
         id,
@@ -143,7 +144,8 @@ final class Holding {
         told,
         replica != null && replica.catchUp.isDone(),
         replica != null && replica.catchUp.isFullButGood(),
-        state.watermarks().loss());
+        state.watermarks().loss(),
+        order);
   }
 
   PartitionState state() {
@@ -265,7 +267,7 @@ final class Holding {
     Set<Integer> nodes = involved();
     nodes.add(stranger);
     Set<Integer> involved = Set.copyOf(nodes);
-    if (state.doubt().wantsCanvass()) {
+    if (state.doubt().wantsCanvass() || hasNobodyToPassOnAnOrder()) {
       nodes.addAll(register.cluster());
     }
     nodes.remove(shard.self());
@@ -295,6 +297,9 @@ final class Holding {
                   && changes == changesBefore
                   && state.reserved() == reserved) {
                 all.put(node, moved);
+                if (replica != null && moved.order().removed().containsAll(members())) {
+                  replica.partition.accepted.inherit(moved.order());
+                }
                 // What a bystander remembers may be older than the members that have forgotten.
                 if (involved.contains(node)
                     || asking.isRatified()
@@ -353,6 +358,17 @@ final class Holding {
               && !state.doubt().ofMembers
               && rules.mayDispute();
     }
+  }
+
+  /** A node that joined after an order can then hear of it only from bystanders. */
+  private boolean hasNobodyToPassOnAnOrder() {
+    return replica != null
+        && members().stream().allMatch(this::isRemoved)
+        && !members().stream().allMatch(this::isGivenUp);
+  }
+
+  private List<Integer> members() {
+    return state.placement().members();
   }
 
   private boolean isFull() {

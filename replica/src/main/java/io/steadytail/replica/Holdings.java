@@ -206,6 +206,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   void tellTenure(Link link, int partition, long call) {
     Holding holding = holdings.get(partition);
+    Acceptance order = accepted.getOrDefault(partition, Acceptance.NONE);
     if (holding == null) {
       link.send(
           new Moved(
@@ -214,9 +215,10 @@ final class Holdings implements Holding.Register, Desk.Partitions {
               Tenure.hearsay(map.placements().get(partition)),
               false,
               false,
-              AcceptedLoss.NONE));
+              AcceptedLoss.NONE,
+              order));
     } else {
-      holding.whenSaved(() -> link.send(holding.answer(call)));
+      holding.whenSaved(() -> link.send(holding.answer(call, order)));
     }
   }
 

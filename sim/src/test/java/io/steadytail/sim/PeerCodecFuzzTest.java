@@ -146,7 +146,8 @@ class PeerCodecFuzzTest {
                 new Tenure(moving, 1, false),
                 true,
                 false,
-                new AcceptedLoss(9, List.of(new Position(1, 4)))));
+                new AcceptedLoss(9, List.of(new Position(1, 4))),
+                new Acceptance(12, false, List.of(1, 2, 3), List.of(4))));
     return Stream.concat(exchanges, others);
   }
 

@@ -119,17 +119,21 @@ final class ExchangeCodec {
             .setPulsesHeard(presence.pulsesHeard());
     Acceptance acceptance = presence.acceptance();
     if (acceptance.mark() > 0) {
-      out.setAcceptance(
-          PeerProto.Acceptance.newBuilder()
-              .setMark(acceptance.mark())
-              .setOwnDisk(acceptance.ownDisk())
-              .addAllRemoved(acceptance.removed())
-              .addAllKeepers(acceptance.keepers()));
+      out.setAcceptance(write(acceptance));
     }
     return out.build();
   }
 
-  private static Acceptance read(PeerProto.Acceptance acceptance) {
+  static PeerProto.Acceptance write(Acceptance acceptance) {
+    return PeerProto.Acceptance.newBuilder()
+        .setMark(acceptance.mark())
+        .setOwnDisk(acceptance.ownDisk())
+        .addAllRemoved(acceptance.removed())
+        .addAllKeepers(acceptance.keepers())
+        .build();
+  }
+
+  static Acceptance read(PeerProto.Acceptance acceptance) {
     return new Acceptance(
         acceptance.getMark(),
         acceptance.getOwnDisk(),

@@ -189,6 +189,7 @@ public final class PeerCodec implements Codec {
         .setWhole(moved.whole())
         .setFull(moved.full())
         .setLoss(Protos.write(moved.loss()))
+        .setOrder(ExchangeCodec.write(moved.order()))
         .build();
   }
 
@@ -199,6 +200,7 @@ public final class PeerCodec implements Codec {
         Protos.read(moved.getTenure()),
         moved.getWhole(),
         moved.getFull(),
-        Protos.read(moved.getLoss()));
+        Protos.read(moved.getLoss()),
+        ExchangeCodec.read(moved.getOrder()));
   }
 }

@@ -70,8 +70,15 @@ public sealed interface PeerMessage extends Message {
    *
    * @param whole whether the sender has a replica that holds every value
    * @param full whether it has a replica on a good disk that lacks room
+   * @param order the last that the sender has heard for the partition from an operator
    */
   record Moved(
-      int partition, long call, Tenure tenure, boolean whole, boolean full, AcceptedLoss loss)
+      int partition,
+      long call,
+      Tenure tenure,
+      boolean whole,
+      boolean full,
+      AcceptedLoss loss,
+      Acceptance order)
       implements PeerMessage {}
 }

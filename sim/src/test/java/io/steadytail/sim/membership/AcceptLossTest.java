@@ -3,6 +3,7 @@ package io.steadytail.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.admin.Loss;
 import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.cluster.join.SpareMap;
@@ -89,6 +90,55 @@ class AcceptLossTest {
   }
 
   @Test
+  void soDoesOneThatJoinsLaterThoughNoMemberIsLeft() {
+    SimNetwork.Filter noCopying = (_, _, message, _) -> !(message instanceof PeerMessage);
+    centre.network.addFilter(noCopying);
+    List<Machine> founders = List.copyOf(centre.machines);
+    join(2);
+    founders.forEach(Machine::kill);
+    centre.command(admin -> admin.remove(ALL));
+    centre.command(admin -> admin.awaitLeases(true));
+    centre.command(admin -> admin.acceptLoss(ALL));
+
+    join(1);
+    centre.runFor(10);
+    centre.network.removeFilter(noCopying);
+
+    assertThat(centre.awaitBalanced().unavailablePartitions()).isZero();
+  }
+
+  @Test
+  void forceIsNotNeededAgainForTheSameDisks() {
+    List<Machine> pair = centre.allBut(centre.node(0));
+    pair.forEach(Machine::kill);
+    pair.forEach(Machine::wipe);
+    pair.forEach(Machine::start);
+    centre.await(_ -> pair.stream().allMatch(machine -> machine.started));
+    assertThat(centre.command(AdminClient::forecastLeases).needsForce()).isTrue();
+    centre.command(admin -> admin.awaitLeases(true));
+    centre.command(admin -> admin.acceptLoss(ALL.subList(1, 3)));
+    centre.awaitHealthy();
+
+    empty(1, 2);
+
+    assertThat(centre.command(AdminClient::forecastLeases).needsForce()).isFalse();
+  }
+
+  @Test
+  void norForDisksThatWereReplacedInTurn() {
+    for (Machine machine : centre.allBut(centre.node(0))) {
+      machine.kill();
+      machine.wipe();
+      machine.start();
+      centre.await(status -> machine.started && status.healthy());
+    }
+
+    empty(1, 2);
+
+    assertThat(centre.command(AdminClient::forecastLeases).needsForce()).isFalse();
+  }
+
+  @Test
   void aRemovedNodeThatIsStartedAgainGivesItsCopies() {
     long values = writeAndRemoveFirstNode();
     Machine removed = centre.node(0);
@@ -112,9 +162,7 @@ class AcceptLossTest {
     List<Machine> pair = centre.allBut(removed);
     SimNetwork.Filter noCopying = (_, _, message, _) -> !(message instanceof PeerMessage.Exchange);
     centre.network.addFilter(noCopying);
-    List<Machine> successors = centre.build(3);
-    successors.forEach(Machine::start);
-    centre.await(_ -> successors.stream().allMatch(machine -> machine.started));
+    join(3);
     pair.forEach(Machine::kill);
     centre.network.removeFilter(noCopying);
     centre.remove(pair.toArray(Machine[]::new));
@@ -177,6 +225,12 @@ class AcceptLossTest {
     centre.runFor(5);
     assertThat(removed.failure).contains("has been removed", "Keep its folder");
     return values;
+  }
+
+  private void join(int nodes) {
+    List<Machine> added = centre.build(nodes);
+    added.forEach(Machine::start);
+    centre.await(_ -> added.stream().allMatch(machine -> machine.started));
   }
 
   private long valuesOn(String name) {

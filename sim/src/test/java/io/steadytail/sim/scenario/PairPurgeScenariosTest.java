@@ -8,6 +8,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,31 @@ class PairPurgeScenariosTest extends Scene {
 
     assertEveryPairReads(KEY, null);
     assertEveryPairReads("kept", kept);
+  }
+
+  /** A's copy is only a source of values, so its lack of the key says nothing. */
+  @Scenario
+  void aRemovedPartnerKeepsOutWhatWasPurgedSinceASnapshot() throws Exception {
+    put(KEY);
+    put("kept");
+    c.crash();
+    awaitSeal(a, b);
+    var old = dataOf(b).snapshot();
+    delete(KEY);
+    awaitPurgeByThePair();
+    a.pause();
+    rollBack(b, old);
+    c.start();
+    cluster.operator().remove(a);
+    await(() -> a.isRetired() && cluster.operator().isIdle());
+    a.resume();
+    pass(3000);
+    cluster.history().excuseLoss(KEY);
+    assertWaitsAndVouchFor(b, a);
+    awaitWhole(b, c);
+
+    KnownBug.expectFailure(
+        "the deleted key", () -> assertThat(valueOn(b, KEY)).as("the deleted key").isNull());
   }
 
   @Scenario
