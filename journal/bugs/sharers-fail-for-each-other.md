@@ -25,7 +25,7 @@ One transaction with a write and five such `HGETALL`s failed by itself, though e
 
 **Options that lost.** Sending everyone alone after any refusal is simpler, but under overload it turns one round into a thousand. Larger messages would need a new cluster version, and more memory on every replica.
 
-**Not done.** A transaction that has a script can't be replayed, so its replies still total at most 4 MiB. Callers still wait in line behind each other, which counts against their deadlines.
+**Not done.** A transaction that has a script can't be replayed, so its replies still total at most 4 MiB, as its error now says. Callers still wait in line behind each other, which counts against their deadlines.
 Before `upgrade finish`, a command of the newer version that would change nothing is answered if it is alone, and refused with the rest if it is not.
 
 **Tests.** `SharingTest`, and in `HotKeyPipelineTest` the tests of conditional writes, a runaway script and eight large values.

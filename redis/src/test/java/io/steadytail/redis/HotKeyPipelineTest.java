@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -131,6 +132,20 @@ class HotKeyPipelineTest {
     client.pipeline(commands);
 
     assertThat(shortened(client.call("EXEC"))).isEqualTo(alone.toString());
+  }
+
+  /** An open bug. */
+  @Test
+  void soDoesATransactionWithAScript() throws Exception {
+    client.call("HSET", "k", "large", LARGE);
+    String queued = "MULTI;HINCRBY k n 1;EVAL '' 1 k" + ";HGETALL k".repeat(8);
+    client.pipeline(queued.split(";", -1));
+
+    String reply = shortened(client.call("EXEC"));
+
+    boolean toldWhyNot = reply.matches("-ERR not applied: .* at most 4 MiB");
+    assertThat(client.call("HGET", "k", "n")).isEqualTo(toldWhyNot ? "$-1" : "1");
+    KnownBug.expectFailure("at most 4 MiB", () -> assertThat(reply).startsWith("[:1"));
   }
 
   private List<String> oneByOne(List<String> commands) throws IOException {

@@ -32,6 +32,9 @@ public final class ChangeCall extends Call {
 
   private static final int ATOM_BYTES = 192;
 
+  private static final Resp TOO_LONG =
+      Resp.error("ERR not applied: a transaction with a script returns at most 4 MiB");
+
   private final Function<List<Resp>, Resp> join;
   private final int values;
   private final boolean hasScript;
@@ -175,6 +178,8 @@ public final class ChangeCall extends Call {
       pipeline.finish(this, Failures.of(Failure.REFUSED, new String(reason, UTF_8)));
     } else if (!hasRoom && isUndoneByAScript(answers)) {
       runAgainWithRoom(pipeline);
+    } else if (atoms.size() > 1 && isUndoneByAScript(answers)) {
+      pipeline.finish(this, TOO_LONG);
     } else if (!replays
         && answers.getFirst().status() == Answer.Status.TOO_LARGE
         && Replay.mayHelp(atoms)) {
