@@ -15,7 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Whether a node, or a whole zone, can stop now without costing any partition its quorum. */
+/** Whether a node, or a whole zone, can stop now without costing a quorum or a lease. */
 final class StopCheck {
   private StopCheck() {}
 
@@ -34,15 +34,27 @@ final class StopCheck {
     if (stopping.isEmpty()) {
       throw new IllegalArgumentException("the cluster has no node in a zone named '" + zone + "'");
     }
-    List<String> objections = new ArrayList<>(objections(census, stopping));
-    if (!new Electorate(census.map)
-        .isMajority(node -> !stopping.contains(node) && census.isServing(node))) {
-      objections.add("the nodes that stay up would be too few to renew their leases");
-    }
-    return objections;
+    return objections(census, stopping);
   }
 
   private static List<String> objections(Census census, Set<Integer> stopping) {
+    List<String> objections = objectionsOfPartitions(census, stopping);
+    return objections.isEmpty() && !leasesLast(census, stopping)
+        ? List.of("the nodes that stay up would be too few to renew their leases")
+        : objections;
+  }
+
+  /** A node that is being drained has been cleared to stop too, or soon will be. */
+  private static boolean leasesLast(Census census, Set<Integer> stopping) {
+    return new Electorate(census.map)
+        .isMajority(
+            node ->
+                !stopping.contains(node)
+                    && census.isServing(node)
+                    && !Objects.requireNonNull(census.reports.get(node)).draining());
+  }
+
+  private static List<String> objectionsOfPartitions(Census census, Set<Integer> stopping) {
     SortedMap<String, Integer> partitionsByReason = new TreeMap<>();
     for (int partition = 0; partition < census.map.placements().size(); partition++) {
       for (String reason : reasons(census, stopping, partition)) {

@@ -87,8 +87,8 @@ public final class Leader {
     roster = new Roster(attendance, settlement);
     disks = new DiskRegistry(loop, network, life, attendance);
     plans = new Plans(loop);
-    mover = new Mover(loop, attendance, settings.movesPerNode());
-    seats = new SeatKeeper(log, attendance, send);
+    seats = new SeatKeeper(loop, log, attendance, send);
+    mover = new Mover(loop, attendance, seats, settings.movesPerNode());
     loop.execute(this::tick);
   }
 

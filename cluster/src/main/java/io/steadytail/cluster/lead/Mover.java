@@ -2,6 +2,7 @@ package io.steadytail.cluster.lead;
 
 import static java.util.Objects.requireNonNull;
 
+import io.steadytail.cluster.plan.Zones;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -29,14 +30,16 @@ final class Mover {
 
   private final Loop loop;
   private final Attendance attendance;
+  private final SeatKeeper seats;
   private final int movesPerNode;
   private final Map<Integer, Long> swappedAtNanos = new HashMap<>();
   private final MovePace starts = new MovePace();
   private final MovePace swaps = new MovePace();
 
-  Mover(Loop loop, Attendance attendance, int movesPerNode) {
+  Mover(Loop loop, Attendance attendance, SeatKeeper seats, int movesPerNode) {
     this.loop = loop;
     this.attendance = attendance;
+    this.seats = seats;
     this.movesPerNode = movesPerNode;
   }
 
@@ -88,7 +91,7 @@ final class Mover {
   private @Nullable Placement advance(ClusterMap map, int partition, Placement move) {
     List<Integer> holders = running(map, move.holders());
     boolean done = attendance.hasDone(move.newcomer(), partition, move.epoch());
-    if (status(map, move.newcomer()) != Member.Status.ACTIVE) {
+    if (status(map, move.newcomer()) != Member.Status.ACTIVE || Zones.crowdsNeedlessly(map, move)) {
       return move.aborted();
     }
     if (move.phase() == Phase.SWAPPED) {
@@ -101,7 +104,10 @@ final class Mover {
         || holders.stream().anyMatch(node -> isSilentFor(move, node, COPY_PATIENCE))) {
       return move.aborted();
     }
-    return done && isSound(map, partition, move) && tryTake(swaps, map, move)
+    return done
+            && !seats.holdsSwapsBack()
+            && isSound(map, partition, move)
+            && tryTake(swaps, map, move)
         ? move.swapped()
         : null;
   }
@@ -149,22 +155,12 @@ final class Mover {
     return node != move.newcomer() && attendance.isOnlyFull(node);
   }
 
-  /** Prefers a newcomer from the leaver's zone, so that the steps between keep zones apart. */
   private @Nullable Placement begin(ClusterMap map, int partition, List<Integer> planned) {
-    Placement placement = map.placements().get(partition);
-    int leaver =
-        placement.members().stream()
-            .filter(node -> !planned.contains(node))
-            .max(
-                Comparator.comparing((Integer node) -> status(map, node))
-                    .thenComparing(node -> attendance.isBehind(node, partition)))
-            .orElseThrow();
-    String zone = requireNonNull(map.member(leaver)).zone();
-    return planned.stream()
-        .filter(node -> !placement.members().contains(node))
-        .filter(node -> status(map, node) == Member.Status.ACTIVE)
-        .max(Comparator.comparing(node -> requireNonNull(map.member(node)).zone().equals(zone)))
-        .map(newcomer -> placement.copying(leaver, newcomer))
+    return Zones.movesToward(map, map.placements().get(partition), planned).stream()
+        .filter(move -> status(map, move.newcomer()) == Member.Status.ACTIVE)
+        .max(
+            Comparator.comparing((Placement move) -> status(map, move.leaver()))
+                .thenComparing(move -> attendance.isBehind(move.leaver(), partition)))
         .filter(move -> !hasGreaterNeed(map, move) && isSound(map, partition, move))
         .filter(move -> !waitsForCatchUp(map, move))
         .orElse(null);

@@ -7,7 +7,9 @@ import io.steadytail.cluster.raft.MapLog;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Control.Description;
 import io.steadytail.cluster.wire.Seat;
+import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.map.Placement;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,13 +25,16 @@ final class SeatKeeper {
   /** Long enough for a restart. */
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+  private final Loop loop;
   private final MapLog log;
   private final Attendance attendance;
   private final BiConsumer<Integer, Control> send;
   private final Map<Integer, Description> described = new HashMap<>();
   private @Nullable Seat invited;
+  private @Nullable Long changeDueSinceNanos;
 
-  SeatKeeper(MapLog log, Attendance attendance, BiConsumer<Integer, Control> send) {
+  SeatKeeper(Loop loop, MapLog log, Attendance attendance, BiConsumer<Integer, Control> send) {
+    this.loop = loop;
     this.log = log;
     this.attendance = attendance;
     this.send = send;
@@ -39,41 +44,65 @@ final class SeatKeeper {
     described.put(description.self().id(), description);
   }
 
+  /**
+   * Between two changes, one zone may have half of the seats. If it were lost then, no leader could
+   * undo a swap. So swaps and changes of seats take turns, unless one of them is stuck.
+   */
+  boolean holdsSwapsBack() {
+    return changeDueSinceNanos != null
+        && loop.nowNanos() - changeDueSinceNanos < PATIENCE.toNanos();
+  }
+
   /** Proposes at most one change. */
   void tend() {
     List<Seat> seats = log.seats();
     List<Member> seated = seats.stream().map(this::member).toList();
     List<Member> active =
         log.map().present().stream().filter(m -> m.status() == Member.Status.ACTIVE).toList();
-    int wanted = Seating.seatsFor(active.size());
+    int wanted = Seating.seatsFor(active);
     Optional<Member> candidate =
         Seating.next(active.stream().filter(m -> attendance.isUp(m.id())).toList(), seated);
-    boolean replaceable = candidate.isPresent() || seats.size() > wanted;
-
-    Optional<Seat> dead =
-        seats.stream()
-            .filter(s -> isVacant(s) || (replaceable && attendance.isSilentFor(s.node(), PATIENCE)))
-            .findFirst();
-    if (dead.isPresent()) {
-      remove(dead.get());
-    } else if (seats.size() < wanted && candidate.isPresent()) {
-      invite(candidate.get().id());
-    } else {
-      Seat worst =
-          seats.stream().max(Comparator.comparingInt(s -> unfitness(s, seated))).orElseThrow();
-      List<Member> rest = seated.stream().filter(m -> m.id() != worst.node()).toList();
-      int best = candidate.map(m -> Seating.crowding(m, rest)).orElse(Integer.MAX_VALUE);
-      if (seats.size() > wanted
-          || member(worst).status() != Member.Status.ACTIVE
-          || unfitness(worst, seated) - best >= Seating.SAME_ZONE) {
-        remove(worst);
-      }
+    Runnable change = nextChange(seats, seated, wanted, candidate);
+    if (change == null || !Seating.canSpareAZone(active)) {
+      changeDueSinceNanos = null;
+    } else if (changeDueSinceNanos == null) {
+      changeDueSinceNanos = loop.nowNanos();
+    }
+    if (change != null && !(holdsSwapsBack() && isAnySwapped())) {
+      change.run();
     }
     seats.forEach(this::offerIfUntaken);
     described.clear();
     Stream.concat(seated.stream(), candidate.filter(_ -> log.seats().size() < wanted).stream())
         .filter(member -> member.id() != log.seat().node())
         .forEach(member -> send.accept(member.id(), new Control.Describe()));
+  }
+
+  private @Nullable Runnable nextChange(
+      List<Seat> seats, List<Member> seated, int wanted, Optional<Member> candidate) {
+    boolean replaceable = candidate.isPresent() || seats.size() > wanted;
+    Optional<Seat> dead =
+        seats.stream()
+            .filter(s -> isVacant(s) || (replaceable && attendance.isSilentFor(s.node(), PATIENCE)))
+            .findFirst();
+    if (dead.isPresent()) {
+      return () -> remove(dead.get());
+    } else if (seats.size() < wanted && candidate.isPresent()) {
+      return () -> invite(candidate.get().id());
+    }
+    Seat worst =
+        seats.stream().max(Comparator.comparingInt(s -> unfitness(s, seated))).orElseThrow();
+    List<Member> rest = seated.stream().filter(m -> m.id() != worst.node()).toList();
+    int best = candidate.map(m -> Seating.crowding(m, rest)).orElse(Integer.MAX_VALUE);
+    boolean mustGo =
+        seats.size() > wanted
+            || member(worst).status() != Member.Status.ACTIVE
+            || unfitness(worst, seated) - best >= Seating.SAME_ZONE;
+    return mustGo ? () -> remove(worst) : null;
+  }
+
+  private boolean isAnySwapped() {
+    return log.map().placements().stream().anyMatch(p -> p.phase() == Placement.Phase.SWAPPED);
   }
 
   /** Whether its node is gone, or has lost or given up the seat, which then can't come back. */

@@ -1,5 +1,6 @@
 package io.steadytail.cluster.lead;
 
+import io.steadytail.cluster.plan.Zones;
 import io.steadytail.core.Invariant;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapDelta;
@@ -43,7 +44,15 @@ final class Steps {
                       ? placement.epoch() > before.epoch()
                       : isStepOfMove(before, placement),
                   "a move takes one step at a time (R6)");
+              Invariant.check(
+                  disputed.contains(partition) || keepsZonesApart(map, before, placement),
+                  "no step crowds a zone that need not be crowded (R6)");
             });
+  }
+
+  private static boolean keepsZonesApart(ClusterMap map, Placement before, Placement next) {
+    Placement move = before.phase() == Placement.Phase.STABLE ? next : before;
+    return next.equals(before.aborted()) || !Zones.crowdsNeedlessly(map, move);
   }
 
   private static boolean isStepOfMove(Placement before, Placement next) {

@@ -19,12 +19,8 @@ public final class FirstMap {
     List<Integer> nobody = Collections.nCopies(Layout.COPIES, Member.NONE);
     Planner planner =
         new Planner(members, Collections.nCopies(partitions, nobody), Planner.Unable.NOBODY);
-    boolean complete;
-    do {
-      complete = planner.step();
-    } while (!complete);
     SortedMap<Integer, Placement> placements = new TreeMap<>();
-    planner.result().forEach(ids -> placements.put(placements.size(), Placement.stable(1, ids)));
+    planner.finish().forEach(ids -> placements.put(placements.size(), Placement.stable(1, ids)));
     return new MapDelta(clusterId, MapDelta.NOTHING, 1, members, placements, MapHeader.EMPTY)
         .applyTo(null);
   }

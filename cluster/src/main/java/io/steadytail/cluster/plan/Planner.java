@@ -103,6 +103,15 @@ public final class Planner {
     return false;
   }
 
+  /** Takes all the steps that are left, and returns the {@link #result}. */
+  List<List<Integer>> finish() {
+    boolean complete;
+    do {
+      complete = step();
+    } while (!complete);
+    return result();
+  }
+
   /** The holders of each partition. A copy that nobody can take stays where it is. */
   public List<List<Integer>> result() {
     Set<Integer> active = layout.nodes.stream().map(Member::id).collect(Collectors.toSet());

@@ -1,5 +1,8 @@
 package io.steadytail.cluster.plan;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.steadytail.protocol.map.Member;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,13 +17,22 @@ public final class Seating {
 
   private Seating() {}
 
-  public static int seatsFor(int nodes) {
-    return nodes >= 5 ? 5 : Math.min(nodes, 3);
+  /** Five if that many can be seated, of whom no one zone of three or more has most. */
+  public static int seatsFor(Collection<Member> nodes) {
+    Collection<Long> zones = nodes.stream().collect(groupingBy(Member::zone, counting())).values();
+    long mostInZone = canSpareAZone(nodes) ? 2 : 5;
+    long eligible = zones.stream().mapToLong(size -> Math.min(size, mostInZone)).sum();
+    return eligible >= 5 ? 5 : Math.min(nodes.size(), 3);
+  }
+
+  /** Whether the group can be seated so that it outlasts the loss of any one zone. */
+  public static boolean canSpareAZone(Collection<Member> nodes) {
+    return nodes.stream().map(Member::zone).distinct().count() >= 3;
   }
 
   public static List<Member> first(Collection<Member> nodes) {
     List<Member> seated = new ArrayList<>();
-    while (seated.size() < seatsFor(nodes.size())) {
+    while (seated.size() < seatsFor(nodes)) {
       seated.add(next(nodes, seated).orElseThrow());
     }
     return seated;

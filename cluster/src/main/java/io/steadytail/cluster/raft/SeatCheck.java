@@ -54,14 +54,13 @@ public final class SeatCheck {
 
   /** An empty seat is removed before its successor is added. */
   private static boolean hasVacancy(ClusterMap map, Set<Integer> running, List<Seat> listed) {
-    List<Integer> active =
-        map.present().stream()
-            .filter(member -> member.status() == Member.Status.ACTIVE)
-            .map(Member::id)
-            .toList();
+    List<Member> active =
+        map.present().stream().filter(member -> member.status() == Member.Status.ACTIVE).toList();
     List<Integer> seated = listed.stream().map(Seat::node).toList();
-    return listed.size() < Seating.seatsFor(active.size())
-        && active.stream().anyMatch(node -> running.contains(node) && !seated.contains(node));
+    return listed.size() < Seating.seatsFor(active)
+        && active.stream()
+            .map(Member::id)
+            .anyMatch(node -> running.contains(node) && !seated.contains(node));
   }
 
   private static String name(ClusterMap map, Seat seat) {

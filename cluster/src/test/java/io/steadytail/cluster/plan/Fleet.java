@@ -53,13 +53,9 @@ final class Fleet {
 
   Fleet replan() {
     Planner planner = new Planner(members.values(), holders, Planner.Unable.NOBODY);
-    boolean complete;
-    do {
-      complete = planner.step();
-    } while (!complete);
     List<List<Integer>> before = holders;
     Map<Integer, List<Integer>> had = partitionsByNode();
-    holders = planner.result();
+    holders = planner.finish();
     long moves =
         IntStream.range(0, PARTITIONS)
             .mapToLong(p -> holders.get(p).stream().filter(n -> !before.get(p).contains(n)).count())

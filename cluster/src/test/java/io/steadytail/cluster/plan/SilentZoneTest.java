@@ -19,11 +19,7 @@ class SilentZoneTest {
             node(5, "c"));
     Planner planner =
         new Planner(members, List.of(List.of(1, 2, 3)), new Planner.Unable(Set.of(5), Set.of()));
-    boolean complete;
-    do {
-      complete = planner.step();
-    } while (!complete);
-    assertThat(planner.result().getFirst()).containsExactlyInAnyOrder(2, 3, 4);
+    assertThat(planner.finish().getFirst()).containsExactlyInAnyOrder(2, 3, 4);
   }
 
   private static Member node(int id, String zone) {

@@ -54,6 +54,7 @@ public final class SimCluster {
 
   private @Nullable ClusterMap newest;
   private boolean mayFork;
+  private int zones = 1;
 
   public SimCluster(long seed, Blueprint blueprint) {
     this(new SimWorld(seed), blueprint);
@@ -73,6 +74,11 @@ public final class SimCluster {
     if (blueprint.throughCodecs()) {
       network.useCodecs(Node.codecs());
     }
+  }
+
+  /** New nodes go to that many zones in turn. */
+  public void spreadOver(int zoneCount) {
+    zones = zoneCount;
   }
 
   /** Creates the cluster, and returns once it is whole. */
@@ -277,7 +283,8 @@ public final class SimCluster {
 
   private SimNode newNode() {
     String name = String.valueOf((char) ('A' + nodes.size()));
-    nodes.add(new SimNode(this, name, 1 + world.random().nextInt(blueprint.maxShards())));
+    String zone = "zone-" + nodes.size() % zones;
+    nodes.add(new SimNode(this, name, zone, 1 + world.random().nextInt(blueprint.maxShards())));
     return nodes.getLast();
   }
 

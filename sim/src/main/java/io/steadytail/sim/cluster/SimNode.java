@@ -44,6 +44,7 @@ public final class SimNode {
 
   private final SimCluster cluster;
   private final String name;
+  private final String zone;
   private List<SimDisk> disks;
   private final List<SimLoop> loops = new ArrayList<>();
 
@@ -60,9 +61,10 @@ public final class SimNode {
   private int starts;
   int id = Member.NONE;
 
-  SimNode(SimCluster cluster, String name, int shards) {
+  SimNode(SimCluster cluster, String name, String zone, int shards) {
     this.cluster = cluster;
     this.name = name;
+    this.zone = zone;
     disks = emptyDisks(1 + shards);
     setClockErrorMillis(0);
   }
@@ -121,7 +123,7 @@ public final class SimNode {
     NodeSettings settings =
         new NodeSettings(
             name,
-            "zone",
+            zone,
             name,
             PORT,
             cluster.seeds(),

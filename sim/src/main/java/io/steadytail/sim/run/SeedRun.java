@@ -51,6 +51,9 @@ public record SeedRun(
           blueprint.withCluster(blueprint.cluster().withReplaceAfter(Duration.ofSeconds(3)));
     }
     SimCluster cluster = new SimCluster(seed, blueprint);
+    if (membership) {
+      cluster.spreadOver(new SplittableRandom(seed).nextInt(1, 5));
+    }
     if (recordMessages) {
       cluster
           .network()

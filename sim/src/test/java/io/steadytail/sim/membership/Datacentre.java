@@ -19,6 +19,7 @@ import io.steadytail.testkit.SimNetwork;
 import io.steadytail.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Simulated machines in three zones, and an operator. Until the map may fork, it checks that no two
@@ -71,7 +73,10 @@ final class Datacentre {
   }
 
   Datacentre found(int nodes) {
-    List<Machine> founders = build(nodes);
+    return found(build(nodes));
+  }
+
+  Datacentre found(List<Machine> founders) {
     List<Endpoint> all = founders.stream().map(Machine::control).toList();
     founders.forEach(m -> m.start(seeds(), m.equals(founders.getFirst()) ? all : List.of()));
     world.runFor(Duration.ofSeconds(1));
@@ -81,10 +86,17 @@ final class Datacentre {
 
   /** Adds machines without starting them. */
   List<Machine> build(int count) {
-    for (int i = 0; i < count; i++) {
-      machines.add(new Machine(this, "node-" + machines.size(), "zone-" + machines.size() % zones));
-    }
-    return List.copyOf(machines.subList(machines.size() - count, machines.size()));
+    return IntStream.range(0, count).mapToObj(_ -> add("zone-" + machines.size() % zones)).toList();
+  }
+
+  /** The same, with a letter for the zone of each. */
+  List<Machine> buildIn(String zoneLetters) {
+    return zoneLetters.chars().mapToObj(Character::toString).map(this::add).toList();
+  }
+
+  private Machine add(String zone) {
+    machines.add(new Machine(this, "node-" + machines.size(), zone));
+    return machines.getLast();
   }
 
   void grow(int count) {
@@ -128,6 +140,10 @@ final class Datacentre {
 
   ClusterMap map() {
     return maps.lastEntry().getValue();
+  }
+
+  Collection<ClusterMap> everyMap() {
+    return maps.values();
   }
 
   void split(List<Machine> side, List<Machine> otherSide) {
