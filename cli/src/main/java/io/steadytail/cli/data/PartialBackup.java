@@ -10,6 +10,7 @@ import io.steadytail.cli.data.BackupFile.Checkpoint;
 import io.steadytail.cli.data.BackupFile.Encoder;
 import io.steadytail.cli.data.BackupFile.Header;
 import io.steadytail.cli.data.BackupFile.Part;
+import io.steadytail.linux.Descriptor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,10 @@ final class PartialBackup implements Closeable {
   private final Path target;
   private final Path path;
   private final FileChannel channel;
+
+  /** It stays open, since closing any descriptor of a file ends the process's lock on it. */
+  private final Descriptor descriptor;
+
   private CompletableFuture<?> syncing = CompletableFuture.completedFuture(true);
 
   PartialBackup(Path target) throws IOException {
@@ -38,6 +43,7 @@ final class PartialBackup implements Closeable {
             path,
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    descriptor = new Descriptor(path);
     out = new Encoder(Channels.newOutputStream(channel));
   }
 
@@ -46,6 +52,9 @@ final class PartialBackup implements Closeable {
     if (channel.tryLock() == null) {
       throw new CommandFailure("another backup is writing " + path);
     }
+    // Pages whose write has failed stay in the cache, where they pass for saved.
+    channel.force(false);
+    descriptor.dropCachedPages();
     var earlier = new BackupFile.Reader(path, Channels.newInputStream(channel));
     if (channel.size() > 0 && !earlier.header().equals(header)) {
       throw new CommandFailure(path + " is from another cluster or another --after: delete it");
@@ -63,23 +72,29 @@ final class PartialBackup implements Closeable {
   /** The disk then works during the copy, and not after it. */
   void syncInBackground() {
     if (syncing.isDone()) {
+      awaitSync();
       syncing = syncing.thenRunAsync(this::sync);
     }
   }
 
   void publish() throws IOException {
-    syncing.exceptionally(_ -> null).join();
-    if (syncing.isCompletedExceptionally()) {
-      // Linux reports a failed write to one sync only.
-      throw new CommandFailure("can't write " + path + ": " + syncing.exceptionNow().getMessage());
-    }
+    awaitSync();
     channel.force(true);
     BackupFile.publish(path, target);
   }
 
   @Override
   public void close() throws IOException {
+    descriptor.close();
     channel.close();
+  }
+
+  private void awaitSync() {
+    syncing.exceptionally(_ -> null).join();
+    if (syncing.isCompletedExceptionally()) {
+      // Linux reports a failed write to one sync only.
+      throw new CommandFailure("can't write " + path + ": " + syncing.exceptionNow().getMessage());
+    }
   }
 
   private void sync() {
@@ -96,7 +111,7 @@ final class PartialBackup implements Closeable {
       for (Part part = earlier.next(); part != null; part = earlier.next()) {
         end = part instanceof Checkpoint ? channel.position() - earlier.bytesAhead() : end;
       }
-    } catch (CommandFailure _) {
+    } catch (CommandFailure | UncheckedIOException _) {
       return end;
     }
     // It may be a second name of a backup that was published.
