@@ -28,6 +28,9 @@ final class Loader {
   /** A value takes another key's place for each of these, so a group holds about 28 MiB at most. */
   private static final int PLACE_BYTES = 64 << 10;
 
+  /** Deleted keys count towards a page, and a cluster that was flushed has all of them. */
+  private static final int PAGE_KEYS = 1000;
+
   private final Patience patience;
   private final ClusterMap map;
 
@@ -60,14 +63,16 @@ final class Loader {
   }
 
   void requireEmpty(String remedy) {
+    var progress = new Progress();
     long cursor = 0;
     do {
       long from = cursor;
-      ScanPage page = patience.insist(() -> 0, client -> client.scan(from, 1));
+      ScanPage page = patience.insist(() -> 0, client -> client.scan(from, PAGE_KEYS));
       if (!page.keys().isEmpty()) {
         throw new CommandFailure("the cluster already holds keys; " + remedy);
       }
       cursor = page.nextCursor();
+      progress.say("Checking that the cluster is empty.");
     } while (cursor != 0);
   }
 

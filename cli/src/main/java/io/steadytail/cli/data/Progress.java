@@ -30,6 +30,12 @@ final class Progress {
     }
   }
 
+  void say(String doing) {
+    if (isDue()) {
+      System.err.println(doing);
+    }
+  }
+
   void show(double fractionDone) {
     if (isDue()) {
       System.err.printf("%3d%%  %s%n", (int) (100 * fractionDone), summary());
