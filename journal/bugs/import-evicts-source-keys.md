@@ -1,19 +1,26 @@
-# `import` made a full Redis evict keys
+# An import of compact collections made the source evict keys
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent tester (a model) of the operator's tools, on real processes.
 
-**How it showed.** A source near its `maxmemory`, with its writers stopped, lost 870 of 9,685 keys during an import. They were then in neither store, and the import exited with 0.
+## How it showed
 
-**Cause.** It asked for 4 MiB of values before it read a reply, and Redis counts unread replies against its limit.
+A Redis with 1 MiB free held 3,000 sets of 500 integers. `import` made it evict a third of them, and 815 ended in neither store.
 
-**Fix.** A batch takes at most a quarter of the memory that the source has free, and one key if it has none. A connection needs some memory too, and other clients may be writing, so the import also compares the source's count of evictions, and exits with 1 if that rose.
+## Cause
 
-**Not changed.** A source that is over its limit with `noeviction` refuses every transaction, so the import fails at once with its error. Reading without one could give a value the expiry of another.
+Batches were sized by `MEMORY USAGE`. An integer takes 2 bytes there and 11 in a reply, so the replies took more than was free.
+The same harm had two more ways in: a single value larger than the free memory, and a page of 1,000 long keys.
 
-**Test.** `ImportIT.aSourceThatIsNearlyFullLosesNoKeyToTheImport`, which fails without the fix.
+## Fix
 
-**Cost.** One `INFO` for each 1,000 keys, and a round trip a key from a source that is quite full. An import from a cache that is evicting now exits with 1.
+`SourceRoom` now decides for strings, collections and pages how much may be asked for. A collection counts as its memory and 32 bytes for each word. A key that needs over half of what is free is not read from a source that can evict. It is named, and the import fails, unless `--allow-evictions` is given.
 
-**The first connection.** An independent tester (a model) of this fix showed a source within 50 KiB of its limit that evicted a key for the import's first connection. Redis does that before any command can read the count, so comparing two counts missed it,
-and the import exited with 0. That was first thought to have no cure. But a count of zero does prove that nothing was evicted. So on a source that can evict, any count above zero now fails the import, unless `--allow-evictions` is given.
-The price is that a cache which evicted long ago needs that option, or `CONFIG RESETSTAT`. `FullRedisImportTest` leaves a real Redis 8 KiB.
+Reading such a key in pieces lost on paper: with a writer at the source, the pieces could make a value that never existed.
+
+## Tests
+
+`ImportIT.norDoesOneWhoseRepliesAreLargerThanItsCollections` and `aValueWhoseReplyWouldEvictKeysIsReadOnlyWithLeave`. Both failed before.
+
+## Cost
+
+Batches of compact collections are smaller. The estimate is high, so a key can be left out that would have fitted. Where `MEMORY` is turned off, an evicting source needs about 32 MiB free for its collections.

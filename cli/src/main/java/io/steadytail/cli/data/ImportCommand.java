@@ -7,6 +7,10 @@ import io.steadytail.cli.CommandFailure;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.core.ValueType;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,9 +32,7 @@ public final class ImportCommand implements Subcommand {
   @Option(names = "--overwrite", description = "Allow a cluster that already holds keys.")
   private boolean overwrite;
 
-  @Option(
-      names = "--allow-evictions",
-      description = "Succeed although the source has evicted keys.")
+  @Option(names = "--allow-evictions", description = "Succeed although the source evicts keys.")
   private boolean allowEvictions;
 
   private HostAndPort reading = new HostAndPort("", 0);
@@ -77,21 +79,23 @@ public final class ImportCommand implements Subcommand {
         config,
         redis -> {
           copier.expect(redis.dbSize(), servers.addresses().size());
-          new RedisSource(redis, copier).readAll(pattern);
+          new RedisSource(redis, copier, allowEvictions).readAll(pattern);
         });
     // A primary that has been replaced may be the last to hear of it.
     visit(servers, config, _ -> {});
     loader.finish();
     System.out.println("Imported " + copier.progress.summary());
-    if (copier.others.count > 0) {
-      System.out.println("Left out " + copier.others.describe("of types that Steadytail lacks"));
-    }
-    if (copier.large.count > 0) {
-      throw new CommandFailure(
-          "left out "
-              + copier.large.describe(
-                  "of over 1 KiB, or with values of over 4 MiB"
-                      + " (1 MiB or 65,535 members for a collection)"));
+    List<String> faults = new ArrayList<>();
+    copier.omissions.forEach(
+        (why, keys) -> {
+          if (why == Omission.OTHER_TYPE) {
+            System.out.println("Left out " + keys.describe(why.description));
+          } else {
+            faults.add(keys.describe(why.description));
+          }
+        });
+    if (!faults.isEmpty()) {
+      throw new CommandFailure("left out " + String.join("; and ", faults));
     } else if (servers.evicted() > 0 && !allowEvictions) {
       throw new CommandFailure(
           ("the source evicted %,d keys, perhaps during the import, so the copy may lack some."
@@ -113,8 +117,7 @@ public final class ImportCommand implements Subcommand {
 
   private static final class Copier implements RedisSource.Sink {
     final Progress progress = new Progress();
-    final LeftOut others = new LeftOut();
-    final LeftOut large = new LeftOut();
+    final Map<Omission, LeftOut> omissions = new EnumMap<>(Omission.class);
     private final Loader loader;
     private long expected;
 
@@ -131,18 +134,13 @@ public final class ImportCommand implements Subcommand {
     public void value(byte[] key, ValueType type, byte[] value, RedisSource.Life life) {
       loader.put(key, type, value, life::now);
       progress.add(key, value);
-      progress.show(
-          Math.min(0.99, (progress.keys() + others.count + large.count) / (expected + 1.0)));
+      long omitted = omissions.values().stream().mapToLong(each -> each.count).sum();
+      progress.show(Math.min(0.99, (progress.keys() + omitted) / (expected + 1.0)));
     }
 
     @Override
-    public void otherType(byte[] key) {
-      others.add(key);
-    }
-
-    @Override
-    public void tooLarge(byte[] key) {
-      large.add(key);
+    public void leftOut(byte[] key, Omission why) {
+      omissions.computeIfAbsent(why, _ -> new LeftOut()).add(key);
     }
   }
 

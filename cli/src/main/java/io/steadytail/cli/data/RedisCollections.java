@@ -10,6 +10,7 @@ import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.collection.Table;
 import io.steadytail.protocol.collection.Verb;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,45 +21,64 @@ import redis.clients.jedis.Protocol.Command;
 
 /** Reads the hashes, sets and sorted sets among a Redis server's keys. */
 final class RedisCollections {
-  /** Redis takes less memory than this for any collection that is within the limits. */
-  private static final long MAX_MEMORY_BYTES = 16 << 20;
+  /** A collection that takes more memory is over the limits, unless it has lately shrunk. */
+  private static final long SUSPECT_BYTES = 16 << 20;
+
+  /** A number that takes two bytes of memory is spelt out in a reply, and framed. */
+  private static final int REPLY_BYTES_PER_WORD = 32;
+
+  /** For a hash that loses fields while it is read. */
+  private static final int MOST_READS = 5;
+
+  private static final long LASTING = -1;
+  private static final long GONE = -2;
 
   private final Connection connection;
   private final RedisSource.Sink sink;
+  private final SourceRoom room;
 
-  private record Key(byte[] name, ValueType type) {}
+  private record Key(byte[] name, ValueType type) {
+    Command choose(Command forHash, Command forSet, Command forSortedSet) {
+      return switch (type) {
+        case HASH -> forHash;
+        case SET -> forSet;
+        default -> forSortedSet;
+      };
+    }
+  }
+
+  private record Sized(Key key, long members, long memoryBytes) {
+    long replyBytes() {
+      long words = key.type() == ValueType.SET ? members : 2 * members;
+      return memoryBytes + words * REPLY_BYTES_PER_WORD + RedisSource.REPLY_BYTES_PER_KEY;
+    }
+  }
 
   private record Copy(Key key, List<byte[]> words, RedisSource.Life life) {}
 
-  RedisCollections(Connection connection, RedisSource.Sink sink) {
+  RedisCollections(Connection connection, RedisSource.Sink sink, SourceRoom room) {
     this.connection = connection;
     this.sink = sink;
+    this.room = room;
   }
 
-  /** Sizes come first, so that about {@code mostBytes} are asked for at once. */
-  void read(List<byte[]> names, long mostBytes) {
-    List<Key> keys = fewEnough(collectionsAmong(names));
-    keys.forEach(
-        key ->
-            connection.sendCommand(
-                Command.MEMORY, ascii("USAGE"), key.name(), ascii("SAMPLES"), ascii(0)));
-    List<Object> sizes = connection.getMany(keys.size());
-    List<Key> batch = new ArrayList<>();
-    long bytes = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      // Some hosts turn MEMORY off.
-      long size = sizes.get(i) instanceof Long known ? known : MAX_MEMORY_BYTES;
-      if (size > MAX_MEMORY_BYTES) {
-        sink.tooLarge(keys.get(i).name());
+  /** Sizes come first, so that no more is asked for than the source has room for. */
+  void read(List<byte[]> names) {
+    List<Sized> readable = new ArrayList<>();
+    for (Sized each : sizesOf(collectionsAmong(names))) {
+      byte[] name = each.key().name();
+      if (name.length > Limits.MAX_KEY_BYTES || each.members() > Table.MAX_SIZE) {
+        sink.leftOut(name, Omission.TOO_LARGE);
+      } else if (!room.takes(each.replyBytes())) {
+        sink.leftOut(name, Omission.NO_ROOM);
+      } else if (each.memoryBytes() > SUSPECT_BYTES && provesTooLarge(each)) {
+        sink.leftOut(name, Omission.TOO_LARGE);
       } else {
-        batch.add(keys.get(i));
-        bytes += size;
+        readable.add(each);
       }
-      if (bytes >= mostBytes || i + 1 == keys.size()) {
-        handOver(fetch(batch));
-        batch.clear();
-        bytes = 0;
-      }
+    }
+    for (List<Sized> batch : room.batches(readable, Sized::replyBytes)) {
+      copy(batch.stream().map(Sized::key).toList(), MOST_READS);
     }
   }
 
@@ -72,36 +92,47 @@ final class RedisCollections {
       if (type != null && type != ValueType.STRING) {
         keys.add(new Key(names.get(i), type));
       } else if (!word.equals("none")) {
-        sink.otherType(names.get(i));
+        sink.leftOut(names.get(i), Omission.OTHER_TYPE);
       }
     }
     return keys;
   }
 
-  private List<Key> fewEnough(List<Key> keys) {
+  private List<Sized> sizesOf(List<Key> keys) {
     for (Key key : keys) {
+      connection.sendCommand(key.choose(Command.HLEN, Command.SCARD, Command.ZCARD), key.name());
       connection.sendCommand(
-          switch (key.type()) {
-            case HASH -> Command.HLEN;
-            case SET -> Command.SCARD;
-            default -> Command.ZCARD;
-          },
-          key.name());
+          Command.MEMORY, ascii("USAGE"), key.name(), ascii("SAMPLES"), ascii(0));
     }
-    List<Object> counts = connection.getMany(keys.size());
-    List<Key> kept = new ArrayList<>();
-    for (int i = 0; i < keys.size(); i++) {
-      Key key = keys.get(i);
-      if (RedisSource.isWrongType(counts.get(i))) {
-        sink.otherType(key.name());
-      } else if (key.name().length > Limits.MAX_KEY_BYTES
-          || (Long) counts.get(i) > Table.MAX_SIZE) {
-        sink.tooLarge(key.name());
+    Iterator<Object> replies = connection.getMany(2 * keys.size()).iterator();
+    List<Sized> sizes = new ArrayList<>();
+    for (Key key : keys) {
+      Object members = replies.next();
+      // Some hosts turn MEMORY off.
+      long memoryBytes = replies.next() instanceof Long known ? known : SUSPECT_BYTES;
+      if (RedisSource.isWrongType(members)) {
+        sink.leftOut(key.name(), Omission.OTHER_TYPE);
       } else {
-        kept.add(key);
+        sizes.add(new Sized(key, (Long) members, memoryBytes));
       }
     }
-    return kept;
+    return sizes;
+  }
+
+  /** Reads in pieces until far too much has come, since a scan may give a member twice. */
+  private boolean provesTooLarge(Sized suspect) {
+    Key key = suspect.key();
+    Command scan = key.choose(Command.HSCAN, Command.SSCAN, Command.ZSCAN);
+    long count = Math.max(1, room.batchBytes() * suspect.members() / suspect.replyBytes());
+    byte[] cursor = ascii(0);
+    long bytes = 0;
+    do {
+      connection.sendCommand(scan, key.name(), cursor, ascii("COUNT"), ascii(count));
+      List<?> page = (List<?>) connection.getOne();
+      cursor = (byte[]) page.getFirst();
+      bytes += wordsOf(page.getLast()).mapToLong(word -> word.length).sum();
+    } while (bytes <= Limits.MAX_VALUE_BYTES && !Arrays.equals(cursor, ascii(0)));
+    return bytes > Limits.MAX_VALUE_BYTES;
   }
 
   /** A transaction for each key, so that a value never gets the expiry of another. */
@@ -126,8 +157,8 @@ final class RedisCollections {
       List<?> found = (List<?>) replies.get(4 * i + 3);
       long ttlMillis = (Long) RedisSource.checked(found.getLast());
       if (RedisSource.isWrongType(found.getFirst())) {
-        sink.otherType(keys.get(i).name());
-      } else if (ttlMillis != -2) {
+        sink.leftOut(keys.get(i).name(), Omission.OTHER_TYPE);
+      } else if (ttlMillis != GONE) {
         copies.add(
             new Copy(
                 keys.get(i),
@@ -138,10 +169,15 @@ final class RedisCollections {
     return copies;
   }
 
-  /** A hash whose fields expire is left out, since here they never would. */
-  private void handOver(List<Copy> copies) {
-    List<Copy> hashes =
-        copies.stream().filter(copy -> copy.key().type() == ValueType.HASH).toList();
+  private void copy(List<Key> keys, int readsLeft) {
+    List<Copy> hashes = new ArrayList<>();
+    for (Copy copy : fetch(keys)) {
+      if (copy.key().type() == ValueType.HASH && !copy.words().isEmpty()) {
+        hashes.add(copy);
+      } else {
+        encode(copy);
+      }
+    }
     for (Copy hash : hashes) {
       int fields = hash.words().size() / 2;
       Stream<byte[]> names = IntStream.range(0, fields).mapToObj(i -> hash.words().get(2 * i));
@@ -150,21 +186,38 @@ final class RedisCollections {
           Stream.concat(Stream.of(hash.key().name(), ascii("FIELDS"), ascii(fields)), names)
               .toArray(byte[][]::new));
     }
-    // A server that doesn't know the command has no such fields.
-    Iterator<Object> lives = connection.getMany(hashes.size()).iterator();
-    for (Copy copy : copies) {
-      if (copy.key().type() == ValueType.HASH
-          && lives.next() instanceof List<?> each
-          && each.stream().anyMatch(millis -> (Long) millis >= 0)) {
-        sink.otherType(copy.key().name());
-      } else if (!copy.words().isEmpty()) {
-        encode(copy);
-      }
+    Iterator<Object> replies = connection.getMany(hashes.size()).iterator();
+    hashes.forEach(hash -> copyIfLasting(hash, livesIn(replies.next()), readsLeft - 1));
+  }
+
+  /**
+   * A hash whose fields expire is left out, since here they never would. A field that has gone
+   * since it was read may have been such a one.
+   */
+  private void copyIfLasting(Copy hash, List<Long> lives, int readsLeft) {
+    if (lives.stream().allMatch(life -> life == LASTING)) {
+      encode(hash);
+    } else if (lives.stream().anyMatch(life -> life >= 0)) {
+      sink.leftOut(hash.key().name(), Omission.OTHER_TYPE);
+    } else if (readsLeft > 0) {
+      copy(List.of(hash.key()), readsLeft);
+    } else {
+      sink.leftOut(hash.key().name(), Omission.UNSTEADY);
     }
+  }
+
+  /** A server that doesn't know the command has no fields that expire. */
+  private static List<Long> livesIn(Object reply) {
+    return RedisSource.isError(reply, "ERR unknown command")
+        ? List.of()
+        : ((List<?>) reply).stream().map(Long.class::cast).toList();
   }
 
   private void encode(Copy copy) {
     List<byte[]> words = copy.words();
+    if (words.isEmpty()) {
+      return; // All its fields have expired.
+    }
     Typed add =
         switch (copy.key().type()) {
           case HASH -> new Typed(Verb.HSET, words, 0);
@@ -178,7 +231,7 @@ final class RedisCollections {
         };
     byte[] value = Commands.apply(List.of(add), Content.ABSENT, 0).result().value();
     if (value == null) {
-      sink.tooLarge(copy.key().name());
+      sink.leftOut(copy.key().name(), Omission.TOO_LARGE);
     } else {
       sink.value(copy.key().name(), copy.key().type(), value, copy.life());
     }

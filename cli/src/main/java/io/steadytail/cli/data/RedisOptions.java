@@ -10,6 +10,8 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,6 +25,10 @@ final class RedisOptions {
   private static final String FORM = "redis[s]://[USER@]HOST[:PORT][/DB]";
   private static final String PASSWORD_VARIABLE = "REDISCLI_AUTH";
   private static final int TIMEOUT_MILLIS = 30_000;
+
+  /** {@link URI} finds no host in a name with an underscore, as containers' often have. */
+  private static final Pattern SERVER =
+      Pattern.compile("((?<user>.*)@)?(?<host>[\\w.-]+|\\[.+])(:(?<port>\\d{1,5})?)?");
 
   @Parameters(paramLabel = "URL", description = "The source: " + FORM + ", or HOST:PORT.")
   private String url = "";
@@ -40,8 +46,9 @@ final class RedisOptions {
   private @Nullable Path authority;
 
   HostAndPort address() {
-    URI source = source();
-    return new HostAndPort(source.getHost(), source.getPort() < 0 ? 6379 : source.getPort());
+    Matcher server = serverOf(source());
+    return new HostAndPort(
+        server.group("host"), Integer.parseInt(Objects.toString(server.group("port"), "6379")));
   }
 
   int database() {
@@ -51,11 +58,12 @@ final class RedisOptions {
 
   JedisClientConfig config() throws IOException {
     URI source = source();
+    String user = serverOf(source).group("user");
     String password =
         passwordFile == null
             ? System.getenv(PASSWORD_VARIABLE)
             : SecretFiles.readPassword(passwordFile);
-    if (password == null && source.getUserInfo() != null) {
+    if (password == null && user != null) {
       throw new CommandFailure("a user needs --redis-password-file or $" + PASSWORD_VARIABLE);
     }
     var config =
@@ -63,7 +71,7 @@ final class RedisOptions {
             .serverDefaultProtocol()
             .timeoutMillis(TIMEOUT_MILLIS)
             .database(database())
-            .user(source.getUserInfo())
+            .user(user)
             .password(password);
     if (source.getScheme().equals("rediss")) {
       var tls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
@@ -85,12 +93,11 @@ final class RedisOptions {
   private URI source() {
     try {
       var source = new URI(url.contains("://") ? url : "redis://" + url);
-      if (Objects.toString(source.getUserInfo(), "").contains(":")) {
+      if (Objects.toString(serverOf(source).group("user"), "").contains(":")) {
         throw new CommandFailure(
             "others can see a password in a URL; give --redis-password-file or $"
                 + PASSWORD_VARIABLE);
       } else if (Objects.toString(source.getScheme()).matches("rediss?")
-          && source.getHost() != null
           && source.getQuery() == null
           && source.getPath().matches("/?|/[0-9]{1,9}")) {
         return source;
@@ -99,5 +106,13 @@ final class RedisOptions {
       // It is as wrong as any other form.
     }
     throw new CommandFailure("the source must be " + FORM);
+  }
+
+  private static Matcher serverOf(URI source) {
+    Matcher server = SERVER.matcher(Objects.toString(source.getAuthority(), ""));
+    if (!server.matches()) {
+      throw new CommandFailure("the source must be " + FORM);
+    }
+    return server;
   }
 }

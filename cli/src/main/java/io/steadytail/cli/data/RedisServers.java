@@ -79,7 +79,8 @@ final class RedisServers {
       checkNoSlotIsOpen(redis, address);
     }
     long evicted = number(redis.info("stats"), "evicted_keys");
-    long before = evictedBefore.computeIfAbsent(address, _ -> evicts(redis) ? 0 : evicted);
+    long before =
+        evictedBefore.computeIfAbsent(address, _ -> evicts(redis.info("memory")) ? 0 : evicted);
     evictedSince.put(address, evicted - before);
   }
 
@@ -91,15 +92,15 @@ final class RedisServers {
     return evictedSince.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** How much more a server may use before it evicts keys or refuses commands. */
-  static long freeBytes(Jedis redis) {
+  static SourceRoom roomOf(Jedis redis, boolean mayEvict) {
     String memory = redis.info("memory");
     long most = number(memory, "maxmemory");
-    return most == 0 ? Long.MAX_VALUE : most - number(memory, "used_memory");
+    return new SourceRoom(
+        most == 0 ? Long.MAX_VALUE : most - number(memory, "used_memory"),
+        evicts(memory) && !mayEvict);
   }
 
-  private static boolean evicts(Jedis redis) {
-    String memory = redis.info("memory");
+  private static boolean evicts(String memory) {
     return number(memory, "maxmemory") > 0
         && !field(memory, "maxmemory_policy").equals("noeviction");
   }

@@ -17,26 +17,22 @@ import redis.clients.jedis.params.ScanParams;
 /** Reads the keys of one running Redis server, and changes nothing there. */
 final class RedisSource {
   private static final int PAGE_KEYS = 1000;
+  private static final int FEWEST_PAGE_KEYS = 16;
 
-  /** Of values asked for at once. They take the source's memory until they are read. */
-  private static final long BATCH_BYTES = 4 << 20;
-
-  /** The server's buffers take more than the bytes in them. */
-  private static final int SHARES_OF_FREE_MEMORY = 4;
-
-  private static final int REPLY_BYTES_PER_KEY = 64;
+  static final int REPLY_BYTES_PER_KEY = 64;
 
   private final Jedis redis;
   private final Connection connection;
   private final Sink sink;
+  private final boolean mayEvict;
+
+  private record Key(byte[] name, long replyBytes) {}
 
   /** Hears of each key at least once. */
   interface Sink {
     void value(byte[] key, ValueType type, byte[] value, Life life);
 
-    void otherType(byte[] key);
-
-    void tooLarge(byte[] key);
+    void leftOut(byte[] key, Omission why);
   }
 
   /** What was left of a key's life when Redis answered. No two machines' clocks are compared. */
@@ -47,49 +43,49 @@ final class RedisSource {
     }
   }
 
-  RedisSource(Jedis redis, Sink sink) {
+  RedisSource(Jedis redis, Sink sink, boolean mayEvict) {
     this.redis = redis;
     this.connection = redis.getConnection();
     this.sink = sink;
+    this.mayEvict = mayEvict;
   }
 
   void readAll(String pattern) {
-    var wanted = new ScanParams().count(PAGE_KEYS).match(pattern.getBytes(UTF_8));
+    var wanted = new ScanParams().match(pattern.getBytes(UTF_8));
     byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
     for (boolean more = true; more; ) {
-      var page = redis.scan(cursor, wanted);
-      read(page.getResult());
+      SourceRoom room = RedisServers.roomOf(redis, mayEvict);
+      int count = Math.clamp(room.batchBytes() / Limits.MAX_KEY_BYTES, FEWEST_PAGE_KEYS, PAGE_KEYS);
+      var page = redis.scan(cursor, wanted.count(count));
+      read(page.getResult(), room);
       cursor = page.getCursorAsBytes();
       more = !page.isCompleteIteration();
     }
   }
 
   /** Lengths come first, since a string may be far larger than this process's memory allows. */
-  private void read(List<byte[]> keys) {
+  private void read(List<byte[]> keys, SourceRoom room) {
     keys.forEach(key -> connection.sendCommand(Command.STRLEN, key));
     List<Object> lengths = connection.getMany(keys.size());
-    long mostBytes = Math.min(BATCH_BYTES, RedisServers.freeBytes(redis) / SHARES_OF_FREE_MEMORY);
     List<byte[]> others = new ArrayList<>();
-    List<byte[]> batch = new ArrayList<>();
-    long bytes = 0;
+    List<Key> strings = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
       byte[] key = keys.get(i);
       if (isWrongType(lengths.get(i))) {
         others.add(key);
       } else if (key.length > Limits.MAX_KEY_BYTES
           || (Long) lengths.get(i) > Limits.MAX_VALUE_BYTES) {
-        sink.tooLarge(key);
+        sink.leftOut(key, Omission.TOO_LARGE);
+      } else if (room.takes((Long) lengths.get(i))) {
+        strings.add(new Key(key, (Long) lengths.get(i) + REPLY_BYTES_PER_KEY));
       } else {
-        batch.add(key);
-        bytes += (Long) lengths.get(i) + REPLY_BYTES_PER_KEY;
-      }
-      if (bytes >= mostBytes || i + 1 == keys.size()) {
-        fetch(batch);
-        batch.clear();
-        bytes = 0;
+        sink.leftOut(key, Omission.NO_ROOM);
       }
     }
-    new RedisCollections(connection, sink).read(others, mostBytes);
+    for (List<Key> batch : room.batches(strings, Key::replyBytes)) {
+      fetch(batch.stream().map(Key::name).toList());
+    }
+    new RedisCollections(connection, sink, room).read(others);
   }
 
   /** A transaction for each key, so that a value never gets the expiry of another. */
@@ -108,10 +104,10 @@ final class RedisSource {
       List<?> found = (List<?>) replies.get(4 * i + 3);
       long ttlMillis = (Long) checked(found.getLast());
       if (isWrongType(found.getFirst())) {
-        sink.otherType(keys.get(i));
+        sink.leftOut(keys.get(i), Omission.OTHER_TYPE);
       } else if (found.getFirst() instanceof byte[] value && ttlMillis != -2) {
         if (value.length > Limits.MAX_VALUE_BYTES) {
-          sink.tooLarge(keys.get(i));
+          sink.leftOut(keys.get(i), Omission.TOO_LARGE);
         } else {
           sink.value(keys.get(i), ValueType.STRING, value, new Life(ttlMillis, heardNanos));
         }
@@ -119,15 +115,19 @@ final class RedisSource {
     }
   }
 
-  /** Throws any other error. */
   static boolean isWrongType(Object reply) {
-    boolean wrong =
+    return isError(reply, "WRONGTYPE");
+  }
+
+  /** Throws any other error. */
+  static boolean isError(Object reply, String start) {
+    boolean matches =
         reply instanceof JedisDataException error
-            && String.valueOf(error.getMessage()).startsWith("WRONGTYPE");
-    if (!wrong) {
+            && String.valueOf(error.getMessage()).startsWith(start);
+    if (!matches) {
       checked(reply);
     }
-    return wrong;
+    return matches;
   }
 
   static Object checked(Object reply) {

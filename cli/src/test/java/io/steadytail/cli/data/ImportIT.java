@@ -2,6 +2,7 @@ package io.steadytail.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.steadytail.cli.secure.Authority;
 import io.steadytail.client.ClientSettings;
@@ -17,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -30,7 +33,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
 import redis.clients.jedis.args.ClusterResetType;
+import redis.clients.jedis.commands.ProtocolCommand;
 import redis.clients.jedis.params.SetParams;
 
 /** Imports from real Redis servers into one cluster. */
@@ -165,24 +170,14 @@ class ImportIT {
           }
         };
     List<Long> earlyMillis = new ArrayList<>();
-    try (Jedis redis = redis(port, "");
-        Jedis slow = new Jedis(stalling)) {
+    try (Jedis redis = redis(port, "")) {
       redis.set("lock", "held", new SetParams().ex(300));
-      var sink =
-          new RedisSource.Sink() {
-            @Override
-            public void value(byte[] key, ValueType type, byte[] value, RedisSource.Life life) {
-              long copied = ((Expiry.After) life.now()).millis();
-              earlyMillis.add(redis.pttl(key) - copied);
-            }
-
-            @Override
-            public void otherType(byte[] key) {}
-
-            @Override
-            public void tooLarge(byte[] key) {}
-          };
-      new RedisSource(slow, sink).readAll("*");
+      read(
+          stalling,
+          (key, _, life) -> {
+            long copied = ((Expiry.After) life.now()).millis();
+            earlyMillis.add(redis.pttl(key) - copied);
+          });
     }
     assertThat(earlyMillis).singleElement().matches(early -> early <= 1);
   }
@@ -266,10 +261,7 @@ class ImportIT {
           batch.set(bytes("cached" + i), new byte[4000]);
         }
       }
-      long used =
-          Long.parseLong(redis.info("memory").replaceAll("(?s).*?used_memory:(\\d+).*", "$1"));
-      redis.configSet("maxmemory", String.valueOf(used + (512 << 10)));
-
+      leaveFree(redis, 512 << 10);
       assertThat(cluster.run("import", source(port), "--overwrite").succeeded())
           .contains("Imported 1,500 keys");
       assertThat(redis.dbSize()).isEqualTo(1500);
@@ -283,8 +275,125 @@ class ImportIT {
     }
   }
 
+  @Test
+  void norDoesOneWhoseRepliesAreLargerThanItsCollections() throws Exception {
+    try (Jedis redis = redis(port, "--maxmemory-policy allkeys-lru")) {
+      String[] members =
+          IntStream.range(10_000, 10_500).mapToObj(i -> "" + i).toArray(String[]::new);
+      for (int i = 0; i < 1000; i++) {
+        redis.sadd("integers" + i, members);
+      }
+      leaveFree(redis, 1 << 20);
+      var result = cluster.run("import", source(port), "--overwrite");
+      assertThat(redis.dbSize()).isEqualTo(1000);
+      assertThat(result.succeeded()).contains("Imported 1,000 keys");
+    }
+  }
+
+  @Test
+  void aValueWhoseReplyWouldEvictKeysIsReadOnlyWithLeave() throws Exception {
+    try (Jedis redis = redis(port, "--maxmemory-policy allkeys-lru")) {
+      redis.setrange("bulky", 3 << 20, "end");
+      redis.set("slim", "1");
+      leaveFree(redis, 1 << 20);
+      assertThat(cluster.run("import", source(port), "--overwrite").failed())
+          .contains("Imported 1 keys", "such as 'bulky'", "raise its maxmemory");
+      assertThat(redis.dbSize()).isEqualTo(2);
+      cluster.run("import", source(port), "--overwrite", "--allow-evictions").succeeded();
+      assertThat(client.get(bytes("bulky"))).endsWith(bytes("end"));
+    }
+  }
+
+  @Test
+  void aCollectionIsJudgedByItsMembersAndNotByItsMemory() throws Exception {
+    try (Jedis redis = redis(port, "")) {
+      redis.eval("for i = 1, 2100000 do redis.call('ZADD', KEYS[1], i, i) end", 1, "best");
+      redis.zremrangeByRank("best", 0, -101);
+      assertThat(redis.memoryUsage("best", 0)).isGreaterThan(16 << 20);
+      redis.eval(
+          "for i = 1, 200 do redis.call('HSET', KEYS[1], i, ARGV[1]) end",
+          1,
+          "fat",
+          "x".repeat(100_000));
+      assertThat(cluster.run("import", source(port), "--overwrite").failed())
+          .contains("Imported 1 keys", "left out 1 keys", "such as 'fat'");
+    }
+    try (var copy = new Jedis(TestCluster.HOST, cluster.port, 20_000)) {
+      assertThat(copy.zrange("best", 0, -1)).hasSize(100).endsWith("2100000");
+    }
+  }
+
+  @Test
+  void aFieldThatExpiresAsItIsReadIsNotMadePermanent() throws Exception {
+    try (Jedis valkey = valkey()) {
+      valkey.hset("only", "code", "1234");
+      valkey.hset("mixed", Map.of("code", "1234", "name", "Ada"));
+      List<String> keys = List.of("only", "mixed");
+      keys.forEach(key -> valkey.hexpire(key, 600, "code"));
+      var late =
+          new Connection(TestCluster.HOST, port) {
+            @Override
+            public void sendCommand(ProtocolCommand command, byte[]... words) {
+              if (command == Protocol.Command.HPTTL) {
+                keys.forEach(key -> valkey.hexpire(key, 0, "code"));
+              }
+              super.sendCommand(command, words);
+            }
+          };
+      Map<String, String> copied = new HashMap<>();
+      read(late, (key, value, _) -> copied.put(new String(key, UTF_8), new String(value, UTF_8)));
+      assertThat(copied).containsOnlyKeys("mixed");
+      assertThat(copied.get("mixed")).contains("Ada").doesNotContain("1234");
+    }
+  }
+
+  @Test
+  void aSourceThatWillNotSayWhetherFieldsExpireFailsTheImport() throws Exception {
+    try (Jedis valkey = valkey()) {
+      valkey.hset("token", "code", "1234");
+      valkey.hexpire("token", 600, "code");
+      valkey.aclSetUser("default", "-hpttl");
+    }
+    assertThat(cluster.run("import", source(port), "--overwrite").failed()).contains("NOPERM");
+  }
+
+  private interface Values {
+    void accept(byte[] key, byte[] value, RedisSource.Life life);
+  }
+
+  private static void read(Connection connection, Values values) {
+    var sink =
+        new RedisSource.Sink() {
+          @Override
+          public void value(byte[] key, ValueType type, byte[] value, RedisSource.Life life) {
+            values.accept(key, value, life);
+          }
+
+          @Override
+          public void leftOut(byte[] key, Omission why) {}
+        };
+    try (var redis = new Jedis(connection)) {
+      new RedisSource(redis, sink, false).readAll("*");
+    }
+  }
+
+  private static void leaveFree(Jedis redis, int bytes) {
+    long used =
+        Long.parseLong(redis.info("memory").replaceAll("(?s).*?used_memory:(\\d+).*", "$1"));
+    redis.configSet("maxmemory", String.valueOf(used + bytes));
+  }
+
+  private Jedis valkey() throws Exception {
+    assumeTrue(Shell.run("sh", "-c", "command -v valkey-server").status() == 0, "needs Valkey 9");
+    return server("valkey-server", port, "");
+  }
+
   private Jedis redis(int at, String options) throws Exception {
-    String line = "redis-server --bind %s --port %d %s".formatted(TestCluster.HOST, at, options);
+    return server("redis-server", at, options);
+  }
+
+  private Jedis server(String program, int at, String options) throws Exception {
+    String line = "%s --bind %s --port %d %s".formatted(program, TestCluster.HOST, at, options);
     Path home = Files.createTempDirectory(dir, "redis");
     servers.add(
         Shell.builder((Object[]) line.split(" "))
