@@ -3,7 +3,8 @@ package io.steadytail.engine;
 import io.steadytail.engine.log.LogWriter;
 
 /**
- * Finds a store's {@link Trouble} by one test: does the log make progress, and can it be read?
+ * Finds a store's {@link Trouble} by what it gets done: does the log make progress, can it be read,
+ * is the manifest saved, and can files be made?
  *
  * <p>It counts ticks and not time, so that a paused process doesn't blame its disk.
  */
@@ -17,6 +18,9 @@ final class Checkup {
    */
   private static final int NARROW_PASSES = 8;
 
+  /** A run that fails is tried again after half a tick. */
+  private static final int LASTING_RUN_FAILURES = 2 * LASTING_TICKS;
+
   private final Parts parts;
   private final LogWriter log;
   private Trouble trouble = Trouble.NONE;
@@ -24,6 +28,7 @@ final class Checkup {
   private long errorsBeforeStall;
   private long errorsBeforeRecovery;
   private int stalledTicks;
+  private int unsavedTicks;
   private int wellTicks;
   private int narrowPasses;
   private boolean writeOwed;
@@ -50,6 +55,8 @@ final class Checkup {
       hasWritten = false;
       hasRead = false;
     }
+    parts.device.denials.tick();
+    unsavedTicks = parts.catalog.files.isFailing() ? unsavedTicks + 1 : 0;
     Trouble now = troubleNow();
     countWellTick(now, isNarrow);
     if (trouble == Trouble.NONE || now.stopsLog() || wellTicks >= LASTING_TICKS) {
@@ -90,6 +97,10 @@ final class Checkup {
     }
     if (parts.space.refusesValues()) {
       return Trouble.DISK_FULL;
+    } else if (unsavedTicks >= LASTING_TICKS
+        || parts.runs.failedWrites() >= LASTING_RUN_FAILURES
+        || parts.device.denials.areLasting()) {
+      return Trouble.DISK_FAILING;
     }
     return parts.index.isFull(false) ? Trouble.INDEX_FULL : Trouble.NONE;
   }

@@ -63,6 +63,47 @@ class TroubleTest {
     assertThat(rig.read(0, "after")).isEqualTo(bytes("2"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskThatShowsFreeSpaceButGivesNoneIsFullAndTakesDeletes(boolean lacksInodes) {
+    rig.rest(5);
+    if (lacksInodes) {
+      rig.disk.useUpInodes();
+    } else {
+      rig.disk.quota(rig.disk.usedBytes());
+    }
+    offerValues();
+    assertStays(Trouble.DISK_FULL);
+    rig.put(0, "key0", null);
+    rig.sync();
+
+    rig.disk.heal();
+    rig.rest(8);
+    assertStays(Trouble.NONE);
+    rig.powerCycle();
+    assertThat(rig.read(0, "key0")).isNull();
+    assertThat(rig.read(0, "key1")).isEqualTo(value(1, 200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log-", "run-", "manifest-a"})
+  void aStoreThatCannotMakeOneKindOfFileIsFailing(String kind) {
+    rig.rest(5);
+    rig.disk.forbid(kind);
+    offerValues();
+    assertStays(Trouble.DISK_FAILING);
+    rig.disk.heal();
+    rig.rest(8);
+    assertStays(Trouble.NONE);
+  }
+
+  private void offerValues() {
+    for (int i = 0; i < 2000; i++) {
+      rig.store.put(0, rig.item("key" + i, value(i, 200)), Work.FOREGROUND);
+      rig.world.runFor(Duration.ofMillis(5));
+    }
+  }
+
   @Test
   void aLogThatHasNoRoomForAFileDoesNotBlameTheDisk() {
     rig.settings = EngineSettings.defaults(0, 1 << 20);

@@ -26,6 +26,9 @@ public final class SimDisk {
   double syncErrorRate;
   boolean hung;
   boolean copiesOnWrite;
+  boolean lacksInodes;
+  long quotaBytes = Long.MAX_VALUE;
+  @Nullable String forbiddenPrefix;
 
   private final TreeMap<String, SimFile> syncedFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimFile>>> unsyncedNames = new ArrayList<>();
@@ -199,6 +202,21 @@ public final class SimDisk {
     capacityBytes = bytes;
   }
 
+  /** As {@link #capacity}, but the free space doesn't show it. */
+  public void quota(long bytes) {
+    quotaBytes = bytes;
+  }
+
+  /** No file can be made, whatever space is free. */
+  public void useUpInodes() {
+    lacksInodes = true;
+  }
+
+  /** No file whose name starts so can be opened or made. */
+  public void forbid(String prefix) {
+    forbiddenPrefix = prefix;
+  }
+
   /** From now on an overwrite needs free room too, as on ZFS. It frees as much once it is done. */
   public void copyOnWrite() {
     copiesOnWrite = true;
@@ -209,12 +227,15 @@ public final class SimDisk {
     maxLatencyNanos = maxNanos;
   }
 
-  /** Ends the errors, the hang and the capacity limit. Damage stays. */
+  /** Ends the errors, the hang and the limits. Damage stays. */
   public void heal() {
     readErrorRate = 0;
     writeErrorRate = 0;
     syncErrorRate = 0;
     hang(false);
+    lacksInodes = false;
+    quotaBytes = Long.MAX_VALUE;
+    forbiddenPrefix = null;
     capacityBytes = 1L << 40;
   }
 

@@ -8,6 +8,7 @@ import io.steadytail.core.disk.DiskFile;
 import io.steadytail.core.pace.Work;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -58,7 +59,13 @@ final class SimMount implements Disk {
     later(
         () -> {
           SimFile file = disk.files.get(name);
-          if (file == null) {
+          if (disk.forbiddenPrefix != null && name.startsWith(disk.forbiddenPrefix)) {
+            done.failed(new AccessDeniedException(name));
+            return;
+          } else if (file == null && disk.lacksInodes) {
+            done.failed(new IOException("No space left on device"));
+            return;
+          } else if (file == null) {
             var created = new SimFile();
             disk.changeNames(names -> names.put(name, created));
             file = created;
@@ -142,7 +149,8 @@ final class SimMount implements Disk {
     boolean fits() {
       long growth = offset + from.byteSize() - file.size();
       long needed = disk.copiesOnWrite ? Math.max(growth, from.byteSize()) : growth;
-      return needed <= 0 || disk.usedBytes() + needed <= disk.capacityBytes;
+      return needed <= 0
+          || disk.usedBytes() + needed <= Math.min(disk.capacityBytes, disk.quotaBytes);
     }
   }
 

@@ -56,6 +56,7 @@ public final class ManifestFiles {
   private int firstCopy;
   private long generation;
   private boolean saving;
+  private boolean failing;
 
   /**
    * @param contents describes the store under a generation number. Its segments are ignored
@@ -73,6 +74,11 @@ public final class ManifestFiles {
 
   public long sizeBytes() {
     return copyBytes[0] + copyBytes[1];
+  }
+
+  /** Whether the save that is under way has met an error. */
+  public boolean isFailing() {
+    return failing;
   }
 
   /** Says how many more files may have to be listed on a full disk. */
@@ -168,6 +174,7 @@ public final class ManifestFiles {
     savesWhole = false;
     Runnable finish =
         () -> {
+          failing = false;
           saving = !waiting.isEmpty();
           if (saving) {
             device.soon(this::saveBoth);
@@ -183,7 +190,11 @@ public final class ManifestFiles {
 
   /** Opening by name each time brings back a copy that has gone missing. */
   private void saveCopy(int copy, BitSet changed, boolean isRetry, Runnable done) {
-    Consumer<IOException> again = _ -> device.retry(() -> saveCopy(copy, changed, true, done));
+    Consumer<IOException> again =
+        _ -> {
+          failing = true;
+          device.retry(() -> saveCopy(copy, changed, true, done));
+        };
     device.open(
         NAMES.get(copy),
         file -> {

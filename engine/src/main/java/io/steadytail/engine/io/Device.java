@@ -27,6 +27,7 @@ public final class Device {
   public final Disk disk;
   public final Counters counters = new Counters();
 
+  public final Denials denials = new Denials();
   final Buffers buffers;
   final Sectors sectors = new Sectors();
   final int sectorsPerBlock;
@@ -105,6 +106,7 @@ public final class Device {
       public void failed(IOException cause) {
         if (!closed) {
           warn(cause);
+          denials.onError(cause);
           failed.accept(cause);
         }
       }

@@ -271,6 +271,7 @@ final class BlankFiles {
     create(
         size,
         blank -> {
+          device.denials.clear();
           add(blank);
           finish.run();
         },
@@ -280,10 +281,15 @@ final class BlankFiles {
   /** Makes a labelled file of some size, with a durable name. Failure is told after a pause. */
   void create(int sizeBytes, Consumer<Blank> done, Runnable failed) {
     int fileId = catalog.takeNumber();
+    Runnable denied =
+        () -> {
+          device.denials.onFileFailed();
+          failed.run();
+        };
     device.open(
         SegmentInfo.name(fileId),
-        file -> prewrite(new Blank(fileId, file, sizeBytes), done, failed),
-        _ -> device.retry(failed));
+        file -> prewrite(new Blank(fileId, file, sizeBytes), done, denied),
+        _ -> device.retry(denied));
   }
 
   private void prewrite(Blank blank, Consumer<Blank> done, Runnable gaveUp) {

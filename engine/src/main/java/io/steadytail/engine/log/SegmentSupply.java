@@ -296,6 +296,9 @@ public final class SegmentSupply {
       unfit.sealedAt = Label.SECTORS;
     }
     blanks.trim();
+    if (device.denials.areForLackOfRoom() || device.denials.areLasting()) {
+      blanks.make(space.segmentBytes(), this::replenish); // Only trying shows that it is over.
+    }
     catalog.files.keepRoomForRows(blanks.count());
     replenish();
     boolean isShort = space.isFull() && !canSpare(0);

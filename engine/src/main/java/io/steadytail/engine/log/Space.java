@@ -163,7 +163,7 @@ public final class Space {
     return Math.max(0, freeBytes - 3 * reserveBytes());
   }
 
-  /** Nothing is latched: the store is full only for as long as this finds it so. */
+  /** The store is full only for as long as this finds it so. */
   public void measure(Runnable done) {
     awaitingMeasure.add(done);
     if (!measuring) {
@@ -238,6 +238,11 @@ public final class Space {
         device.then(
             bytes -> {
               freeBytes = Math.min(bytes, Long.MAX_VALUE / 2);
+              if (!hasRoomFor(segmentBytes())) {
+                device.denials.clear(); // The free bytes explain them.
+              } else if (device.denials.areForLackOfRoom()) {
+                freeBytes = 0;
+              }
               refusedValueBytes = isTooFullToLog(refusedValueBytes) ? refusedValueBytes : 0;
               imageBytesWhenFull =
                   isFull() ? Math.min(imageBytesWhenFull, imageBytes()) : Long.MAX_VALUE;

@@ -60,6 +60,7 @@ public final class Runs {
   /** The newest run's, unless a merge covers it or it is one of several. */
   private @Nullable Interval newest;
 
+  private long failedWrites;
   private int imageRuns = 1;
   private long flushedLogBytes;
   private boolean flushing;
@@ -253,6 +254,11 @@ public final class Runs {
     replaceAll(Pace.atOnce(Work.FOREGROUND), done);
   }
 
+  /** How many runs in a row could not be written. Each is tried until it is. */
+  public long failedWrites() {
+    return failedWrites;
+  }
+
   private void replaceAll(Pace pace, Runnable done) {
     List<Run> replaced = List.copyOf(catalog.runs);
     Runnable end = countingImage(done);
@@ -306,6 +312,7 @@ public final class Runs {
         written,
         whole -> {
           supply.countRun(-1);
+          failedWrites = whole ? 0 : failedWrites + 1;
           if (whole) {
             log.whenRemovalsDurable(() -> done.accept(written));
           } else {

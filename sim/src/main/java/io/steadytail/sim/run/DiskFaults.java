@@ -87,13 +87,24 @@ final class DiskFaults {
 
   /** Lasts until the node has stepped aside (R12), and meanwhile others are struck. */
   private void fallSick(SimNode node) {
-    String how = dice.pick(List.of("hangs", "fails", "is full"));
+    String how =
+        dice.pick(
+            List.of(
+                "hangs",
+                "fails",
+                "is full",
+                "lacks inodes",
+                "is at its quota",
+                "withholds a manifest"));
     chaos.note("lasting sickness: the disk " + how, node);
     Duration lasts = Duration.ofMillis(600).plus(dice.millis(100, 2000));
     for (SimDisk disk : dice.oneIn(3) ? List.of(node.disks().getLast()) : node.disks()) {
       switch (how) {
         case "hangs" -> disk.hang(true);
         case "fails" -> disk.failWrites(1);
+        case "lacks inodes" -> disk.useUpInodes();
+        case "is at its quota" -> disk.quota(disk.usedBytes());
+        case "withholds a manifest" -> disk.forbid("manifest-b");
         default -> disk.capacity(disk.usedBytes());
       }
       chaos.undoAfter(lasts, disk::heal);

@@ -38,6 +38,20 @@ class SickNodeScenariosTest extends Scene {
     assertStepsAside(disk -> disk.capacity(disk.usedBytes()), "C's disk is full");
   }
 
+  @Scenario
+  void soIsADiskWithOneManifestThatCannotBeWritten() {
+    assertStepsAside(disk -> disk.forbid("manifest-b"), "C's disk returns errors");
+  }
+
+  @Scenario
+  void soIsADiskWithoutInodesOnceItNeedsOne() {
+    c.disks().forEach(SimDisk::useUpInodes);
+    for (int i = 0; i < 300; i++) {
+      put(KEY);
+    }
+    assertStepsAside(SimDisk::useUpInodes, "C's disk is full");
+  }
+
   private void assertStepsAside(Consumer<SimDisk> sicken, String why) {
     put(KEY);
     c.disks().forEach(sicken);
