@@ -44,6 +44,11 @@ public interface Operations {
   void scan(
       long cursor, int count, boolean toDelete, long deadlineNanos, Outcome<ScanPage> outcome);
 
+  /** The same, for the keys that exist. */
+  default void scan(long cursor, int count, long deadlineNanos, Outcome<ScanPage> outcome) {
+    scan(cursor, count, false, deadlineNanos, outcome);
+  }
+
   /** Whether a node's links are known to be down or dead. False says nothing. */
   default boolean seemsDown(int nodeId) {
     return false;

@@ -9,7 +9,6 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,8 +34,7 @@ class ControlSchemaIT {
 
   @Test
   void eachReleaseCanReadWhatTheOtherWrites() throws Exception {
-    String built = Shell.call(Shell.HOME.resolve("compat/build-previous-release").toString());
-    Schema previous = Schema.of(Path.of(built.lines().toList().getLast()));
+    Schema previous = Schema.of(Builds.previousRelease());
     Schema present = Schema.of(Shell.HOME);
 
     assertThat(previous.fields).as("the schema was found").hasSizeGreaterThan(30);
@@ -55,10 +53,8 @@ class ControlSchemaIT {
 
     static Schema of(Path build) throws Exception {
       List<URL> jars = new ArrayList<>();
-      try (var lib = Files.newDirectoryStream(build.resolve("cli/target/lib"), "*.jar")) {
-        for (Path jar : lib) {
-          jars.add(jar.toUri().toURL());
-        }
+      for (Path jar : Builds.jarsOf(build)) {
+        jars.add(jar.toUri().toURL());
       }
       var schema = new Schema();
       try (var loader =

@@ -13,13 +13,12 @@ class RollingUpgradeIT {
   @Test
   void noRequestFailsAndEveryPromiseHolds(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
       throws Exception {
-    String built = Shell.call(Shell.HOME.resolve("compat/build-previous-release").toString());
     ProcessBuilder builder =
         Shell.builder(
                 Shell.STEADYTAIL,
                 "faults",
                 "upgrade",
-                "--from=" + built.lines().toList().getLast(),
+                "--from=" + Builds.previousRelease(),
                 "--dir=" + dir.resolve("run"),
                 "--port=24600",
                 "--rate=300",
