@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
       RecordCommand.class,
       ApplicationCommand.class,
       CheckCommand.class,
+      StandbyCommand.class,
       PurgeCommand.class,
       SyncsCommand.class
     })

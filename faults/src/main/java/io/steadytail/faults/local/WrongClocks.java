@@ -54,7 +54,7 @@ record WrongClocks(Outages outages) {
     Thread.sleep(SETTLING_MILLIS);
   }
 
-  private static void set(Server node, String offset) throws IOException {
+  static void set(Server node, String offset) throws IOException {
     Files.move(
         Files.writeString(node.file("next-clock"), offset + "\n"),
         node.file("clock"),

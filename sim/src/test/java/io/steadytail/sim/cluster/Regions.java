@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -208,6 +209,15 @@ public final class Regions {
         job.reach(source).thenCompose(from -> second.thenCompose(to -> command.apply(from, to))));
   }
 
+  /** Runs a command to its end, and again for as long as a killed one comes between. */
+  public Job finish(Supplier<Job> command) {
+    Job job = command.get();
+    world.await(job.result::isDone);
+    boolean overtaken =
+        job.result.isCompletedExceptionally() && job.refusal().contains("came between");
+    return overtaken ? finish(command) : job;
+  }
+
   public Job mirror(SimCluster source, SimCluster standby) {
     return start(source, standby, (from, to) -> new Mirror(from, to, keep).start());
   }
@@ -226,7 +236,7 @@ public final class Regions {
     return call.join();
   }
 
-  private static int numberIn(byte[] value) {
+  public static int numberIn(byte[] value) {
     Matcher number = NUMBER.matcher(new String(value, StandardCharsets.ISO_8859_1));
     assertThat(number.find()).as("a value has a number").isTrue();
     return Integer.parseInt(number.group(1));

@@ -7,6 +7,8 @@ import io.steadytail.sim.history.Violation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * One key's writes, numbered in the order that they were made, one at a time. A failed write can't
@@ -20,6 +22,7 @@ final class Ledger {
 
   private final BitSet refused = new BitSet();
   private final Map<SimCluster, Integer> lastSeen = new HashMap<>();
+  private final NavigableMap<Long, Integer> acknowledgedByMillis = new TreeMap<>(Map.of(-1L, 0));
   private int written;
   private int acknowledged;
 
@@ -38,8 +41,9 @@ final class Ledger {
   }
 
   /** {@code failure} is null if it was acknowledged. */
-  void end(int number, Failure failure) {
+  void end(int number, Failure failure, long nowMillis) {
     acknowledged = failure == null ? number : acknowledged;
+    acknowledgedByMillis.put(nowMillis, acknowledged);
     if (failure == Failure.REFUSED) {
       refused.set(number);
       absences.clear(number);
@@ -50,15 +54,23 @@ final class Ledger {
     return acknowledged;
   }
 
+  int acknowledgedBefore(long millis) {
+    return acknowledgedByMillis.lowerEntry(millis).getValue();
+  }
+
   /** Takes a cluster's reads in order. {@code least} is the oldest write that this one may show. */
   void see(SimCluster cluster, int found, int least) {
-    int floor = Math.max(least, lastSeen.getOrDefault(cluster, 0));
+    lastSeen.put(cluster, check(found, Math.max(least, lastSeen.getOrDefault(cluster, 0))));
+  }
+
+  /** Returns the first write from {@code floor} on that explains what was found. */
+  int check(int found, int floor) {
     int number = found == Regions.ABSENT ? absences.nextSetBit(floor) : found;
-    if (number < floor || refused.get(number)) {
+    if (number < floor || number > written || refused.get(number)) {
       throw new Violation(
           "%s shows %d where %d or a later write is due; refused: %s"
               .formatted(key, found, floor, refused));
     }
-    lastSeen.put(cluster, number);
+    return number;
   }
 }

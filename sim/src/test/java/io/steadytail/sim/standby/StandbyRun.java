@@ -33,10 +33,20 @@ final class StandbyRun {
   private static final int KEYS = 10;
   private static final int MOST_NODES = 5;
 
+  /** What else happens. */
+  enum Mode {
+    PLAIN,
+    /** Nodes join and drain, and most often during a switch. */
+    MOVES,
+    /** The standby is promoted, for good or in a drill, and a clock in each cluster goes wrong. */
+    PROMOTIONS
+  }
+
   private final SimWorld world;
   private final RandomGenerator random;
   private final Regions regions;
-  private final boolean moves;
+  private final Mode mode;
+  private final Promotions promotions;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Regions.Job> mirrors = new ArrayList<>();
   private final Map<SimCluster, Regions.App> apps = new LinkedHashMap<>();
@@ -44,21 +54,28 @@ final class StandbyRun {
   private SimCluster primary;
   private SimCluster standby;
   private boolean switching;
+  private boolean mirroring = true;
+  private boolean writing = true;
+  private int writesUnderWay;
+
+  /** Whether the standby may still hold what a drill wrote. */
+  private boolean drilled;
+
   private boolean stormy = true;
   private int writers = KEYS;
   private int switches;
 
-  /** With {@code moves}, nodes also join and drain, and most often during a switch. */
-  StandbyRun(long seed, boolean moves) {
-    this.moves = moves;
+  StandbyRun(long seed, Mode mode) {
+    this.mode = mode;
     world = new SimWorld(seed);
     random = world.newRandom();
     regions = new Regions(world, blueprint(), blueprint());
     primary = regions.east;
     standby = regions.west;
+    promotions = new Promotions(regions, random, ledgers, apps);
   }
 
-  /** Returns how many switches succeeded. */
+  /** Returns how often the two swapped roles. */
   int run() {
     regions.keep = Duration.ofMillis(random.nextBoolean() ? 50 : 60_000);
     regions.start(primary, standby, Roles::mark).await();
@@ -76,15 +93,23 @@ final class StandbyRun {
     keepAMirrorRunning();
     repeat(1200, this::disturbNode);
     repeat(900, this::disturbMirror);
-    if (moves) {
+    if (mode == Mode.MOVES) {
       repeat(2000, this::changeMembers);
+    } else if (mode == Mode.PROMOTIONS) {
+      apps.keySet().stream().map(this::anyNode).forEach(node -> repeat(1500, () -> setClock(node)));
     }
     for (int round = 0; round < 2; round++) {
       world.runFor(Duration.ofSeconds(3));
+      if (mode == Mode.PROMOTIONS) {
+        failOver();
+        world.runFor(Duration.ofMillis(random.nextInt(2000)));
+      }
       trySwitch();
     }
     world.runFor(Duration.ofSeconds(2));
     stormy = false;
+    apps.keySet()
+        .forEach(cluster -> cluster.members().forEach(node -> node.setClockErrorMillis(0)));
     world.await(() -> writers == 0 && disturbed.isEmpty());
     apps.keySet().forEach(cluster -> cluster.network().setWeather(Weather.CALM));
     checkAtRest();
@@ -112,7 +137,7 @@ final class StandbyRun {
 
   /** The command may be killed at any point, and is then run again. */
   private void trySwitch() {
-    if (moves) {
+    if (mode == Mode.MOVES) {
       changeMembers();
       world.runUntil(this::isMoving, Duration.ofSeconds(2));
     }
@@ -124,21 +149,51 @@ final class StandbyRun {
       job = startSwitch();
     }
     world.await(job.result::isDone);
-    while (job.result.isCompletedExceptionally() && job.refusal().contains("came between")) {
-      job = startSwitch();
-      world.await(job.result::isDone);
+    if (job.result.isCompletedExceptionally() && job.refusal().contains("came between")) {
+      job = regions.finish(this::startSwitch);
     }
     // The killed one may have finished.
     if (job.result.isCompletedExceptionally() && !job.refusal().endsWith("already")) {
       assertThat(job.refusal()).contains("did not catch up");
     } else {
-      SimCluster old = primary;
-      primary = standby;
-      standby = old;
-      switches++;
-      mirrors.add(regions.mirror(primary, standby));
+      swapRoles();
     }
     switching = false;
+  }
+
+  /** The mirror may be dead by then, and the standby may have just rejoined after a drill. */
+  private void failOver() {
+    mirroring = random.nextBoolean();
+    if (!mirroring) {
+      mirrors.forEach(Regions.Job::kill);
+      world.runFor(Duration.ofMillis(random.nextInt(1000)));
+    }
+    writing = false;
+    world.await(() -> writesUnderWay == 0);
+    if (random.nextBoolean()) {
+      drilled = true;
+      promotions.drill(primary, standby);
+      world.runFor(Duration.ofMillis(random.nextInt(1500)));
+    }
+    switching = true;
+    promotions.failOver(primary, standby);
+    swapRoles();
+    switching = false;
+    writing = true;
+    mirroring = true;
+  }
+
+  private void swapRoles() {
+    SimCluster old = primary;
+    primary = standby;
+    standby = old;
+    switches++;
+    drilled = false;
+    mirrors.add(regions.mirror(primary, standby));
+  }
+
+  private void setClock(SimNode node) {
+    node.setClockErrorMillis(random.nextInt(-1, 3) * (random.nextBoolean() ? 1000L : 3_600_000L));
   }
 
   private Regions.Job startSwitch() {
@@ -150,7 +205,11 @@ final class StandbyRun {
     if (!stormy) {
       writers--;
       return;
+    } else if (!writing) {
+      after(mostPauseMillis, () -> write(ledger, mostPauseMillis));
+      return;
     }
+    writesUnderWay++;
     SimCluster target = random.nextInt(switching ? 2 : 10) == 0 ? standby : primary;
     boolean wasStandby = target.equals(standby);
     Regions.App app = apps.get(target);
@@ -173,7 +232,8 @@ final class StandbyRun {
           if (wasStandby && target.equals(standby) && !switching) {
             assertThat(failure).as("a write to the standby").isEqualTo(Failure.REFUSED);
           }
-          ledger.end(number, failure);
+          ledger.end(number, failure, world.wallMillis());
+          writesUnderWay--;
           after(mostPauseMillis, () -> write(ledger, mostPauseMillis));
         });
   }
@@ -185,7 +245,9 @@ final class StandbyRun {
     whenDone(
         read,
         () -> {
-          if (!read.isCompletedExceptionally() && switches == switchesBefore) {
+          if (!read.isCompletedExceptionally()
+              && switches == switchesBefore
+              && !(drilled && read.join() == Promotions.DRILL)) {
             ledger.see(cluster, read.join(), least);
           }
           after(stormy ? 60 : 1000, () -> read(ledger, cluster));
@@ -197,7 +259,7 @@ final class StandbyRun {
         .filter(job -> job.result.isDone())
         .forEach(job -> assertThat(job.result.exceptionNow()).isInstanceOf(RefusedException.class));
     mirrors.removeIf(job -> !job.loop.isAlive());
-    if (mirrors.isEmpty()) {
+    if (mirrors.isEmpty() && mirroring) {
       mirrors.add(regions.mirror(primary, standby));
     }
     after(800, this::keepAMirrorRunning);
@@ -270,7 +332,7 @@ final class StandbyRun {
   }
 
   private void releaseOnceWhole(List<SimNode> nodes) {
-    if (nodes.stream().allMatch(SimNode::isWhole)) {
+    if (nodes.stream().allMatch(node -> node.isWhole() || node.isRetired())) {
       nodes.forEach(disturbed::remove);
     } else {
       after(100, () -> releaseOnceWhole(nodes));
