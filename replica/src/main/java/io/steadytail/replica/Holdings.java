@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
@@ -17,6 +18,7 @@ import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.replica.peer.PeerMessage.Exchange;
 import io.steadytail.replica.peer.PeerMessage.Moved;
 import io.steadytail.replica.peer.Tenure;
+import io.steadytail.replica.peer.Watermarks;
 import io.steadytail.replica.serve.Desk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +50,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   /** By partition, for the replicas that open later. */
   private final Map<Integer, Acceptance> accepted = new HashMap<>();
+
+  /** The cluster's at the last accepted loss, which may have taken a partition's own (R16). */
+  private Watermarks gateAtLoss = Watermarks.FIRST;
 
   private ClusterMap map;
 
@@ -124,6 +129,11 @@ final class Holdings implements Holding.Register, Desk.Partitions {
 
   void acceptLoss(LossOrder order) {
     long mark = AcceptedLoss.markOf(order.number());
+    gateAtLoss =
+        Watermarks.of(
+            all.stream()
+                .map(each -> each.partition.gate())
+                .reduce(gateAtLoss.gate(), WriteGate::orLater));
     boolean namesSelf = order.nodes().contains(shard.self());
     order
         .keepers()
@@ -133,6 +143,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
               var word = new Acceptance(mark, namesSelf, removedOf(order), keepers);
               if (replica != null) {
                 replica.recall(order.earlier().getOrDefault(partition, AcceptedLoss.NONE));
+                replica.partition.inherit(gateAtLoss);
                 replica.partition.accepted.accept(word, order.nodes());
                 watch(partition);
               }
@@ -228,6 +239,9 @@ final class Holdings implements Holding.Register, Desk.Partitions {
     byPartition[partition] = replica;
     partitions[partition] = replica.partition;
     all.add(replica);
+    if (accepted.containsKey(partition)) {
+      replica.partition.inherit(gateAtLoss);
+    }
     replica.partition.accepted.inherit(accepted.getOrDefault(partition, Acceptance.NONE));
     return replica;
   }

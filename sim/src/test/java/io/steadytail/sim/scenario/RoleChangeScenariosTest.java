@@ -9,8 +9,12 @@ import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate.Role;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
+import io.steadytail.sim.cluster.SimCluster;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 
@@ -121,6 +125,53 @@ class RoleChangeScenariosTest extends StandbyScene {
 
     assertThat(west.members())
         .allMatch(node -> node.storeOf(0).get(0, KEY.getBytes(UTF_8)) != null, "keep the delete");
+  }
+
+  @Scenario
+  void aPartitionThatLostEveryCopyKeepsTheClustersRole() {
+    Blueprint one = Blueprint.onePartition();
+    var five =
+        new Blueprint(
+            5,
+            1,
+            true,
+            one.cluster().withPartitions(8),
+            one.replica(),
+            one.engine(),
+            one.scheduler());
+    regions = new Regions(regions.world, five, one);
+    SimCluster closed = regions.east;
+    regions.start(closed, Roles::close).await();
+    var placement = closed.map().placements().get(closed.map().partitionOf(KEY.getBytes(UTF_8)));
+
+    lose(closed, placement.members().stream().map(closed::withId).toList());
+
+    assertRefusesWrites(regions.app(closed));
+  }
+
+  @Scenario
+  void aClusterThatLostEveryCopyKeepsItsRole() throws Exception {
+    regions.start(east, Roles::close).await();
+
+    lose(east, east.members());
+
+    KnownBug.expectFailure(
+        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+  }
+
+  @Scenario
+  void theSourceOfASwitchThatWasKilledTakesWritesAgain() throws Exception {
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    stop(west, Message.class).from(swap);
+    closing.deliver();
+    pass(100);
+    swap.kill();
+    pass(3000);
+
+    KnownBug.expectFailure(
+        "CLOSED", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY));
   }
 
   /** Both claim east. The one with the higher term stalls, and closes it once the other is done. */

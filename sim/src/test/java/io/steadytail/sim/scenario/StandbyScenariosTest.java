@@ -24,6 +24,7 @@ import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,21 @@ class StandbyScenariosTest extends StandbyScene {
     assertThat(mirror.refusal()).contains("is a primary");
     assertThat(done(inWest.get(KEY))).isEqualTo(2);
     done(inWest.putHash(KEY, 4));
+  }
+
+  @Scenario
+  void aKeyWhoseLifeIsExtendedStaysInTheStandby() throws Exception {
+    Job mirror = markAndMirror();
+    done(inEast.put(KEY, 1, 0, new Expiry.After(1500)));
+    regions.awaitCaughtUp(west);
+    mirror.loop.pause();
+    done(inEast.put(KEY, 1));
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+    pass(2000);
+
+    KnownBug.expectFailure(
+        "never expired",
+        () -> assertThat(done(inWest.get(KEY))).as("never expired at the source").isEqualTo(1));
   }
 
   @Scenario
