@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Pipeline;
 import io.steadytail.redis.pipeline.Pulse;
 import io.steadytail.redis.pipeline.ReadCall;
+import io.steadytail.redis.pipeline.ReadingScriptCall;
 import io.steadytail.redis.pipeline.Room;
 import io.steadytail.redis.pipeline.Traffic;
 import io.steadytail.redis.pipeline.WriteGuard;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +71,35 @@ class CollectionReadsTest implements Room {
     turn();
 
     assertThat(worked).isZero();
+  }
+
+  @Test
+  void scriptsThatOnlyReadHoldNoMoreValuesThanFitInTheWindow() {
+    store.values.put("k", new byte[1 << 20]);
+    byte[] reply = "+OK\r\n".getBytes(US_ASCII);
+    int[] mostWaiting = {0};
+    var waiting = new AtomicInteger();
+    Interpreter slow =
+        (job, _, then) -> {
+          mostWaiting[0] = Math.max(mostWaiting[0], waiting.incrementAndGet());
+          var ran =
+              job.apply(
+                  (_, found, now) -> new Answer(Answer.Status.SKIPPED, found, found, now, reply));
+          loop.schedule(
+              50_000_000,
+              () -> {
+                waiting.decrementAndGet();
+                then.accept(ran);
+              });
+        };
+    Atom script = Atom.of(new Command.Script(new byte[0], reply.length, false, 0));
+    for (int i = 0; i < READS; i++) {
+      pipeline.add(
+          new ReadingScriptCall(new byte[][] {"k".getBytes(US_ASCII)}, script, slow, loop));
+    }
+
+    mostInATurn(reply.length);
+    assertThat(mostWaiting[0]).isBetween(1, 9);
   }
 
   private void send(int valueBytes, int replyBytes) {

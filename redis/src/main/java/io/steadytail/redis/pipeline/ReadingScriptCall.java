@@ -19,6 +19,7 @@ public final class ReadingScriptCall extends Call {
   private final Interpreter interpreter;
   private final Loop loop;
   private boolean hasRoom;
+  private int valueBytes;
 
   /** It takes one key or none. */
   public ReadingScriptCall(byte[][] keys, Atom atom, Interpreter interpreter, Loop loop) {
@@ -40,6 +41,11 @@ public final class ReadingScriptCall extends Call {
   }
 
   @Override
+  int bytesToCome(Pipeline pipeline) {
+    return pipeline.likelyBytesOf(keys.length);
+  }
+
+  @Override
   void start(Pipeline pipeline) {
     if (keys.length == 0) {
       run(pipeline, new byte[0], null, loop.wallMillis());
@@ -49,7 +55,7 @@ public final class ReadingScriptCall extends Call {
         new Step<Watched>() {
           @Override
           public void succeeded(Watched read) {
-            run(pipeline, keys[0], read.found(), read.nowMillis());
+            keep(pipeline, read);
           }
 
           @Override
@@ -59,6 +65,21 @@ public final class ReadingScriptCall extends Call {
         };
     // Unlike a plain read, this tells the replicas' time.
     pipeline.operations().watch(keys[0], true, pipeline.deadlineNanos(), outcome);
+  }
+
+  /** As in a {@link ReadCall}, a value that finds no room is dropped, and read again later. */
+  private void keep(Pipeline pipeline, Watched read) {
+    valueBytes = read.found() == null ? 0 : read.found().valueBytes();
+    if (pipeline.hold(this, valueBytes)) {
+      run(pipeline, keys[0], read.found(), read.nowMillis());
+    } else {
+      postpone(pipeline, 0);
+    }
+  }
+
+  private void postpone(Pipeline pipeline, int freedBytes) {
+    pipeline.settle(this, -freedBytes);
+    pipeline.postpone(this, valueBytes + (hasRoom ? Script.MAX_REPLY_BYTES : 0));
   }
 
   private void run(Pipeline pipeline, byte[] key, @Nullable Found found, long nowMillis) {
@@ -75,10 +96,10 @@ public final class ReadingScriptCall extends Call {
   private void end(Pipeline pipeline, Answer answer) {
     if (answer.status() == Answer.Status.TOO_LARGE && !hasRoom) {
       hasRoom = true;
-      pipeline.postpone(this, Script.MAX_REPLY_BYTES);
+      postpone(pipeline, valueBytes);
     } else {
       Resp answered = atom.reply(answer);
-      pipeline.settle(this, answered.maxBytes());
+      pipeline.settle(this, answered.maxBytes() - valueBytes);
       pipeline.finish(this, answered);
     }
   }

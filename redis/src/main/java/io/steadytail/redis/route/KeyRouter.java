@@ -74,7 +74,17 @@ public final class KeyRouter implements Operations {
     if (owner == null) {
       home.coordinator.read(key, withValue, deadlineNanos, outcome);
     } else {
-      new ReadTrip(owner, key, withValue, deadlineNanos, outcome).leave();
+      new ReadTrip<@Nullable Found>(owner, withValue, outcome) {
+        @Override
+        void ask(Operations coordinator, Outcome<@Nullable Found> heard) {
+          coordinator.read(key, withValue, deadlineNanos, heard);
+        }
+
+        @Override
+        @Nullable Found foundIn(@Nullable Found found) {
+          return found;
+        }
+      }.leave();
     }
   }
 
@@ -84,10 +94,15 @@ public final class KeyRouter implements Operations {
     if (owner == null) {
       home.coordinator.watch(key, withValue, deadlineNanos, outcome);
     } else {
-      new Trip<>(owner, outcome) {
+      new ReadTrip<>(owner, withValue, outcome) {
         @Override
-        void start() {
-          owner.coordinator.watch(key, withValue, deadlineNanos, this);
+        void ask(Operations coordinator, Outcome<Watched> heard) {
+          coordinator.watch(key, withValue, deadlineNanos, heard);
+        }
+
+        @Override
+        @Nullable Found foundIn(Watched watched) {
+          return watched.found();
         }
       }.leave();
     }
@@ -238,62 +253,60 @@ public final class KeyRouter implements Operations {
       return caller.isAwaited();
     }
 
-    private void comeBack() {
+    final void comeBack() {
       ended = true;
       owner.back.post(this);
     }
   }
 
-  private final class ReadTrip extends Trip<@Nullable Found> {
-    private final byte[] key;
+  /** One that may bring a value back. */
+  private abstract class ReadTrip<T extends @Nullable Object> extends Trip<T> {
     private final boolean withValue;
-    private final long deadlineNanos;
-    private final Outcome<@Nullable Found> reader;
+    private final Outcome<T> reader;
     private int bytes;
     private boolean dropped;
 
-    ReadTrip(
-        Neighbour owner,
-        byte[] key,
-        boolean withValue,
-        long deadlineNanos,
-        Outcome<@Nullable Found> outcome) {
+    ReadTrip(Neighbour owner, boolean withValue, Outcome<T> outcome) {
       super(owner, outcome);
-      this.key = key;
       this.withValue = withValue;
-      this.deadlineNanos = deadlineNanos;
       reader = outcome;
     }
 
+    abstract void ask(Operations coordinator, Outcome<T> outcome);
+
+    abstract @Nullable Found foundIn(T result);
+
     @Override
-    void start() {
-      owner.coordinator.read(key, withValue, deadlineNanos, this);
+    final void start() {
+      ask(owner.coordinator, this);
     }
 
     @Override
-    public void succeeded(@Nullable Found found) {
+    public final void succeeded(T result) {
+      Found found = foundIn(result);
       int valueBytes = withValue && found != null ? found.valueBytes() : 0;
       if (valueBytes > MAX_UNCOUNTED_BYTES) {
         dropped = returningBytes.getAndAdd(valueBytes) >= MAX_RETURNING_BYTES;
         if (dropped) {
           returningBytes.addAndGet(-valueBytes);
-        } else {
-          bytes = valueBytes;
+          comeBack();
+          return;
         }
+        bytes = valueBytes;
       }
-      super.succeeded(dropped ? null : found);
+      super.succeeded(result);
     }
 
     @Override
-    void deliver(@Nullable Found found) {
+    final void deliver(T result) {
       if (bytes > 0) {
         returningBytes.addAndGet(-bytes);
       }
       if (dropped) {
         // Read again at home, where a socket hands over values no faster than they are taken.
-        home.coordinator.read(key, withValue, deadlineNanos, reader);
+        ask(home.coordinator, reader);
       } else {
-        reader.succeeded(found);
+        reader.succeeded(result);
       }
     }
   }
