@@ -4,7 +4,8 @@ import io.steadytail.core.Loop;
 
 /**
  * A shard's lanes. Small values don't wait behind large ones, and no request waits behind the
- * closing of records that were left open.
+ * closing of records that were left open. Only scripts wait behind scripts, whose rounds may wait
+ * for Lua.
  */
 final class Lanes {
   /** What a round is charged besides its values. */
@@ -14,14 +15,20 @@ final class Lanes {
 
   private static final long MOST_LENT_BYTES = 16 << 20;
 
-  private final Lane small;
-  private final Lane large;
+  private record BySize(Lane small, Lane large) {
+    BySize(Loop loop) {
+      this(new Lane(loop, 2 << 20), new Lane(loop, 2 << 20));
+    }
+  }
+
+  private final BySize plain;
+  private final BySize scripted;
   private final Lane upkeep;
   private long lentBytes;
 
   Lanes(Loop loop) {
-    small = new Lane(loop, 2 << 20);
-    large = new Lane(loop, 2 << 20);
+    plain = new BySize(loop);
+    scripted = new BySize(loop);
     upkeep = new Lane(loop, 256 << 10);
   }
 
@@ -30,8 +37,10 @@ final class Lanes {
    *
    * @param again a failed round's requests can no longer be refused, so they go first
    */
-  Lane.Turn take(long valueBytes, boolean again, Runnable start) {
-    return (valueBytes < LARGE_BYTES ? small : large).take(ROUND_BYTES + valueBytes, again, start);
+  Lane.Turn take(long valueBytes, boolean scripts, boolean again, Runnable start) {
+    BySize lanes = scripts ? scripted : plain;
+    Lane lane = valueBytes < LARGE_BYTES ? lanes.small() : lanes.large();
+    return lane.take(ROUND_BYTES + valueBytes, again, start);
   }
 
   /**

@@ -57,6 +57,7 @@ final class Proposer {
   private boolean readWaits;
   private Version knownExpiry = Version.ABSENT;
   private Lane.@Nullable Turn turn;
+  private boolean turnIsForScripts;
 
   /** For answers that found no room, and so are part of the next turn. */
   private long bookedBytes;
@@ -122,18 +123,25 @@ final class Proposer {
     if (!hasWork()) {
       idle.run();
     } else if (readWaits || !queue.isEmpty()) {
-      turn = lanes.take(valueBytes() + bookedBytes, retries.hasFailed(), this::onTurn);
+      turnIsForScripts = hasScripts();
+      turn =
+          lanes.take(
+              valueBytes() + bookedBytes, turnIsForScripts, retries.hasFailed(), this::onTurn);
     } else {
       turn = lanes.takeForUpkeep(valueBytes(), this::onTurn);
     }
   }
 
   private void onTurn() {
-    if (hasWork()) {
+    if (hasWork() && (turnIsForScripts || !hasScripts())) {
       prepare();
     } else {
       next();
     }
+  }
+
+  private boolean hasScripts() {
+    return queue.stream().anyMatch(waiting -> Commands.haveScript(waiting.request.commands()));
   }
 
   private void endTurn() {

@@ -2,6 +2,7 @@ package io.steadytail.sim.cluster;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.engine.EngineSettings;
+import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.scheduler.SchedulerSettings;
 import java.time.Duration;
@@ -26,7 +27,9 @@ public record Blueprint(
   private static final long MILLI = 1_000_000;
 
   public Blueprint {
-    replica = replica.withInterpreter(SimScripts.INTERPRETER);
+    if (replica.interpreter().equals(Interpreter.NONE)) {
+      replica = replica.withInterpreter(SimScripts.INTERPRETER);
+    }
   }
 
   /** One partition on three nodes, so that a scenario knows where every key lives. */
@@ -116,6 +119,11 @@ public record Blueprint(
   public Blueprint withRarePulses() {
     ReplicaSettings rare = replica.withPulseInterval(Duration.ofHours(1));
     return new Blueprint(nodes, maxShards, throughCodecs, cluster, rare, engine, scheduler);
+  }
+
+  public Blueprint withInterpreter(Interpreter interpreter) {
+    ReplicaSettings other = replica.withInterpreter(interpreter);
+    return new Blueprint(nodes, maxShards, throughCodecs, cluster, other, engine, scheduler);
   }
 
   public Blueprint withCluster(ClusterSettings settings) {

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.RepeatedTest;
 class HeavyRoundScenariosTest extends RoundScene {
   @RepeatedTest(2)
   void aRoundTakesNoMoreRequestsOnceItHasWorkedLong() {
-    Command scan = typed(Verb.HSCAN, List.of("0", "MATCH", "?".repeat(1024)));
-    assertThat(roundsFor(20, nCopies(63, scan))).isGreaterThanOrEqualTo(5);
+    Command tooMany = typed(Verb.HRANDFIELD, List.of("-200000"));
+    assertThat(roundsFor(20, nCopies(2, tooMany))).isGreaterThanOrEqualTo(5);
   }
 
   @RepeatedTest(2)
