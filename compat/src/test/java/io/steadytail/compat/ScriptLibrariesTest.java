@@ -179,9 +179,11 @@ class ScriptLibrariesTest {
         () -> {
           long next =
               gateway.children().filter(each -> !old.contains(each)).findAny().orElseThrow().pid();
+          assertThat(Path.of("/proc/" + next, "oom_score_adj")).hasContent("1000");
           return assertThat(Files.readString(Path.of("/proc/" + next, "limits")))
               .containsPattern("Max open files +0 +0")
-              .containsPattern("Max data size +402653184 +402653184");
+              // About 227 MiB, by what the JVM has mapped at its start.
+              .containsPattern("Max data size +([12]\\d{8}) +\\1 ");
         });
     try (var redis = new RawConnection(cluster.sparePort)) {
       assertThat(redis.call("EVAL \"return 1\" 0")).isEqualTo(":1\r\n");

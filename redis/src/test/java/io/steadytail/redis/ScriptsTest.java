@@ -86,6 +86,27 @@ class ScriptsTest {
         "the script took over");
   }
 
+  /** Each ends before Lua's memory is first checked. Joining strings takes thrice their length. */
+  @Test
+  void theKernelGivesAScriptRoomForItsLimitAndLittleMore() throws IOException {
+    String doubling = "local s = ('x'):rep(2^20) for i = 1, ARGV[1] do s = s .. s end return #s";
+    assertThat(client.call("EVAL", doubling, "0", "4")).isEqualTo(":" + (16 << 20));
+    assertThat(client.call("EVAL", doubling, "0", "6")).contains("the script took");
+  }
+
+  @Test
+  void whatEarlierScriptsTookCountsAgainstNoLaterOne() throws IOException {
+    String inLua =
+        "local t, s = {}, ('x'):rep(1e5) for i = 1, ARGV[1] do t[i] = s .. i end return #t";
+    String inJava = "return #redis.call('srandmember', KEYS[1], -20000)";
+    client.call("SADD", "set", "m".repeat(200));
+    for (int round = 0; round < 2; round++) {
+      assertThat(client.call("EVAL", inLua, "0", "5000")).contains("the script took");
+      assertThat(client.call("EVAL", inJava, "1", "set")).isEqualTo(":20000");
+      assertThat(client.call("EVAL", inLua, "0", "300")).isEqualTo(":300");
+    }
+  }
+
   @Test
   void whatRedisWouldRunAndWeCannotUndoesTheWholeScript() throws IOException {
     assertChangesNothing("redis.pcall('set', 'other', 1)", "only one key");

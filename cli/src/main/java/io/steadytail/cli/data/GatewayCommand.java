@@ -15,6 +15,7 @@ import io.steadytail.redis.route.KeyRouter;
 import io.steadytail.redis.script.Workers;
 import io.steadytail.server.cores.Cores;
 import io.steadytail.server.observe.GatewayObserver;
+import io.steadytail.server.process.MemoryPlan;
 import io.steadytail.transport.Listener;
 import io.steadytail.transport.Sockets;
 import io.steadytail.transport.Tls;
@@ -57,7 +58,7 @@ public final class GatewayCommand implements Subcommand {
     var httpAddress = listen.httpAddress();
     var security = listen.security(access.credentials(), cluster.passwordFile());
     var authenticator = security.authenticator();
-    var workers = Workers.start();
+    var workers = Workers.start(MemoryPlan.slackBytes(MemoryPlan.totalBytes()));
     var coordinator = CoordinatorSettings.defaults().withZone(zone).withInterpreter(workers);
     try (var client = Clients.connect(cluster, access, threads, coordinator)) {
       // Its connections live on the lanes, so it can't outlast them.

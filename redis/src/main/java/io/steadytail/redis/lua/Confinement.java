@@ -3,13 +3,19 @@ package io.steadytail.redis.lua;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.steadytail.redis.script.WorkerMemory;
 import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * The limits that the kernel holds this process to. The sandbox stops most scripts sooner, but it
@@ -17,7 +23,6 @@ import java.util.Arrays;
  */
 final class Confinement {
   private static final long CPU_MICROS = 500_000;
-  private static final long MEMORY_BYTES = 384 << 20;
   private static final int NICENESS = 5;
 
   private static final int RLIMIT_FSIZE = 1;
@@ -36,7 +41,7 @@ final class Confinement {
   private final MemorySegment timer = Arena.global().allocate(JAVA_LONG, 4);
 
   /** From now on the calling thread gives way to a server's. */
-  void enter() {
+  void enter() throws IOException {
     try {
       var _ = libc.function("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT)).invoke(NICENESS);
     } catch (Throwable cause) {
@@ -46,7 +51,9 @@ final class Confinement {
       call("signal", signal, SIG_IGN); // A server that gets these with it has commands to finish.
     }
     if (System.getProperty("os.name").equals("Linux")) {
-      limit(RLIMIT_DATA, MEMORY_BYTES);
+      // If memory runs out all the same, the kernel ends this process and not its server.
+      Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
+      limit(RLIMIT_DATA, dataBytes() + WorkerMemory.LUA_BYTES);
       limit(RLIMIT_FSIZE, 0);
       limit(RLIMIT_CORE, 0);
       forbidOpening();
@@ -62,6 +69,14 @@ final class Confinement {
       var _ = ClassLoader.getSystemResource("nothing"); // The search opens every jar for good.
       limit(RLIMIT_NOFILE, 0);
     }
+  }
+
+  /** What counts towards {@code RLIMIT_DATA} so far. Much of it, such as stacks, is never used. */
+  private static long dataBytes() throws IOException {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    MatchResult kib =
+        Pattern.compile("VmData:\\s*(\\d+)").matcher(status).results().findFirst().orElseThrow();
+    return Long.parseLong(kib.group(1)) << 10;
   }
 
   /** It fails only where the limit is lower already. */

@@ -23,8 +23,9 @@ final class Worker implements AutoCloseable {
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
-            "-Xms8m",
-            "-Xmx128m",
+            // A heap that grew would do so at Lua's cost, or find that Lua had left it no room.
+            "-Xms" + WorkerMemory.HEAP_BYTES,
+            "-Xmx" + WorkerMemory.HEAP_BYTES,
             "-Xmn4m",
             "-Xss4m",
             "-Xrs",
@@ -48,6 +49,8 @@ final class Worker implements AutoCloseable {
     builder.environment().clear(); // It may hold passwords.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("LC_ALL", "C.UTF-8");
+    // What one script has freed must serve any thread, and an allocation of any size.
+    builder.environment().put("MALLOC_ARENA_MAX", "1");
     process = builder.start();
     if (process.getInputStream().read() < 0) {
       String complaint = complaint();

@@ -47,9 +47,14 @@ public final class Workers implements Interpreter, AutoCloseable {
   private final Duration patience;
   private final List<Thread> threads;
 
-  /** Call it on a thread that is bound to no core, since the workers would be too. */
-  public static Workers start() {
-    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4), PATIENCE);
+  /**
+   * Call it on a thread that is bound to no core, since the workers would be too.
+   *
+   * @param spareBytes what those after the first may take
+   */
+  public static Workers start(long spareBytes) {
+    int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    return new Workers(Math.clamp(1 + spareBytes / WorkerMemory.MOST_BYTES, 1, byCores), PATIENCE);
   }
 
   public Workers(int most, Duration patience) {

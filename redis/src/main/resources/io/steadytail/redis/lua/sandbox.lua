@@ -9,6 +9,7 @@ local MOST_SECONDS = 0.25
 local MOST_KB = 64 * 1024
 local MOST_IDLE_KB = 16 * 1024
 local STEPS_PER_CHECK = 5000
+local OUT_OF_MEMORY_STATUS = 3 -- As the JVM's own.
 local READ_ONLY = "Attempt to modify a readonly table"
 local NO_MEMORY = "ERR the script took over 64 MiB of memory"
 
@@ -43,13 +44,17 @@ local function host(...)
   return callHost(...)
 end
 
-local function isOutOfMemory(problem)
-  return type(problem) == "string" and problem:sub(-17) == "not enough memory"
+-- The kernel's limit holds for the JVM too, which could next fail under another script.
+local function exitIfOutOfMemory(problem)
+  if type(problem) == "string" and problem:sub(-17) == "not enough memory" then
+    os.exit(OUT_OF_MEMORY_STATUS)
+  end
 end
 
 -- Passes on the results of a protected call, unless it has caught a limit.
 local function unlessStopped(ok, ...)
-  if stopped or (not ok and isOutOfMemory((...))) then stop(NO_MEMORY) end
+  if not ok then exitIfOutOfMemory((...)) end
+  if stopped then stop() end
   return ok, ...
 end
 
@@ -71,7 +76,7 @@ local function builtIn(body)
   end
   local function answer(ok, ...)
     if ok then return yield(...) end
-    if isOutOfMemory((...)) then stop(NO_MEMORY) end
+    exitIfOutOfMemory((...))
     renew()
     error((...), 0)
   end
@@ -331,7 +336,8 @@ return function(...)
   end, ...)
   deadline = nil
   if stopped or not ok then
-    return "!" .. (stopped or isOutOfMemory(reply) and NO_MEMORY or "ERR " .. reply)
+    exitIfOutOfMemory(reply)
+    return "!" .. (stopped or "ERR " .. reply)
   end
 
   globals.KEYS, globals.ARGV = nil, nil

@@ -2,6 +2,7 @@ package io.steadytail.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.steadytail.engine.MemoryBudget;
+import io.steadytail.redis.script.WorkerMemory;
 import io.steadytail.server.config.NodeConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -21,9 +22,6 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
 
   /** The JVM's code and threads, and the usual buffers. */
   private static final long OWN_BYTES = 192 * MIB;
-
-  /** The process for scripts that is always there. More start only if scripts queue. */
-  private static final long LUA_BYTES = 40 * MIB;
 
   private static final long LEAST_DATA_BYTES = 32 * MIB;
 
@@ -88,9 +86,15 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     return new MemoryPlan(cache, index);
   }
 
+  /** For floods, also of scripts, and for what the kernel holds. */
+  public static long slackBytes(long totalBytes) {
+    return totalBytes / 16;
+  }
+
   private static long room(long totalBytes, long heapBytes) {
-    long slackBytes = totalBytes / 16; // For floods, and for what the kernel holds.
-    return totalBytes - heapBytes - OWN_BYTES - LUA_BYTES - slackBytes;
+    // The smallest containers can't spare it all. There, the kernel may end the process for Lua.
+    long luaBytes = Math.min(WorkerMemory.MOST_BYTES, totalBytes / 8);
+    return totalBytes - heapBytes - OWN_BYTES - luaBytes - slackBytes(totalBytes);
   }
 
   /** What to tell the operator, if this is less than was asked for. */

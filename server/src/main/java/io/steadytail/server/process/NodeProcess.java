@@ -57,7 +57,7 @@ public final class NodeProcess {
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<RedisFront> fronts = new ArrayList<>();
   private final CompletableFuture<Failure> failure = new CompletableFuture<>();
-  private final Workers workers = Workers.start();
+  private final Workers workers = Workers.start(MemoryPlan.slackBytes(MemoryPlan.totalBytes()));
   private final Cores cores;
   private final Security security;
   private final DataFolder folder;

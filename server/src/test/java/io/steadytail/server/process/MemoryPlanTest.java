@@ -3,6 +3,7 @@ package io.steadytail.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.steadytail.redis.script.WorkerMemory;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,14 @@ class MemoryPlanTest {
 
     long dataMib = (plan.cacheBytes() + plan.indexBytes() * 5 / 4) >> 20;
     assertThat(dataMib).isLessThanOrEqualTo(512 - 160 - 512 / 16 - 192 - 40);
+  }
+
+  @Test
+  void aFullNodeOfOneGibHasRoomForARunawayScript() throws IOException {
+    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(GIB, GIB / 3);
+
+    long used = plan.cacheBytes() + plan.indexBytes() * 5 / 4 + GIB / 3 + (192 << 20);
+    assertThat(used + WorkerMemory.MOST_BYTES).isLessThanOrEqualTo(GIB);
   }
 
   @Test
