@@ -101,12 +101,16 @@ final class Condition {
     return unledNanos() < OUTLOOK_LIFE_NANOS ? outlook : null;
   }
 
+  @Nullable Outlook lastOutlook() {
+    return outlook;
+  }
+
   long unledNanos() {
     return site.loop().nowNanos() - ledAtNanos;
   }
 
   /** The silences that the last leader told of. Time without a leader counts against nobody. */
-  Map<Integer, Long> silentMillis() {
+  private Map<Integer, Long> silentMillis() {
     return outlook == null ? Map.of() : outlook.silentMillis();
   }
 

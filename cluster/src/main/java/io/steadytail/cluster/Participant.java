@@ -157,7 +157,7 @@ final class Participant {
             site.life(),
             log,
             site.settings(),
-            condition.silentMillis(),
+            condition.lastOutlook(),
             this::send,
             this::onRoll);
   }

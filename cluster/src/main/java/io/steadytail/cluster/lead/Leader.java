@@ -3,6 +3,7 @@ package io.steadytail.cluster.lead;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.steadytail.cluster.ClusterSettings;
+import io.steadytail.cluster.lead.Replacement.Verdict;
 import io.steadytail.cluster.lease.Electorate;
 import io.steadytail.cluster.plan.Planner;
 import io.steadytail.cluster.raft.MapLog;
@@ -58,7 +59,8 @@ public final class Leader {
   private final Plans plans;
   private final Mover mover;
   private final SeatKeeper seats;
-  private Replacement replacement = Replacement.NONE;
+  private final Replacement replacement;
+  private Verdict verdict = Verdict.NONE;
   private long ticks;
   private long rolledVersion;
   private @Nullable Long lossToCount;
@@ -68,21 +70,23 @@ public final class Leader {
   /** Until then some node may hold a map that the log has forgotten, so nothing is changed. */
   private boolean heardEveryone;
 
-  /** Starts leading, with the silences that the last leader told of. */
+  /** Starts leading, from what the last leader told, if any. */
   public Leader(
       Loop loop,
       Network network,
       long life,
       MapLog log,
       ClusterSettings settings,
-      Map<Integer, Long> silentMillis,
+      @Nullable Outlook last,
       BiConsumer<Integer, Control> send,
       BiConsumer<Roll, Consumer<Present>> rollCall) {
     this.loop = loop;
     this.log = log;
     this.settings = settings;
     this.rollCall = rollCall;
-    attendance = new Attendance(loop, silentMillis);
+    attendance = new Attendance(loop, last == null ? Map.of() : last.silentMillis());
+    boolean wasBraked = last != null && !last.brake().isEmpty();
+    replacement = new Replacement(loop, attendance, settings.replaceAfter(), wasBraked);
     settlement = new Settlement(log.map());
     roster = new Roster(attendance, settlement);
     disks = new DiskRegistry(loop, network, life, attendance);
@@ -151,11 +155,11 @@ public final class Leader {
     plans.update(map, new Planner.Unable(silent, full));
     movesLeft = plans.movesLeft(map);
     if (ticks >= TICKS_OF_LISTENING) {
-      Replacement verdict = Replacement.judge(map, attendance, settings.replaceAfter());
-      if (!verdict.brake().isEmpty() && !verdict.brake().equals(replacement.brake())) {
-        LOG.warn("A silent node is not being replaced: {}", verdict.brake());
+      Verdict now = replacement.judge(map);
+      if (!now.brake().isEmpty() && !now.brake().equals(verdict.brake())) {
+        LOG.warn("A silent node is not being replaced: {}", now.brake());
       }
-      replacement = verdict;
+      verdict = now;
     }
   }
 
@@ -172,7 +176,7 @@ public final class Leader {
             log.seats(),
             attendance.silentMillis(Attendance.DOWN_AFTER),
             movesLeft,
-            replacement.brake());
+            verdict.brake());
     List<Integer> others = nodes.stream().filter(node -> node != self).toList();
     Roll roll = new Roll(map.clusterId(), attendance.call(nodes), others, outlook);
     settlement.onRoll(map, roll.round());
@@ -224,11 +228,11 @@ public final class Leader {
     if (members.isEmpty() && ticks >= 2) {
       members = roster.decide(map, log.seats());
     }
-    Member silent = replacement.node();
+    Member silent = verdict.node();
     if (members.isEmpty() && silent != null) {
       LOG.warn("Replacing {}, silent for {}", silent.name(), attendance.silence(silent.id()));
       members = List.of(silent.withStatus(Member.Status.REMOVED));
-      replacement = Replacement.NONE;
+      verdict = Verdict.NONE;
     }
     SortedMap<Integer, Placement> placements =
         movesLeft == 0 ? new TreeMap<>() : mover.decide(map, plans.current());

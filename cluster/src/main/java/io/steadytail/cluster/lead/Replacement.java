@@ -1,5 +1,6 @@
 package io.steadytail.cluster.lead;
 
+import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import java.time.Duration;
@@ -9,21 +10,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether to give up on a silent node without being asked. That can't be undone, so it is done only
  * when it looks like one node's failure and costs no partition its second copy.
- *
- * @param node the one to remove now
- * @param brake why nodes that are due are left alone, or empty
  */
-record Replacement(@Nullable Member node, String brake) {
-  static final Replacement NONE = new Replacement(null, "");
+final class Replacement {
+  /**
+   * What to do about the nodes that are due.
+   *
+   * @param node the one to remove now
+   * @param brake why they are left alone, or empty
+   */
+  record Verdict(@Nullable Member node, String brake) {
+    static final Verdict NONE = new Verdict(null, "");
+  }
 
-  static Replacement judge(ClusterMap map, Attendance attendance, Duration after) {
+  private final Loop loop;
+  private final Attendance attendance;
+  private final Duration after;
+
+  /** Nodes that left together return one by one, so the last get their whole time from then on. */
+  private long graceEndsNanos;
+
+  /**
+   * @param wasBraked whether the last leader held back, perhaps for such an outage
+   */
+  Replacement(Loop loop, Attendance attendance, Duration after, boolean wasBraked) {
+    this.loop = loop;
+    this.attendance = attendance;
+    this.after = after;
+    graceEndsNanos = loop.nowNanos() + (wasBraked ? after.toNanos() : 0);
+  }
+
+  Verdict judge(ClusterMap map) {
     List<Member> present = map.present();
-    List<Member> due = present.stream().filter(m -> attendance.isSilentFor(m.id(), after)).toList();
+    int mostDown = Math.max(1, present.size() / 10);
+    if (silentFor(present, after.dividedBy(2)).size() > mostDown) {
+      graceEndsNanos = loop.nowNanos() + after.toNanos();
+    }
+    List<Member> due = silentFor(present, after);
     if (due.isEmpty()) {
-      return NONE;
+      return Verdict.NONE;
     }
     long down = present.stream().filter(member -> !attendance.isUp(member.id())).count();
-    if (down > Math.max(1, present.size() / 10)) {
+    if (down > mostDown) {
       return braked(
           "%d of %d nodes are silent, which looks like a network split or a lost zone"
               .formatted(down, present.size()));
@@ -39,14 +66,21 @@ record Replacement(@Nullable Member node, String brake) {
     if (!attendance.disputes().isEmpty()) {
       return braked("the map is wrong about some partitions");
     }
+    if (loop.nowNanos() - graceEndsNanos < 0) {
+      return braked("it may be about to return from a wider outage");
+    }
     return due.stream()
-        .filter(member -> othersAreWhole(map, attendance, member.id()))
+        .filter(member -> othersAreWhole(map, member.id()))
         .findFirst()
-        .map(member -> new Replacement(member, ""))
+        .map(member -> new Verdict(member, ""))
         .orElse(braked("some of its partitions lack another copy too"));
   }
 
-  private static boolean othersAreWhole(ClusterMap map, Attendance attendance, int node) {
+  private List<Member> silentFor(List<Member> nodes, Duration duration) {
+    return nodes.stream().filter(node -> attendance.isSilentFor(node.id(), duration)).toList();
+  }
+
+  private boolean othersAreWhole(ClusterMap map, int node) {
     for (int partition = 0; partition < map.placements().size(); partition++) {
       List<Integer> members = map.placements().get(partition).members();
       if (members.contains(node)) {
@@ -64,7 +98,7 @@ record Replacement(@Nullable Member node, String brake) {
     return true;
   }
 
-  private static Replacement braked(String why) {
-    return new Replacement(null, why);
+  private static Verdict braked(String why) {
+    return new Verdict(null, why);
   }
 }

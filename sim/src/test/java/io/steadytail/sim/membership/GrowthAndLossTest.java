@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes join, leave and die while clients check every answer. */
 class GrowthAndLossTest {
@@ -113,6 +115,29 @@ class GrowthAndLossTest {
     assertThat(status.problems().getFirst().forMillis()).isGreaterThan(80_000);
     zone.forEach(Machine::thaw);
     assertThat(centre.awaitBalanced().nodes()).allMatch(node -> node.serving());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastNodeOfAReturningZoneGetsItsWholeTime(boolean leaderChanges) {
+    Datacentre centre = Datacentre.of(1, 6, IMPATIENT);
+    Machine first = centre.node(2);
+    Machine last = centre.node(5);
+    first.kill();
+    last.kill();
+    centre.runFor(90);
+    first.start();
+    centre.runFor(5);
+    if (leaderChanges) {
+      Machine leader = centre.leader();
+      leader.kill();
+      centre.runFor(5);
+      leader.start();
+    }
+    centre.runFor(20);
+    assertThat(centre.map().named(last.name).status()).isEqualTo(Member.Status.ACTIVE);
+    centre.runFor(40);
+    assertThat(centre.map().named(last.name).status()).isEqualTo(Member.Status.REMOVED);
   }
 
   @Test

@@ -1,0 +1,43 @@
+package io.steadytail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.replica.ReplicaSettings;
+import io.steadytail.sim.cluster.Blueprint;
+import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
+import java.util.List;
+
+/** Open bug: an era's age is not saved, so none ends unless some member runs for a whole one. */
+class RestartedErasScenariosTest extends Scene {
+  private static final String PROMISE = "a tombstone after seven minutes of service";
+
+  @Override
+  Blueprint blueprint() {
+    Blueprint usual = super.blueprint();
+    return new Blueprint(
+        usual.nodes(),
+        usual.maxShards(),
+        false,
+        usual.cluster(),
+        ReplicaSettings.defaults(),
+        usual.engine(),
+        usual.scheduler());
+  }
+
+  @Scenario
+  void purgingGoesOnThoughAllMembersRestartWithinEachEra() throws Exception {
+    put(KEY);
+    delete(KEY);
+    List<SimNode> members = List.of(a, b, c);
+    for (int round = 0; round < 8; round++) {
+      members.forEach(SimNode::crash);
+      members.forEach(SimNode::start);
+      pass(55_000);
+      assertThat(members).allMatch(SimNode::isWhole);
+    }
+    KnownBug.expectFailure(PROMISE, () -> assertThat(entryOn(a, KEY)).as(PROMISE).isNull());
+    pass(180_000);
+    assertThat(entryOn(a, KEY)).isNull();
+  }
+}
