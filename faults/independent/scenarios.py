@@ -103,9 +103,10 @@ class Run:
     def hand_over(self, node):
         cluster, data = self.cluster, self.cluster.disk(node) / "data"
         cluster.stop(node, how=signal.SIGTERM)
-        cluster.tool("node", "hand-over", data).check_returncode()
+        marked = cluster.tool("node", "hand-over", data)
+        marked.check_returncode()
         shell("sh", "-c", "mv data original && cp -r original data && rm -r original && sync -f .", cwd=data.parent)
-        cluster.tool("node", "adopt", data).check_returncode()
+        cluster.tool("node", "adopt", data, marked.stdout.split()[-1]).check_returncode()
         cluster.start(node)
 
     def join_beside_a_kill(self, node):

@@ -25,10 +25,11 @@ class HandOverIT {
 
       for (int node = 0; node < 3; node++) {
         Path folder = cluster.folder(node);
-        node("hand-over", folder).succeeded();
+        String ticket = node("hand-over", folder).succeeded().replaceAll("(?s).*COPY ", "").strip();
         Files.move(folder, original(node));
         Shell.run("cp", "-a", original(node), folder).succeeded();
-        node("adopt", folder).succeeded();
+        assertRefused(node("adopt", folder), 1, "ticket");
+        Shell.run(Shell.STEADYTAIL, "node", "adopt", folder, ticket).succeeded();
       }
       Path config = scratch.resolve("original.conf");
       Files.writeString(

@@ -4,6 +4,7 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.server.process.FolderMove;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -16,8 +17,15 @@ import picocli.CommandLine.Parameters;
       "Adopt only one copy of each folder."
     })
 public final class AdoptCommand implements Subcommand {
-  @Parameters(paramLabel = "FOLDER", description = "The copy, on this machine.")
+  @Parameters(index = "0", paramLabel = "FOLDER", description = "The copy, on this machine.")
   private Path folder = Path.of("");
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "TICKET",
+      description = "As the last `node hand-over` of the original printed it.")
+  private @Nullable String ticket;
 
   @Option(
       names = "--force",
@@ -28,7 +36,7 @@ public final class AdoptCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    FolderMove.adopt(folder, force);
+    FolderMove.adopt(folder, ticket, force);
     System.out.println("The node can now start from " + folder + ".");
     return 0;
   }

@@ -20,11 +20,10 @@ public final class HandOverCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    FolderMove.handOver(folder);
-    System.out.println(
-        "No node will start from "
-            + folder
-            + ". Copy it, and run `steadytail node adopt` on the copy.");
+    String ticket = FolderMove.handOver(folder);
+    System.out.printf(
+        "No node will start from %s. Copy it, and then run: steadytail node adopt COPY %s%n",
+        folder, ticket);
     return 0;
   }
 }

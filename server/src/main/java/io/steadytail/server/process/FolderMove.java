@@ -3,7 +3,10 @@ package io.steadytail.server.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a stopped node by copying its folder, so that only one of the two can start again. The mark
@@ -23,7 +26,8 @@ public final class FolderMove {
           folder
               + " was handed over, so no node starts from it. If it is the copy that takes over,"
               + " run: steadytail node adopt "
-              + folder);
+              + folder
+              + " TICKET");
     }
   }
 
@@ -34,8 +38,12 @@ public final class FolderMove {
     }
   }
 
-  /** Marks a folder, so that neither it nor any copy made from now on starts by itself. */
-  public static void handOver(Path folder) throws IOException {
+  /**
+   * Marks a folder, so that neither it nor any copy made from now on starts by itself.
+   *
+   * @return the ticket with which such a copy is adopted
+   */
+  public static String handOver(Path folder) throws IOException {
     try (var _ = lock(folder)) {
       if (isCopy(folder)) {
         throw new IOException(
@@ -44,18 +52,21 @@ public final class FolderMove {
       for (Path shard : shardsOf(folder)) {
         Origin.mark(shard);
       }
-      Origin.sync(Files.write(folder.resolve(MARK), new byte[0]));
+      HandOverMark mark = contentsOf(folder);
+      mark.write(folder.resolve(MARK));
       Origin.sync(folder);
+      return mark.ticket();
     }
   }
 
   /**
    * Makes a copy of a folder that was handed over the node's own.
    *
+   * @param ticket that of the last hand-over. Only force does without one
    * @param force the operator's word that it lacks nothing and that no other will start, though it
    *     was never handed over, or can't be told from the original
    */
-  public static void adopt(Path folder, boolean force) throws IOException {
+  public static void adopt(Path folder, @Nullable String ticket, boolean force) throws IOException {
     try (var _ = lock(folder)) {
       boolean isMarked = Files.exists(folder.resolve(MARK));
       if (!force && !isMarked) {
@@ -70,6 +81,14 @@ public final class FolderMove {
                 + " is the original, or a snapshot of its volume. If no other copy of it has been"
                 + " adopted, or ever will be, add --force");
       }
+      if (ticket != null) {
+        requireAsHandedOver(folder, ticket);
+      } else if (!force) {
+        throw new IOException(
+            folder
+                + " may be left from an earlier move. Add the ticket that 'steadytail node"
+                + " hand-over' prints for the original");
+      }
       for (Path shard : shardsOf(folder)) {
         FileLedger.discard(shard);
         if (isMarked) {
@@ -81,6 +100,28 @@ public final class FolderMove {
       Files.deleteIfExists(folder.resolve(MARK));
       Origin.sync(folder);
     }
+  }
+
+  private static void requireAsHandedOver(Path folder, String ticket) throws IOException {
+    Path file = folder.resolve(MARK);
+    HandOverMark mark = Files.exists(file) ? HandOverMark.read(file) : null;
+    if (mark == null || !mark.ticket().equals(ticket)) {
+      throw new IOException(
+          "%s is not from the hand-over with the ticket %s. Copy the original again, to a new folder"
+              .formatted(folder, ticket));
+    }
+    Optional<String> lacking = mark.lackedBy(contentsOf(folder));
+    if (lacking.isPresent()) {
+      throw new IOException(
+          folder.resolve(lacking.get())
+              + " is missing, or not as it was handed over. Copy the original again, to a new folder");
+    }
+  }
+
+  private static HandOverMark contentsOf(Path folder) throws IOException {
+    List<Path> subfolders = new ArrayList<>(shardsOf(folder));
+    subfolders.add(folder.resolve(DataFolder.CONTROL));
+    return HandOverMark.of(subfolders);
   }
 
   private static DataFolder lock(Path folder) throws IOException {

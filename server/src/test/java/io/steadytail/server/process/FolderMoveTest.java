@@ -1,6 +1,7 @@
 package io.steadytail.server.process;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderMoveTest {
+  private static final String LOG = "shard-0/log-1";
+
   @TempDir private Path dir;
   private Path original;
 
@@ -31,11 +34,11 @@ class FolderMoveTest {
 
   @Test
   void onlyTheAdoptedCopyStartsAndItsDiskCounts() throws Exception {
-    FolderMove.handOver(original);
+    String ticket = FolderMove.handOver(original);
     Path copy = copy("copy");
     Path spare = copy("spare");
 
-    FolderMove.adopt(copy, false);
+    FolderMove.adopt(copy, ticket, false);
 
     assertThat(start(copy)).isEqualTo(Provenance.OWN);
     assertThatThrownBy(() -> start(original)).isInstanceOf(FolderMove.HandedOver.class);
@@ -43,12 +46,45 @@ class FolderMoveTest {
   }
 
   @Test
+  void theCopyFromAMoveThatWasCalledOffIsRefused() throws Exception {
+    Path stale = callAMoveOffAndWrite();
+    String ticket = FolderMove.handOver(original);
+
+    assertThatThrownBy(() -> FolderMove.adopt(stale, null, false)).hasMessageContaining("ticket");
+    for (boolean force : new boolean[] {false, true}) {
+      assertThatThrownBy(() -> FolderMove.adopt(stale, ticket, force))
+          .hasMessageContaining("not from the hand-over");
+    }
+    assertThatThrownBy(() -> start(stale)).isInstanceOf(FolderMove.HandedOver.class);
+  }
+
+  @Test
+  void soItIsUntilEveryFileIsCopiedOverIt() throws Exception {
+    Path copy = callAMoveOffAndWrite();
+    String ticket = FolderMove.handOver(original);
+    Files.copy(original.resolve("handed-over"), copy.resolve("handed-over"), REPLACE_EXISTING);
+
+    assertThatThrownBy(() -> FolderMove.adopt(copy, ticket, false)).hasMessageContaining(LOG);
+    Files.copy(original.resolve(LOG), copy.resolve(LOG), REPLACE_EXISTING);
+    FolderMove.adopt(copy, ticket, false);
+    assertThat(start(copy)).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void aRepeatedHandOverGivesTheSameTicket() throws Exception {
+    String ticket = FolderMove.handOver(original);
+
+    assertThat(FolderMove.handOver(original)).isEqualTo(ticket);
+  }
+
+  @Test
   void theOriginalIsTakenBackOnlyByForce() throws Exception {
     FolderMove.handOver(original);
 
-    assertThatThrownBy(() -> FolderMove.adopt(original, false)).hasMessageContaining("original");
+    assertThatThrownBy(() -> FolderMove.adopt(original, null, false))
+        .hasMessageContaining("original");
     assertThatThrownBy(() -> start(original)).isInstanceOf(FolderMove.HandedOver.class);
-    FolderMove.adopt(original, true);
+    FolderMove.adopt(original, null, true);
     assertThat(start(original)).isEqualTo(Provenance.OWN);
   }
 
@@ -56,10 +92,10 @@ class FolderMoveTest {
   void aCopyWithoutAHandOverCountsOnlyByForce() throws Exception {
     Path copy = copy("copy");
 
-    assertThatThrownBy(() -> FolderMove.adopt(copy, false)).hasMessageContaining("--force");
+    assertThatThrownBy(() -> FolderMove.adopt(copy, null, false)).hasMessageContaining("--force");
     assertThatThrownBy(() -> FolderMove.handOver(copy)).hasMessageContaining("itself a copy");
     assertThat(start(copy)).isEqualTo(Provenance.COPIED);
-    FolderMove.adopt(copy, true);
+    FolderMove.adopt(copy, null, true);
     assertThat(start(copy)).isEqualTo(Provenance.VOUCHED_FOR);
   }
 
@@ -68,9 +104,17 @@ class FolderMoveTest {
     Path typo = dir.resolve("typo");
 
     assertThatThrownBy(() -> FolderMove.handOver(typo)).hasMessageContaining("not the data folder");
-    assertThatThrownBy(() -> FolderMove.adopt(typo, true))
+    assertThatThrownBy(() -> FolderMove.adopt(typo, null, true))
         .hasMessageContaining("not the data folder");
     assertThat(typo).doesNotExist();
+  }
+
+  private Path callAMoveOffAndWrite() throws Exception {
+    FolderMove.handOver(original);
+    Path copy = copy("copy");
+    FolderMove.adopt(original, null, true);
+    Files.writeString(original.resolve(LOG), "a later write");
+    return copy;
   }
 
   private static Provenance start(Path path) throws IOException {
