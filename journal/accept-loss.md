@@ -74,3 +74,8 @@ One limit is left. A former member that is down when the command runs is named i
 The command's names go to every replica that is catching up. One that was rebuilding an unnamed disk then skipped any value that a named source could not read, and answered
 "absent" for a write that only those two had. The operator had given up one of those disks, not both. It was found by reading, and `aWriteOfTwoDisksIsNotGivenUpWhenOnlyOneIsNamed`
 reproduced it. A bad disk now skips a value only if it is named too.
+
+## Counters that went with an index file
+
+A tester (a model) lost 43 counters to an `accept-loss` after deleting a node's newest run. In three runs like it, with 400 counters, 141 to 260 were lost, and the sift dropped none. The damaged node's count of values shows that it lacked them before the command.
+Most were indexed in the deleted run. By reading, the rest are values that cleaning had moved: the move was in that run, and the old segment was gone. Recovery does not search the log before its checkpoint for them.
