@@ -48,7 +48,6 @@ public final class Leader {
 
   private final Loop loop;
   private final MapLog log;
-  private final ClusterSettings settings;
   private final BiConsumer<Roll, Consumer<Present>> rollCall;
   private final Attendance attendance;
   private final Settlement settlement;
@@ -82,7 +81,6 @@ public final class Leader {
       BiConsumer<Roll, Consumer<Present>> rollCall) {
     this.loop = loop;
     this.log = log;
-    this.settings = settings;
     this.rollCall = rollCall;
     attendance = new Attendance(loop, last == null ? Map.of() : last.silentMillis());
     boolean wasBraked = last != null && !last.brake().isEmpty();
