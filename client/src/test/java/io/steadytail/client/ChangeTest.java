@@ -11,10 +11,13 @@ import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.core.Item;
+import io.steadytail.core.ValueType;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.When;
+import io.steadytail.protocol.change.Commands;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.change.Numbers;
 import io.steadytail.protocol.collection.Verb;
@@ -142,6 +145,19 @@ class ChangeTest {
     var callers = Stream.generate(() -> begin(heavy, 1000)).limit(3).toList();
     rig.world.await(() -> callers.getLast().ended);
     assertThat(callers).allMatch(caller -> caller.success().getFirst().isDone());
+  }
+
+  @Test
+  void anExpiredCollectionIsRestoredWhileTheClocksDisagreeAndIsFoundByNoLaterCommand() {
+    Command add = new Command.Typed(Verb.SADD, List.of(KEY), 0);
+    byte[] set = Commands.apply(List.of(add), Content.ABSENT, 0).result().value();
+    Command restore = new Command.Restore(ValueType.SET, set, Life.at(4000));
+    var both = begin(List.of(restore, new Command.Look(false)), 1000);
+    rig.world.await(() -> both.ended);
+    assertThat(both.success().getLast().before().exists()).isFalse();
+
+    rig.voters().forEach(voter -> voter.clocksAgree = false);
+    assertThat(run(restore).success().getFirst().after().expiresAtMillis()).isEqualTo(4000);
   }
 
   @Test

@@ -139,7 +139,7 @@ public final class Change {
 
   private void decide(Held mark) {
     refuseTheHurried();
-    if (!time.settled()) {
+    if (!time.settled() && !onlyRestores(batch.commands())) {
       batch.refuseThoseWith(command -> mayHavePassed(command.life()), Time.DISPUTED);
     }
     List<Command> commands = commandsAsOfTheRead();
@@ -153,6 +153,11 @@ public final class Change {
     } else {
       conclude(commands, mark.version(), tryOn(content, commands, unchanged));
     }
+  }
+
+  /** Like a plain write, that stores its expiry whatever the time, and no answer depends on it. */
+  private static boolean onlyRestores(List<Command> commands) {
+    return commands.size() == 1 && commands.getFirst() instanceof Command.Restore;
   }
 
   private List<Command> commandsAsOfTheRead() {

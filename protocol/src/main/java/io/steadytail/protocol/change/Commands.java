@@ -87,6 +87,8 @@ public final class Commands {
           new Put(put.value(), Life.at(0), put.when(), put.expected(), put.returnsOld());
       case Expire expire when ended ->
           new Expire(Life.at(0), expire.conditions(), expire.returnsOld());
+      case Command.Restore restore when ended ->
+          new Command.Restore(restore.type(), restore.value(), Life.at(0));
       case Command.Script script ->
           new Command.Script(
               script.call(), script.replyBytes(), script.inTransaction(), passedMillis);
