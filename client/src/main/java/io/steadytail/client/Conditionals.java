@@ -47,7 +47,7 @@ final class Conditionals {
       case OVERFLOW -> "the sum is out of range";
       case TOO_LARGE -> "a conditional write takes values of at most 1 MiB";
       case TOO_MUCH_WORK -> Answer.TOO_MUCH_WORK;
-      case FAILED -> Answer.FAILED;
+      case FAILED, STOPPED -> Answer.FAILED;
       case WRONG_TYPE -> holding(failed.before().type());
     };
   }

@@ -271,6 +271,27 @@ class ScriptsTest {
         .containsExactly(":1", "+OK", "+QUEUED", "+QUEUED", "-REFUSED", "-REFUSED", ":2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "redis.pcall('set', 'other', 1)",
+        "while true do end",
+        "return ('x'):rep(2^21)",
+        "local s = 'x' while true do s = s .. s end"
+      })
+  void soDoesOneThatIsStopped(String script) throws IOException {
+    String stopped = "EVAL \"" + script + "\" 1 n";
+    assertThat(client.pipeline("INCR n", "MULTI", "INCR n", stopped, "DEL n", "EXEC", "INCR n"))
+        .map(reply -> reply.split(" ", 2)[0])
+        .containsExactly(":1", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-EXECABORT", ":2");
+  }
+
+  @Test
+  void aScriptsOwnErrorLeavesItsTransactionRunningAsInRedis() throws IOException {
+    assertThat(client.pipeline("MULTI", "EVAL error() 1 n", "INCR n", "EXEC").getLast())
+        .endsWith(":1]");
+  }
+
   @Test
   void aScriptThatIsRefusedForWantOfTheTimeChangesNothing() throws IOException {
     server.store.expiries.put("k", Long.MAX_VALUE);

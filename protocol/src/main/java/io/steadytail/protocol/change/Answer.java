@@ -50,8 +50,13 @@ public record Answer(
     ABORTED,
     /** Nothing of its request was applied, since that would hold up a replica for too long. */
     TOO_MUCH_WORK,
-    /** Nothing of its request was applied, since one of the commands met a bug. */
-    FAILED
+    /**
+     * Nothing of its request was applied, since one of the commands met a bug. Or a script of its
+     * transaction was stopped, and the reply says why.
+     */
+    FAILED,
+    /** A script changed nothing, since it passed a limit or did what only Redis can. */
+    STOPPED
   }
 
   /** For a script that could not run just now. Its reply is the reason. */

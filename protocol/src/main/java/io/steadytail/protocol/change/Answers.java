@@ -34,6 +34,9 @@ public final class Answers {
 
   private static final int FAILED = 128;
 
+  /** The same, with {@link Status#SKIPPED}. */
+  private static final int STOPPED = TOO_MUCH_WORK | FAILED;
+
   private static final Status[] STATUSES = Status.values();
 
   private Answers() {}
@@ -41,16 +44,22 @@ public final class Answers {
   /**
    * If the answers would fit in no message, or a script's not in its caller's room, nothing is
    * applied, and each says "too large". Callers that shared the request then go alone. The same
-   * goes if a transaction's script was refused, and then each has the reason for its reply.
+   * goes if a transaction's script was refused or stopped, and then each has the reason for its
+   * reply.
    */
   public static Applied fitting(List<Command> commands, Content base, Applied applied) {
-    byte[] reason = refusalInATransaction(commands, applied.answers());
-    if (reason == null
+    Answer unrun = unrunInATransaction(commands, applied.answers());
+    if (unrun == null
         && !overflowACaller(commands, applied.answers())
         && encode(commands, applied.answers()).length <= MAX_BYTES) {
       return applied;
     }
     long nowMillis = applied.answers().getFirst().nowMillis();
+    byte[] reason = unrun == null ? null : unrun.reply();
+    if (unrun != null && reason != null && unrun.status() == Status.STOPPED) {
+      byte[] error = Arrays.copyOfRange(reason, "-".length(), reason.length - "\r\n".length());
+      return Applied.voided(commands, new Answer(Status.FAILED, base, base, nowMillis, error));
+    }
     return Applied.voided(commands, new Answer(Status.TOO_LARGE, base, base, nowMillis, reason));
   }
 
@@ -59,14 +68,14 @@ public final class Answers {
     return answers.stream().allMatch(answer -> sentAs(answer.status()) == Status.TOO_LARGE);
   }
 
-  private static byte @Nullable [] refusalInATransaction(
+  private static @Nullable Answer unrunInATransaction(
       List<Command> commands, List<Answer> answers) {
     for (int i = 0; i < answers.size(); i++) {
       if (commands.get(i) instanceof Command.Script script
           && script.inTransaction()
-          && answers.get(i).status() == Status.ABORTED
+          && answers.get(i).hasFailed(script)
           && answers.get(i).reply() != null) {
-        return answers.get(i).reply();
+        return answers.get(i);
       }
     }
     return null;
@@ -160,19 +169,26 @@ public final class Answers {
     return switch (status) {
       case TOO_MUCH_WORK -> TOO_MUCH_WORK;
       case FAILED -> FAILED;
+      case STOPPED -> STOPPED;
       default -> 0;
     };
   }
 
   private static Status sentAs(Status status) {
-    return bitOf(status) == 0 ? status : Status.TOO_LARGE;
+    return switch (status) {
+      case TOO_MUCH_WORK, FAILED -> Status.TOO_LARGE;
+      case STOPPED -> Status.SKIPPED;
+      default -> status;
+    };
   }
 
   private static Status statusOf(Status sent, int parts) {
-    if (has(parts, FAILED)) {
-      return Status.FAILED;
-    }
-    return has(parts, TOO_MUCH_WORK) ? Status.TOO_MUCH_WORK : sent;
+    return switch (parts & STOPPED) {
+      case TOO_MUCH_WORK -> Status.TOO_MUCH_WORK;
+      case FAILED -> Status.FAILED;
+      case STOPPED -> Status.STOPPED;
+      default -> sent;
+    };
   }
 
   private static boolean returnsValueBefore(Command command) {

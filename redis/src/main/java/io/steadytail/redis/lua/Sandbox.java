@@ -84,7 +84,7 @@ final class Sandbox {
 
   private static Answer failure(String error, Content found, long nowMillis) {
     return new Answer(
-        Status.SKIPPED, found, found, nowMillis, Resp.bytesOf(Resp.error(error), false));
+        Status.STOPPED, found, found, nowMillis, Resp.bytesOf(Resp.error(error), false));
   }
 
   private Object answer(List<Object> words) {

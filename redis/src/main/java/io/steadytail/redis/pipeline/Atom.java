@@ -65,7 +65,7 @@ public record Atom(Command command, Function<Answer, Resp> format) {
       return format.apply(answer);
     }
     return switch (answer.status()) {
-      case DONE, SKIPPED -> format.apply(answer);
+      case DONE, SKIPPED, STOPPED -> format.apply(answer);
       case NOT_AN_INTEGER -> Resp.error("ERR value is not an integer or out of range");
       case NOT_A_NUMBER -> Resp.error("ERR value is not a valid float");
       case OVERFLOW ->

@@ -1,5 +1,6 @@
 package io.steadytail.redis.pipeline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.Operations.Failure;
@@ -174,7 +175,10 @@ public final class ChangeCall extends Call {
   /** Nothing was applied, for a reason of its own. */
   private void onVoided(Pipeline pipeline, List<Answer> answers, long deadlineNanos) {
     byte[] reason = answers.getFirst().reply();
-    if (reason != null && isUndoneByAScript(answers)) {
+    if (reason != null && answers.getFirst().status() == Answer.Status.FAILED) {
+      String cause = new String(reason, ISO_8859_1);
+      pipeline.finish(this, Resp.error("EXECABORT Transaction discarded because of: " + cause));
+    } else if (reason != null && isUndoneByAScript(answers)) {
       pipeline.finish(this, Failures.of(Failure.REFUSED, new String(reason, UTF_8)));
     } else if (!hasRoom && isUndoneByAScript(answers)) {
       runAgainWithRoom(pipeline);

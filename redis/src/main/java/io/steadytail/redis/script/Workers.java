@@ -140,7 +140,7 @@ public final class Workers implements Interpreter, AutoCloseable {
     long scripts = job.commands().stream().filter(Command.Script.class::isInstance).count();
     return onALimit && scripts == 1
         ? job.apply(
-            (_, found, now) -> new Answer(Answer.Status.SKIPPED, found, found, now, STOPPED))
+            (_, found, now) -> new Answer(Answer.Status.STOPPED, found, found, now, STOPPED))
         : job.refused("the process that ran this key's scripts has ended");
   }
 
