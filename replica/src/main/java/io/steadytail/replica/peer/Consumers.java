@@ -20,6 +20,12 @@ public record Consumers(List<Hold> holds, long endedMillis) {
   public static final Consumers NONE = new Consumers(List.of(), 0);
 
   /**
+   * They must fit in the saved state. Beside the names in use, there is room for a few that were
+   * forgotten, which a member that was away would otherwise bring back.
+   */
+  private static final int MOST_HOLDS = FeedMessage.Hold.MAX_CONSUMERS + 3;
+
+  /**
    * One consumer's progress.
    *
    * @param serial rises with each change
@@ -85,12 +91,13 @@ public record Consumers(List<Hold> holds, long endedMillis) {
     Map<String, Hold> newest = new TreeMap<>();
     Stream.concat(holds.stream(), peer.holds.stream())
         .forEach(hold -> newest.merge(hold.name, hold, BinaryOperator.maxBy(Hold.BY_AGE)));
-    // They must fit in the saved state, even if members took different ones at once.
     return new Consumers(
         newest.values().stream()
             .filter(hold -> hold.endMillis() > ended)
-            .sorted(Comparator.comparing(Hold::isForgotten))
-            .limit(FeedMessage.Hold.MAX_CONSUMERS)
+            .sorted(
+                Comparator.comparing(Hold::isForgotten)
+                    .thenComparing(Hold::asOfMillis, Comparator.reverseOrder()))
+            .limit(MOST_HOLDS)
             .sorted(Comparator.comparing(Hold::name))
             .toList(),
         ended);

@@ -1,0 +1,53 @@
+package io.steadytail.replica.peer;
+
+import static io.steadytail.protocol.feed.FeedMessage.Hold.MAX_CONSUMERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.steadytail.replica.peer.Consumers.Hold;
+import io.steadytail.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** Every name is in use, and some are replaced while one member is away. */
+final class ConsumersTest {
+  private final Consumers ofAbsentMember = afterReplacing(0);
+
+  @Test
+  void aMemberThatReturnsBringsBackNoForgottenName() {
+    for (int replaced = 1; replaced <= 3; replaced++) {
+      Consumers ofOthers = afterReplacing(replaced);
+
+      assertThat(ofOthers.inheriting(ofAbsentMember)).isEqualTo(ofOthers);
+      assertThat(ofAbsentMember.inheriting(ofOthers)).isEqualTo(ofOthers);
+    }
+  }
+
+  @Test
+  void theNamesThatItHasMissedPushOutNoLaterHold() {
+    Consumers ofOthers = afterReplacing(100);
+
+    assertThat(ofOthers.inheriting(ofAbsentMember).lastingAt(0))
+        .containsAll(ofOthers.lastingAt(0).toList());
+  }
+
+  @Test
+  void itBringsBackNoneOfFourEither() throws Exception {
+    Consumers merged = afterReplacing(4).inheriting(ofAbsentMember);
+
+    KnownBug.expectFailure("feed-0", () -> assertThat(merged.lastingAt(0)).doesNotContain(hold(0)));
+  }
+
+  private static Consumers afterReplacing(int count) {
+    Consumers known = Consumers.NONE;
+    for (int i = 0; i < MAX_CONSUMERS + count; i++) {
+      if (i >= MAX_CONSUMERS) {
+        known = known.inheriting(Consumers.of(hold(i - MAX_CONSUMERS).forgotten()));
+      }
+      known = known.inheriting(Consumers.of(hold(i)));
+    }
+    return known;
+  }
+
+  private static Hold hold(int number) {
+    return new Hold("feed-" + number, 0, 0, number, 1000);
+  }
+}
