@@ -188,7 +188,7 @@ public final class Mirror {
       reader.holds.report(this::onReported);
       reader.start();
       repeat(INTERVALS_PER_SAVE, this::save);
-      repeat(INTERVALS_PER_LOOK, () -> standby.gates.look().thenAccept(this::checkStandby));
+      repeat(INTERVALS_PER_LOOK, () -> standby.gates.look().thenCompose(this::checkStandby));
       repeat(1, () -> source.gates.glance().thenCompose(seen -> onSourcesGate(seen.gate())));
     }
 
@@ -305,11 +305,18 @@ public final class Mirror {
       return drain.onGate(ofSource);
     }
 
-    private void checkStandby(Survey now) {
-      Roles.require(
-          now.losses() == losses,
-          "a loss was accepted at the standby: start the mirror again, and it copies everything");
-      checkHolds(gate, now.gate());
+    private CompletableFuture<Survey> checkStandby(Survey now) {
+      if (now.losses() == losses) {
+        checkHolds(gate, now.gate());
+        return CompletableFuture.completedFuture(now);
+      }
+      // The loss may have taken the role from every partition. A later gate still outranks this.
+      return Roles.set(standby, gate)
+          .thenApply(
+              restored -> {
+                throw new RefusedException(
+                    "a loss was accepted at the standby: start the mirror again, and it copies everything");
+              });
     }
 
     private void onReported(FeedMessage.@Nullable Reason refusal) {

@@ -150,6 +150,19 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
+  void aMirrorGivesAStandbyTheRoleThatItHasLost() {
+    done(inEast.put(KEY, 1));
+    Job first = markAndMirror();
+
+    lose(west, west.members());
+
+    assertThat(first.refusal()).contains("start the mirror again");
+    assertRefusesWrites(inWest);
+    mirror();
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
   void aClusterThatLostEveryCopyKeepsItsRole() throws Exception {
     regions.start(east, Roles::close).await();
 
