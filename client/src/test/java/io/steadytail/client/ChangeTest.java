@@ -130,7 +130,7 @@ class ChangeTest {
 
   @Test
   void aProposerThatIsBusyWithManyWordsIsNotLeftForTheNext() {
-    rig.node(FIRST).nanosPerRequest = 100 * MILLI;
+    rig.node(FIRST).syncNanos = () -> 150 * MILLI;
     run(new Command.Typed(Verb.SADD, nCopies(60_000, KEY), 0)).success();
     assertThat(rig.heard(Request.Change.class)).hasSize(1);
   }
