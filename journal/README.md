@@ -176,9 +176,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`accept-loss` dropped conditional writes that a disk still held](bugs/accept-loss-drops-conditional-writes.md)
 - [`accept-loss --yes` reported success though a node had not heard](bugs/accept-loss-hides-a-missed-order.md)
 - [`accept-loss` never ended the wait for a damaged value and a removed node](bugs/accept-loss-never-ends.md)
+- [`accept-loss` went on without a copy that it had counted](bugs/accept-loss-skips-a-counted-copy.md)
 - [One wrong clock, or a slow network, changed an answer](bugs/answers-rest-on-one-clock.md)
 - [A decimal amount out of range hung the client, or failed other callers](bugs/bad-decimal.md)
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bugs/broken-link-holds-conditional-writes.md)
+- [A documented call of 0.3.0 stopped compiling, with no step in the changelog](bugs/callback-scan-broke-without-a-step.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bugs/client-close-hangs.md)
 - [Cluster clients sent a command again, behind later ones of its key](bugs/clients-resend-out-of-order.md)
 - [A close that was queued behind a long pipeline came too late](bugs/close-queued-behind-pipeline.md)
@@ -198,20 +200,27 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A delete answered 0 for a key that had just been renewed](bugs/delete-misses-a-renewal.md)
 - [`--dir` acted on whichever cluster ran on the folder's ports](bugs/dir-reaches-another-cluster.md)
 - [A member's disk that returned after `accept-loss` undid later conditional writes](bugs/disk-returns-after-accepted-loss.md)
+- [A node that could make no file counted as healthy](bugs/disk-without-inodes-counts-as-healthy.md)
 - [django-redis counted one call twice](bugs/django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bugs/django-incr-loses-counts.md)
 - [A drain held up the rebuild that it waited for](bugs/drain-blocks-rebuild.md)
 - [With no quorum, pipelined commands on one key failed 1.5 s apart](bugs/errors-come-one-by-one.md)
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
+- [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
+- [A chain that threw `WrongValueException` was applied in part](bugs/failed-chain-is-applied.md)
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
+- [A switch that gave up could end the mirror](bugs/failed-switch-ends-the-mirror.md)
 - [A failed write undid a later one when clocks differed](bugs/failed-write-outranks-later.md)
 - [One clock that ran fast deleted live keys on all three nodes](bugs/fast-running-clock-expires-keys.md)
+- [The feed's time could lie in the future](bugs/feed-time-in-the-future.md)
 - [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
+- [One `FLUSHDB` deleted a key twice](bugs/flush-deletes-a-key-twice.md)
 - [`FLUSHDB` missed writes that had failed before it](bugs/flush-misses-failed-writes.md)
 - [A client kept a partition's old voters after a fork of the map](bugs/forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bugs/former-member-erases-last-copy.md)
 - [A founder that died during `init` blocked its partitions](bugs/founder-dies-during-init.md)
 - [Spring, Django and Express hide refusals (a stated limit)](bugs/frameworks-hide-refusals.md)
+- [A consumer that skipped existing keys could skip again](bugs/from-now-skips-twice.md)
 - [An application that froze while it uploaded stopped a node's large writes](bugs/frozen-uploader-blocks-large-writes.md)
 - [Adding nodes to a full cluster moved nothing](bugs/full-cluster-ignores-new-nodes.md)
 - [More ways in which a full disk jammed](bugs/full-disk-jams-again.md)
@@ -222,7 +231,9 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A full node that was left out brought a failed write back](bugs/full-node-keeps-failed-write.md)
 - [A full node that missed deletes stayed full for good](bugs/full-node-misses-deletes.md)
 - [A power cut that garbled the end of the log counted as damage](bugs/garbled-tail-counts-as-damage.md)
+- [A gate counted as saved on a replica that never had it](bugs/gate-counted-but-not-saved.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bugs/gateway-flushes-without-admin-rights.md)
+- [One caller's guard dropped another caller's write](bugs/guard-drops-anothers-write.md)
 - [Wrong passwords kept right ones out](bugs/guesses-keep-right-passwords-out.md)
 - [A client that only ended its output had its writes refused](bugs/half-closed-client-refused.md)
 - [A node that keeps restarting, or one broken link, stops purging](bugs/half-present-node-stalls-purge.md)
@@ -233,13 +244,17 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A get or put of a hot key outlived its timeout](bugs/hot-key-timeout.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bugs/hot-set-leaks.md)
 - [Idle connections to the HTTP port took all of a node's descriptors](bugs/http-port-uses-up-descriptors.md)
+- [One caller's short timeout made other callers' writes uncertain](bugs/hurried-call-makes-others-uncertain.md)
 - [Idle Redis connections kept up to 384 KiB each](bugs/idle-connections-keep-tables.md)
 - [`import` made a full Redis evict keys](bugs/import-evicts-source-keys.md)
+- [An import made expiring hash fields permanent](bugs/import-keeps-expired-fields.md)
 - [`import` reported success without one primary's keys](bugs/import-misses-a-primary.md)
 - [`import` missed the keys of a slot that was being moved](bugs/import-misses-open-slot.md)
 - [`import` from a replica that lagged reported success](bugs/import-reads-lagging-replica.md)
+- [An import left out a small sorted set as too large](bugs/import-rejects-trimmed-collections.md)
 - [Keys imported from a stalling Redis expired early](bugs/import-shortens-lives.md)
 - [ioredis's cluster mode loses the order of commands after a node restarts](bugs/ioredis-forgets-a-restarted-node.md)
+- [The function of `Op.with` hung its call, or stalled the client](bugs/join-function-hangs-its-call.md)
 - [On a slow link, a failed write held its key's conditional writes for half a minute](bugs/lapse-waits-for-routine-repair.md)
 - [A pipeline with a large MSET hung for 30 s](bugs/large-mset-deadlocks.md)
 - [A large put was acknowledged though no node had stored it](bugs/large-put-falsely-acknowledged.md)
@@ -248,16 +263,23 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A read failed that had to copy a large value to a full disk (partly open)](bugs/large-write-back-refused.md)
 - [No node could join while the disks were full to their last byte](bugs/last-byte-blocks-new-nodes.md)
 - [A failed conditional write was applied after later writes](bugs/late-conditional-write.md)
+- [A node that joined just after `accept-loss` never heard it, if no member was left](bugs/later-node-misses-the-order.md)
 - [Three limits that were known by reading or by simulation](bugs/leads-in-repair-and-the-map.md)
 - [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
+- [`GEORADIUS ... STORE` left a transaction or a script half applied](bugs/limits-halve-scripts.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bugs/locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bugs/lock-file-shuts-out-owner.md)
 - [Behind a link of 280 ms, an idle cluster saved no write](bugs/long-link-saves-no-write.md)
+- [An accepted loss took a partition's role with it](bugs/loss-takes-the-role.md)
+- [Losing the largest zone during a move stopped keys that had two running copies](bugs/lost-zone-strands-swaps.md)
 - [Over 15 native links with the largest value at once got one closed](bugs/many-large-values-close-a-link.md)
+- [A mirror that started during a switch had no deletes kept](bugs/mirror-during-switch-has-no-hold.md)
 - [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
+- [The recipe for money charged twice at a restart](bugs/money-recipe-charges-twice.md)
 - [A cluster that was moved by copying had no plain way out](bugs/moved-cluster-has-no-way-out.md)
 - [After all nodes moved by copying, the originals start again as a second cluster](bugs/moved-cluster-originals-serve.md)
+- [Moves put two copies in one zone, and losing it lost writes](bugs/moves-crowd-a-zone.md)
 - [With CPU short, growing the cluster fails conditional writes](bugs/moves-starve-conditional-writes.md)
 - [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bugs/noexec-tmp.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bugs/old-copy-revives-lapsed-write.md)
@@ -265,10 +287,12 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [An old `accept-loss` set aside a damaged disk that had taken part in it](bugs/old-loss-sets-damaged-disk-aside.md)
 - [One broken link to the map's leader got a serving node removed](bugs/one-broken-link.md)
 - [One node added to three full ones left some full](bugs/one-new-node-leaves-cluster-full.md)
+- [A few legal requests ended every node, or froze them](bugs/one-request-ends-nodes.md)
 - [A node that connects in one direction only stopped every key](bugs/one-way-node.md)
 - [One wrong clock got locks refused, with all three nodes up](bugs/one-wrong-clock-refuses-locks.md)
 - [A folder's `origin` stayed unknown for good](bugs/origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bugs/outages-with-two-good-nodes.md)
+- [Two switches at once could leave two primaries](bugs/overlapping-switches-leave-two-primaries.md)
 - [A pair purged too late, and refused new keys](bugs/pair-purges-too-late.md)
 - [`--password-file` without `--user` was ignored](bugs/password-file-ignored.md)
 - [A password from a pipe was taken for empty](bugs/password-from-a-pipe.md)
@@ -276,38 +300,58 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
 - [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
+- [A pipeline of `EVAL_RO` ignored its connection's window](bugs/reading-scripts-pass-the-window.md)
+- [After `accept-loss`, the slower rebuild waited for a removed node that had rightly stopped](bugs/rebuild-waits-for-a-keeper-that-left.md)
 - [Requests are refused while background work still runs](bugs/refusals-out-of-order.md)
 - [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bugs/refusals-outlast-a-stop.md)
 - [Requests were refused although there was time to serve them](bugs/refused-though-there-was-time.md)
+- [After one refused `WATCH`, a pooled connection failed every transaction](bugs/refused-watch-poisons-a-pool.md)
+- [A rejoined standby trusted its old checkpoint](bugs/rejoined-standby-trusts-old-checkpoint.md)
 - [`node remove` dropped the replies of applied writes](bugs/removal-drops-replies.md)
 - [`node remove` failed with "a has a leader"](bugs/remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bugs/remove-gives-up-full-nodes.md)
 - [`node remove` reported success while no key was served](bugs/remove-hides-an-outage.md)
 - [`node remove` fails late and vaguely if the node returns meanwhile (open)](bugs/remove-misses-a-return.md)
-- [A restart beside a node with a very slow disk fails reads](bugs/restart-beside-a-slow-disk.md)
+- [`accept-loss` waited for ever for a removed node on the older release](bugs/removed-node-on-older-release.md)
+- [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [Six replies differed from Redis 7.0's](bugs/replies-unlike-redis.md)
+- [A restart beside a node with a very slow disk fails reads](bugs/restart-beside-a-slow-disk.md)
+- [Nothing is purged while all three nodes restart within each minute](bugs/restarts-of-all-nodes-stop-purging.md)
+- [After a flush, a restore stood silent for a round trip for each deleted key](bugs/restore-stands-silent-after-flush.md)
+- [A resumed backup hid a failed sync](bugs/resumed-backup-hides-failed-sync.md)
 - [Retiring a password failed requests](bugs/retiring-a-password-fails-requests.md)
 - [Two intact disks that were brought back counted as lost](bugs/returned-disks.md)
+- [The last node of a returning zone was removed for good](bugs/returning-zone-loses-its-last-node.md)
 - [After all of a partition's disks and the map were lost, its holders waited for each other for ever](bugs/rival-hearsay-never-ends.md)
 - [A restore with `rsync` passed for the original folder](bugs/rsync-restore-unnoticed.md)
+- [One runaway script took a node past its container's limit](bugs/runaway-script-passes-the-container.md)
+- [A stop that was called safe ended every lease](bugs/safe-to-stop-ends-leases.md)
 - [One SCAN with many patterns froze a node](bugs/scan-with-many-patterns.md)
 - [A scan said what a later read went back on](bugs/scans-contradict-reads.md)
 - [A crowd's scans all started at once, and filled the heap](bugs/scans-start-all-at-once.md)
+- [Scripts that waited for Lua held up other keys' conditional writes](bugs/scripts-hold-up-plain-rounds.md)
+- [Scripts gave out the same random id twice](bugs/scripts-repeat-random-ids.md)
+- [A second `accept-loss` merged a copy that the first had given up](bugs/second-loss-uses-a-given-up-copy.md)
 - [A client that was still sending its pipeline was closed as stalled](bugs/sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bugs/set-aside-holds-conditional-writes.md)
+- [Callers who shared a request failed for each other's reasons](bugs/sharers-fail-for-each-other.md)
 - [Five things that the engine took for granted](bugs/short-reads-and-renames.md)
+- [`accept-loss` dropped a damaged disk's writes on the word of a snapshot](bugs/sift-trusts-a-snapshot.md)
 - [A sifted newcomer brought back deleted keys and failed writes](bugs/sifted-newcomer.md)
 - [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
+- [The simulator misjudged four runs with lost disks](bugs/simulator-misjudges-losses.md)
 - [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bugs/slow-link-stalls-backup.md)
 - [A node with slow syncs never rejoined](bugs/slow-syncs-never-rejoin.md)
+- [`node adopt` took the copy from a move that had been called off](bugs/stale-copy-is-adopted.md)
 - [Stale seeds kept a sound member from restarting](bugs/stale-seeds-lock-out-a-member.md)
 - [`status` called every node down when CPU was short](bugs/status-calls-every-node-down.md)
 - [After restarts in a network cut, `status` says that the wait ends by itself (partly open)](bugs/status-misses-a-cut-after-restarts.md)
 - [An orderly stop dropped the replies of applied writes](bugs/stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bugs/stop-leaves-clocks-disputed.md)
 - [A stop reset clients that had ended their output, and lost their replies](bugs/stop-resets-half-closed-clients.md)
+- [A script that was stopped left its transaction half applied](bugs/stopped-script-halves-transaction.md)
 - [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bugs/stored-infinity-wrong-error.md)
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bugs/stranded-writes-hold-every-key.md)
 - [A replaced process thawed, and voted beside its successor](bugs/superseded-process.md)
