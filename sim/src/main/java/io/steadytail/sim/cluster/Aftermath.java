@@ -16,8 +16,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What follows the faults: the cluster must converge, serve every key, and have told no lie. */
 final class Aftermath {
@@ -31,6 +34,9 @@ final class Aftermath {
   private final Convergence convergence;
   private final Wiretap wiretap;
   private final Map<Integer, Remains> remains = new TreeMap<>();
+
+  /** Null until the first command that may lose writes. */
+  private @Nullable Excuses excuses;
 
   Aftermath(SimCluster cluster, Wiretap wiretap) {
     this.wiretap = wiretap;
@@ -61,7 +67,7 @@ final class Aftermath {
     requireSuccess(readEveryKey(WHILE_CATCHING_UP, false));
     cluster.awaitNo(() -> convergence.whatIsNotSettled().or(convergence::whatIsUnreadable));
     remains.values().forEach(Remains::check);
-    requireSuccess(readEveryKey(ONCE_SETTLED, true));
+    readSettledKeys();
     cluster.awaitNo(cluster::whatSeatIsNotHealed);
     cluster.awaitNo(this::whatLingers);
     returnAMissingDisk();
@@ -95,7 +101,7 @@ final class Aftermath {
           return convergence.whatIsNotSettled();
         });
     cluster.missingDisks().checkNothingSpread();
-    requireSuccess(readEveryKey(ONCE_SETTLED, true));
+    readSettledKeys();
   }
 
   private boolean wentOnAfterLoss(int partition) {
@@ -163,10 +169,11 @@ final class Aftermath {
           .forEach(
               p ->
                   remains.computeIfAbsent(
-                      p, _ -> new Remains(cluster, p, wiretap.lastStandings(p))));
+                      p, _ -> new Remains(cluster, p, wiretap.lastStandings(p), mayLoseWrites)));
       if (mayLoseWrites) {
-        history.keys().stream().filter(this::mayBeLost).toList().forEach(history::excuseLoss);
-        world.await(() -> remains.values().stream().allMatch(Remains::hasReadTheRecords));
+        if (excuses == null) {
+          excuses = new Excuses(cluster);
+        }
         stopAKeeper(lost);
       }
       cluster
@@ -177,21 +184,6 @@ final class Aftermath {
                   : "operator: needed after one loss beside a pair");
       cluster.operator().acceptLoss(lost);
     }
-  }
-
-  /** Whether its partition waits for an operator, or may do so before the command arrives. */
-  private boolean mayBeLost(String key) {
-    int partition = cluster.map().partitionOf(Values.encode(key));
-    long whole =
-        cluster.members().stream()
-            .filter(node -> cluster.map().placements().get(partition).members().contains(node.id()))
-            .filter(SimNode::hasStarted)
-            .filter(
-                node ->
-                    node.followsMap()
-                        && node.behind().stream().noneMatch(copy -> copy.partition() == partition))
-            .count();
-    return whole < 2 || waitingForOperator().anyMatch(copy -> copy.partition() == partition);
   }
 
   /** Half of the time, a node that keeps a copy of a lost partition misses the command. */
@@ -219,6 +211,9 @@ final class Aftermath {
           cluster.coverage().count("accept-loss: a copy is set aside");
           Optional.ofNullable(remains.get(copy.partition()))
               .ifPresent(left -> left.discardCopyOf(node));
+          if (excuses != null) {
+            excuses.discardCopyOf(node, copy.partition());
+          }
           node.tellReplicas(ShardReplicas::discardSetAside);
         }
       }
@@ -236,7 +231,11 @@ final class Aftermath {
     SimClient client = cluster.newClient(CoordinatorSettings.defaults());
     world.await(client::hasMap);
     List<Operation> operations = new ArrayList<>();
-    for (String key : List.copyOf(history.keys())) {
+    Set<String> keys = new TreeSet<>(history.keys());
+    if (excuses != null) {
+      keys.addAll(excuses.granted());
+    }
+    for (String key : keys) {
       operations.add(client.get(key, true, timeout, () -> {}));
     }
     if (alsoWrite) {
@@ -244,8 +243,20 @@ final class Aftermath {
     }
     world.runUntil(client::isIdle, timeout.multipliedBy(2));
     client.crash();
+    if (excuses != null) {
+      excuses.grantIn(partition -> remains.containsKey(partition) || wentOnAfterLoss(partition));
+    }
     history.check();
     return operations;
+  }
+
+  /** The history has nothing to say of an excused key, so its copies judge the read. */
+  private void readSettledKeys() {
+    List<Operation> operations = readEveryKey(ONCE_SETTLED, true);
+    requireSuccess(operations);
+    operations.stream()
+        .filter(operation -> !history.keys().contains(operation.key()) && !operation.isWrite())
+        .forEach(convergence::checkAgainstTheCopies);
   }
 
   private static void requireSuccess(List<Operation> operations) {

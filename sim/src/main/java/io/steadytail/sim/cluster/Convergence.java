@@ -1,13 +1,17 @@
 package io.steadytail.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Records;
 import io.steadytail.engine.Store;
+import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +99,22 @@ final class Convergence {
     }
     cluster.world().runUntil(unread::isEmpty, Duration.ofMillis(200));
     return unread.stream().findFirst();
+  }
+
+  /** Throws a {@link Violation} unless a read found what the settled copies hold. */
+  void checkAgainstTheCopies(Operation read) {
+    byte[] key = Values.encode(read.key());
+    int partition = cluster.map().partitionOf(key);
+    SimNode member = cluster.withId(cluster.map().placements().get(partition).members().getFirst());
+    Entry held = member.storeOf(partition).get(partition, key);
+    Content found = requireNonNull(read.found());
+    byte[] value = found.value();
+    boolean mayHaveExpired = found.expires() || (held != null && held.hasExpiry());
+    if ((!mayHaveExpired
+            && found.valueBytes() != (held == null ? Entry.TOMBSTONE : held.valueBytes()))
+        || (value != null && !cluster.values.mayBeWritten(read.key(), value.length, value))) {
+      throw new Violation(read.key(), "found what no copy holds: " + read);
+    }
   }
 
   private Optional<String> whatDiffers(int partition) {

@@ -1,19 +1,28 @@
 package io.steadytail.sim.cluster;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.steadytail.core.Item;
+import io.steadytail.core.Version;
 import io.steadytail.core.disk.Completion;
 import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.LsmStore;
 import io.steadytail.engine.Records;
 import io.steadytail.protocol.map.Placement;
+import io.steadytail.protocol.net.Wire;
 import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
 import io.steadytail.testkit.UnlimitedPacer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Checks a verdict of health against what a node's folders hold. It opens copies of them, as the
@@ -38,9 +47,41 @@ public final class DiskAudit {
     return !new DiskAudit(cluster).open(folder).integrity().hasLostKeys();
   }
 
+  /** The values that a start could read, and the tombstones, whether or not the node runs. */
+  static List<Item> readableItems(SimCluster cluster, SimNode node) {
+    return new DiskAudit(cluster).items(node, IntUnaryOperator.identity());
+  }
+
+  /** What its unfinished rounds propose, by the layout in {@code docs/internals/formats.md}. */
+  static List<Item> openProposals(SimCluster cluster, SimNode node) {
+    List<Item> proposals = new ArrayList<>();
+    for (Item record : new DiskAudit(cluster).items(node, Records::of)) {
+      // Only an open record carries a mark in place of an expiry.
+      if (record.expiresAtMillis() != Item.NEVER) {
+        ByteBuf in = Unpooled.wrappedBuffer(Objects.requireNonNull(record.value())).skipBytes(1);
+        Version proposed = Wire.readVersion(in);
+        Wire.readVersion(in);
+        proposals.add(Wire.readContent(in, record.key(), proposed));
+      }
+    }
+    return proposals;
+  }
+
+  private List<Item> items(SimNode node, IntUnaryOperator placeOfPartition) {
+    List<LsmStore> stores = openShards(node);
+    List<Item> items = new ArrayList<>();
+    for (int partition = 0; partition < cluster.map().placements().size(); partition++) {
+      LsmStore store = stores.get(partition % stores.size());
+      int place = placeOfPartition.applyAsInt(partition);
+      for (Entry entry : Convergence.entries(store, place)) {
+        read(store, place, entry).ifPresent(items::add);
+      }
+    }
+    return items;
+  }
+
   private void run(SimNode node) {
-    List<SimDisk> folders = node.disks().subList(1, node.disks().size());
-    List<LsmStore> stores = folders.stream().map(SimDisk::snapshot).map(this::open).toList();
+    List<LsmStore> stores = openShards(node);
     List<Placement> placements = cluster.map().placements();
     for (int partition = 0; partition < placements.size(); partition++) {
       if (placements.get(partition).voters().contains(node.id())) {
@@ -50,6 +91,10 @@ public final class DiskAudit {
         readAll(node, store, Records.of(partition));
       }
     }
+  }
+
+  private List<LsmStore> openShards(SimNode node) {
+    return node.disks().stream().skip(1).map(SimDisk::snapshot).map(this::open).toList();
   }
 
   private LsmStore open(SimDisk.Snapshot folder) {
@@ -80,14 +125,26 @@ public final class DiskAudit {
 
   private void readAll(SimNode node, LsmStore store, int place) {
     for (Entry entry : Convergence.entries(store, place)) {
-      if (!entry.isTombstone()) {
-        var readable = new CompletableFuture<Boolean>();
-        store.readValue(
-            place, entry.key(), Work.SCRUB, Long.MAX_VALUE, got -> readable.complete(got != null));
-        world.await(readable::isDone);
-        require(node, readable.join(), "has lost the value of " + Values.decode(entry.key()));
-      }
+      require(
+          node,
+          read(store, place, entry).isPresent(),
+          "has lost the value of " + Values.decode(entry.key()));
     }
+  }
+
+  private Optional<Item> read(LsmStore store, int place, Entry entry) {
+    if (entry.isTombstone()) {
+      return Optional.of(Item.tombstone(entry.key(), entry.version()));
+    }
+    var value = new CompletableFuture<Optional<byte[]>>();
+    store.readValue(
+        place,
+        entry.key(),
+        Work.SCRUB,
+        Long.MAX_VALUE,
+        got -> value.complete(Optional.ofNullable(got)));
+    world.await(value::isDone);
+    return value.join().map(entry::with);
   }
 
   private static void require(SimNode node, boolean holds, String otherwise) {

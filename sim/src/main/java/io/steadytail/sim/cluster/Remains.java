@@ -1,21 +1,13 @@
 package io.steadytail.sim.cluster;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.steadytail.core.ValueType;
-import io.steadytail.core.Version;
-import io.steadytail.core.pace.Work;
+import io.steadytail.core.Item;
 import io.steadytail.engine.Entry;
-import io.steadytail.engine.Records;
-import io.steadytail.engine.Store;
 import io.steadytail.protocol.map.Placement;
-import io.steadytail.protocol.net.Wire;
 import io.steadytail.replica.ShardStatus;
-import io.steadytail.replica.partition.HeldRecords;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.sim.history.Violation;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -40,12 +32,12 @@ final class Remains {
   /** Those of the kept that an older copy holds beside two good disks. R1 drops failed ones. */
   private final Set<Entry> onlyIfAcknowledged = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private int recordsToRead;
-
   /**
    * @param standings what each member last said of itself
+   * @param mayLoseWrites false if the disks that seem good are known to be so
    */
-  Remains(SimCluster cluster, int partition, Map<Integer, Standing> standings) {
+  Remains(
+      SimCluster cluster, int partition, Map<Integer, Standing> standings, boolean mayLoseWrites) {
     this.cluster = cluster;
     this.partition = partition;
     List<SimNode> running = cluster.running().stream().filter(SimNode::hasStarted).toList();
@@ -53,19 +45,19 @@ final class Remains {
         nodes(membersWhileWaiting(standings)).stream()
             .filter(node -> !isRemovedInAMap(node))
             .toList();
-    List<Standing> shown = holders.stream().map(node -> standings.get(node.id())).toList();
-    if (shown.stream().anyMatch(Objects::isNull)) {
-      return;
-    }
+    // One that has shown nothing has never caught up, so it gives values and vouches for none.
+    List<SimNode> heard =
+        holders.stream().filter(node -> standings.containsKey(node.id())).toList();
+    List<Standing> shown = heard.stream().map(node -> standings.get(node.id())).toList();
     int purged = shown.stream().mapToInt(each -> each.eras().purged()).max().orElse(0);
     long floor = shown.stream().mapToLong(each -> each.eras().forgotten()).max().orElse(0);
     List<SimNode> clean = new ArrayList<>();
     int good = 0;
     long vouched = -1;
-    for (int i = 0; i < holders.size(); i++) {
+    for (int i = 0; i < heard.size(); i++) {
       if (shown.get(i).eras().clean() >= purged) {
-        clean.add(holders.get(i));
-        if (!shown.get(i).bad() && !isKnownBad(holders.get(i))) {
+        clean.add(heard.get(i));
+        if (!shown.get(i).bad() && !isKnownBad(heard.get(i))) {
           good++;
           // One that purged while it was catching up lacks the keys that it had yet to fetch.
           vouched = Math.max(vouched, Math.min(floor, shown.get(i).stability().completeUpTo()));
@@ -75,30 +67,26 @@ final class Remains {
     for (SimNode node : running) {
       for (Entry entry : Convergence.entries(node.storeOf(partition), partition)) {
         boolean mayBeDeleted =
-            entry.version().counter() <= vouched && copies(clean, entry).isEmpty();
+            entry.version().counter() <= vouched
+                && clean.stream().noneMatch(holder -> knowsKey(holder, entry));
         if (mayBeDeleted) {
           dropped.add(entry);
         } else if ((holders.contains(node) || cluster.operator().reaches(node))
             && !node.storeOf(partition).integrity().isValueLost(partition, entry.key())
             && copies(running, entry).stream().noneMatch(other -> mayEnd(other, entry))) {
           kept.add(entry);
-          if (good >= 2 && hasOlderCopy(node, holders, shown)) {
+          if (!mayLoseWrites && good >= 2 && hasOlderCopy(node, heard, shown)) {
             onlyIfAcknowledged.add(entry);
           }
-          running.forEach(holder -> spareIfProposedToEnd(holder, entry));
           if (!holders.contains(node) && copies(holders, entry).isEmpty()) {
             cluster.coverage().count("accept-loss: values that no member had");
           }
         }
       }
     }
+    running.forEach(node -> DiskAudit.openProposals(cluster, node).forEach(this::spareIfEndedBy));
     cluster.coverage().count("accept-loss: values that must stay", kept.size());
     cluster.coverage().count("accept-loss: deleted keys that must not return", dropped.size());
-  }
-
-  /** Until then, no node may be stopped. */
-  boolean hasReadTheRecords() {
-    return recordsToRead == 0;
   }
 
   /** The operator gives up what this node has kept until now. */
@@ -144,30 +132,13 @@ final class Remains {
   }
 
   /** An uncertain conditional write may yet delete the key, or make it expire. */
-  private void spareIfProposedToEnd(SimNode node, Entry entry) {
-    Store store = node.storeOf(partition);
-    if (HeldRecords.isOpen(store.get(Records.of(partition), entry.key()))) {
-      recordsToRead++;
-      store.readValue(
-          Records.of(partition),
-          entry.key(),
-          Work.SCRUB,
-          cluster.world().nowNanos() + Duration.ofMinutes(1).toNanos(),
-          record -> {
-            recordsToRead--;
-            if (record != null && mayEnd(proposedBy(entry.key(), record), entry)) {
-              kept.remove(entry);
-            }
-          });
+  private void spareIfEndedBy(Item proposal) {
+    if (proposal.value() == null || proposal.expiresAtMillis() != Item.NEVER) {
+      kept.removeIf(
+          entry ->
+              Arrays.equals(entry.key(), proposal.key())
+                  && proposal.version().isAtLeast(entry.version()));
     }
-  }
-
-  /** By the layout in {@code docs/internals/conditional-writes.md}. */
-  private static Entry proposedBy(byte[] key, byte[] record) {
-    ByteBuf in = Unpooled.wrappedBuffer(record).skipBytes(1);
-    Version proposed = Wire.readVersion(in);
-    Wire.readVersion(in);
-    return new Entry(key, proposed, in.readLong(), ValueType.lengthOf(in.readInt()));
   }
 
   private static Violation violation(String what, Entry entry) {
@@ -210,6 +181,13 @@ final class Remains {
 
   private List<SimNode> nodes(List<Integer> members) {
     return cluster.members().stream().filter(node -> members.contains(node.id())).toList();
+  }
+
+  private boolean knowsKey(SimNode node, Entry entry) {
+    return node.hasStarted()
+        ? !copies(List.of(node), entry).isEmpty()
+        : DiskAudit.readableItems(cluster, node).stream()
+            .anyMatch(item -> Arrays.equals(item.key(), entry.key()));
   }
 
   private List<Entry> copies(List<SimNode> nodes, Entry entry) {

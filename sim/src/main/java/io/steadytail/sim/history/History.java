@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The record of one run: every operation and scan, and notes on the faults between them. */
@@ -131,7 +132,7 @@ public final class History {
   /** Forgets a key's past, once an operator has accepted that it may be lost. */
   public void excuseLoss(String key) {
     byKey.remove(key);
-    scans.clear();
+    scans.replaceAll(scan -> scan.without(key));
     excused.add(key);
   }
 
@@ -153,15 +154,36 @@ public final class History {
 
   /** Throws a {@link Violation} unless the record keeps every promise. */
   public void check() {
-    byKey.forEach(
-        (key, operations) -> {
-          if (operations.stream().anyMatch(o -> o.kind == Kind.CHANGE)) {
-            MixedOrder.check(key, operations);
-          } else {
-            Linearizability.check(key, operations);
-          }
-        });
+    byKey.forEach(History::check);
     scans.forEach(scan -> scan.check(byKey));
+  }
+
+  private static void check(String key, List<Operation> operations) {
+    if (operations.stream().anyMatch(o -> o.kind == Kind.CHANGE)) {
+      MixedOrder.check(key, operations);
+    } else {
+      Linearizability.check(key, operations);
+    }
+  }
+
+  /**
+   * Whether a read at that time could have found this, by what clients had been told until then. No
+   * write may have been under way.
+   */
+  public boolean couldHaveRead(String key, long nanos, @Nullable String value, Content found) {
+    Operation read = new Operation("nobody", Kind.GET, key, value, nanos + 1);
+    read.result = Result.OK;
+    read.endNanos = read.startNanos;
+    read.found = found;
+    Stream<Operation> known =
+        byKey.getOrDefault(key, List.of()).stream()
+            .filter(o -> (o.isWrite() ? o.startNanos : o.endNanos) <= nanos);
+    try {
+      check(key, Stream.concat(known, Stream.of(read)).toList());
+      return true;
+    } catch (Violation _) {
+      return false;
+    }
   }
 
   /** The notes and one key's operations in order, or those of all keys if the key is empty. */

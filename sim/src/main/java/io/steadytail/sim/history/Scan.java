@@ -6,6 +6,7 @@ import io.steadytail.sim.history.Operation.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * A whole scan. It is no snapshot, and it may show a write that is still in flight. It promises to
@@ -24,6 +25,12 @@ record Scan(String client, long startNanos, long endNanos, Set<String> keys) {
             throw new Violation(key, key + " existed throughout, yet " + this);
           }
         });
+  }
+
+  Scan without(String key) {
+    Set<String> rest = new TreeSet<>(keys);
+    rest.remove(key);
+    return new Scan(client, startNanos, endNanos, rest);
   }
 
   private boolean mayExist(List<Operation> operations) {

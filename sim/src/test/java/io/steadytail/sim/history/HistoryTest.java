@@ -134,6 +134,15 @@ class HistoryTest {
     assertThat(linearizable).isBetween(3_000, 27_000);
   }
 
+  @Test
+  void anExcusedKeyLeavesTheRestOfAScanToBeChecked() {
+    history.end(history.begin("c", PUT, "lost", "v1"), OK);
+    history.scanned("c", world.nowNanos(), Set.of("lost", "never written"));
+    history.excuseLoss("lost");
+
+    assertBroken("never written was absent throughout");
+  }
+
   private static List<Operation> randomOperations(SplittableRandom random) {
     List<Operation> operations = new ArrayList<>();
     for (int i = 0; i < 7; i++) {

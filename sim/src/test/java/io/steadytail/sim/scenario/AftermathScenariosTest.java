@@ -1,11 +1,15 @@
 package io.steadytail.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.cluster.wire.Control;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.sim.history.Violation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +21,8 @@ class AftermathScenariosTest extends BehindScene {
     put(KEY);
     List.of(a, b, c).forEach(this::wipeShards);
     awaitOperator(a, b, c);
-    Gate order = stop(Control.AcceptLoss.class);
-    after(150, () -> List.of(b, c).forEach(SimNode::crash));
-    after(401, () -> List.of(b, c).forEach(SimNode::start));
-    after(1000, order::deliver);
+    restartBAndCAsTheCommandBegins();
+    justBeforeTheOrder(NOTHING);
 
     cluster.finish(true);
 
@@ -38,12 +40,8 @@ class AftermathScenariosTest extends BehindScene {
     put("deleted");
     delete("deleted");
     awaitPurgeAlongWithTheOthers("deleted", c);
-    List.of(a, b, c).forEach(SimNode::crash);
+    putABackAndWipeB(old);
     stall.lift();
-    rollBack(a, old);
-    wipeShards(b);
-    c.start();
-    awaitOperator(a, b, c);
     assertThat(valueOn(c, KEY)).isNull();
 
     cluster.finish(true);
@@ -63,6 +61,89 @@ class AftermathScenariosTest extends BehindScene {
           c.destroy();
           cluster.operator().remove(c);
         });
+  }
+
+  @Scenario
+  void aPlantedLossOfAValueShowsThoughThePartitionWasNotSeenToWait() {
+    put(KEY);
+    pass(200);
+    List.of(a, b).forEach(this::wipeShards);
+    awaitOperator(a, b);
+    restartBAndCAsTheCommandBegins();
+    justBeforeTheOrder(this::plantLossOnC);
+
+    assertTheEndFinds("not linearizable");
+  }
+
+  @Scenario
+  void soDoesOneOfADelete() {
+    put(KEY);
+    b.crash();
+    awaitSeal(a, c);
+    Snapshot old = dataOf(a).snapshot();
+    delete(KEY);
+    pass(200);
+    putABackAndWipeB(old);
+    justBeforeTheOrder(this::plantLossOnC);
+
+    assertTheEndFinds("not linearizable");
+  }
+
+  @Scenario
+  void andOneOnADiskThatCallsItselfGoodAndSoHasTheLastCopyDropped() {
+    put(KEY);
+    pass(200);
+    Snapshot old = dataOf(a).snapshot();
+    put("deleted");
+    delete("deleted");
+    awaitPurge("deleted");
+    pass(200);
+    putABackAndWipeB(old);
+    plantLossOnC();
+
+    assertTheEndFinds("not linearizable");
+  }
+
+  @Scenario
+  void anExcusedKeyMustStillBeServed() {
+    put(KEY);
+    List.of(a, b, c).forEach(this::wipeShards);
+    stop(
+        message ->
+            message instanceof Request.Read read && KEY.equals(new String(read.key(), ISO_8859_1)));
+
+    assertTheEndFinds("fails although the faults have ended");
+  }
+
+  private void plantLossOnC() {
+    c.storeOf(0).integrity().forget(0, entryOn(c, KEY).key());
+  }
+
+  private void assertTheEndFinds(String fault) {
+    assertThatThrownBy(() -> cluster.finish(true))
+        .isInstanceOf(Violation.class)
+        .hasMessageContainingAll(fault, KEY);
+    cluster.history().excuseLoss(KEY);
+  }
+
+  /** The end of a run waits 100 ms, reads for 300 ms, and then gives the command. */
+  private void restartBAndCAsTheCommandBegins() {
+    after(150, () -> List.of(b, c).forEach(SimNode::crash));
+    after(401, () -> List.of(b, c).forEach(SimNode::start));
+  }
+
+  private void justBeforeTheOrder(Runnable task) {
+    Gate order = stop(Control.AcceptLoss.class);
+    after(900, task);
+    after(1000, order::deliver);
+  }
+
+  private void putABackAndWipeB(Snapshot old) {
+    List.of(a, b, c).forEach(SimNode::crash);
+    rollBack(a, old);
+    wipeShards(b);
+    c.start();
+    awaitOperator(a, b, c);
   }
 
   /** A is let back in before B's process ends, so B restarts under a fence of all three. */
