@@ -2,6 +2,7 @@ package io.steadytail.redis;
 
 import io.netty.channel.Channel;
 import io.steadytail.client.Operations;
+import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.command.CommandTable;
@@ -28,7 +29,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,10 +60,10 @@ public final class RedisFront {
       Supplier<Rights> ownRights,
       IntSupplier selfId,
       Instance.Part part) {
-    this(loop, operations, maps, authenticator, ownRights, selfId, part, loop::nowNanos);
+    this(loop, operations, maps, authenticator, ownRights, selfId, part, loop);
   }
 
-  /** Standstills are measured on {@code clock}. */
+  /** Standstills are measured on the boot clock of {@code clocks}, since a suspension is one. */
   RedisFront(
       NettyLoop loop,
       Operations operations,
@@ -72,11 +72,11 @@ public final class RedisFront {
       Supplier<Rights> ownRights,
       IntSupplier selfId,
       Instance.Part part,
-      LongSupplier clock) {
+      Loop clocks) {
     this.loop = loop;
     this.operations = operations;
     admission = new Admission(loop);
-    pulse = new Pulse(clock);
+    pulse = new Pulse(clocks::bootNanos);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
     var absences = new Absences(loop, operations, maps, selfId);

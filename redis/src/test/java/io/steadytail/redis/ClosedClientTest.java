@@ -159,6 +159,14 @@ class ClosedClientTest {
   }
 
   @Test
+  void soAreThoseThatWaitedWhileTheMachineWasSuspended() throws Exception {
+    server.suspend(2001, () -> send("SET k v\r\n"));
+
+    assertThat(client.reply()).isEqualTo(STOOD_STILL);
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
   void aClientThatWasOnlyReadingLosesNothing() throws Exception {
     server.standStill(60_000, () -> send("GET k\r\n"));
 

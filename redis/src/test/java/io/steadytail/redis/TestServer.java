@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.LocalMap;
 import io.steadytail.protocol.map.Member;
@@ -34,6 +35,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A real port in front of {@link MemoryOperations}. It calls itself node 1. */
@@ -49,6 +51,8 @@ final class TestServer implements AutoCloseable {
 
   /** Only {@link #standStill} and {@link #runFor} move it, so a busy machine is no standstill. */
   private final AtomicLong clockNanos = new AtomicLong();
+
+  private final AtomicLong suspendedNanos = new AtomicLong();
 
   final Instance instance = new Instance(MemoryOperations.SCRIPTS);
   final RedisFront front;
@@ -67,7 +71,7 @@ final class TestServer implements AutoCloseable {
             () -> Rights.NODE,
             () -> 1,
             instance.join(loop, () -> null),
-            clockNanos::get);
+            new Clocks());
     listener =
         Listener.open(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -104,6 +108,16 @@ final class TestServer implements AutoCloseable {
         () -> {
           maps.offer(map);
           return this;
+        });
+  }
+
+  /** A standstill that the monotonic clock misses. */
+  void suspend(long millis, Action meanwhile) throws Exception {
+    standStill(
+        0,
+        () -> {
+          meanwhile.run();
+          suspendedNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
         });
   }
 
@@ -275,6 +289,39 @@ final class TestServer implements AutoCloseable {
         line.append((char) next);
       }
       return line.substring(0, line.length() - 1);
+    }
+  }
+
+  /** The loop, with durations that only the test moves. */
+  private final class Clocks implements Loop {
+    @Override
+    public long nowNanos() {
+      return clockNanos.get();
+    }
+
+    @Override
+    public long bootNanos() {
+      return nowNanos() + suspendedNanos.get();
+    }
+
+    @Override
+    public long wallMillis() {
+      return loop.wallMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return loop.random();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      return loop.schedule(delayNanos, task);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.steadytail.testkit;
 import io.steadytail.core.Loop;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A loop of a {@link SimWorld}. It can be paused and killed, and its wall clock can be wrong. */
 public final class SimLoop implements Loop {
@@ -13,9 +14,16 @@ public final class SimLoop implements Loop {
   private long clockErrorMillis;
   private long leaptNanos;
   private long suspendedNanos;
+  private @Nullable Suspension suspension;
+
+  /** How long its timers have stood still in all. */
+  private long sleptNanos;
+
   private boolean keepsUp;
   private boolean paused;
   private boolean alive = true;
+
+  private record Suspension(long sinceNanos, boolean bootClockCounts) {}
 
   SimLoop(SimWorld world, RandomGenerator random) {
     this.world = world;
@@ -24,7 +32,7 @@ public final class SimLoop implements Loop {
 
   @Override
   public long nowNanos() {
-    return world.nowNanos() + leaptNanos;
+    return (suspension == null ? world.nowNanos() : suspension.sinceNanos()) + leaptNanos;
   }
 
   @Override
@@ -59,7 +67,7 @@ public final class SimLoop implements Loop {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    return world.add(delayNanos, this, task);
+    return new Alarm(delayNanos, task);
   }
 
   @Override
@@ -93,7 +101,22 @@ public final class SimLoop implements Loop {
     paused = true;
   }
 
+  /** A pause in which the monotonic clock and the timers stand still, as when a machine sleeps. */
+  public void suspend(boolean bootClockCounts) {
+    pause();
+    if (suspension == null) {
+      suspension = new Suspension(world.nowNanos(), bootClockCounts);
+    }
+  }
+
   public void resume() {
+    if (suspension != null) {
+      long nanos = world.nowNanos() - suspension.sinceNanos();
+      sleptNanos += nanos;
+      leaptNanos -= nanos;
+      suspendedNanos += suspension.bootClockCounts() ? nanos : 0;
+      suspension = null;
+    }
     paused = false;
     world.schedule(0, this::runBacklog);
   }
@@ -126,6 +149,35 @@ public final class SimLoop implements Loop {
   private void runBacklog() {
     while (!paused && !backlog.isEmpty()) {
       backlog.remove().run();
+    }
+  }
+
+  /** A timer that each suspension puts off. */
+  private final class Alarm implements Timer {
+    private final Runnable task;
+    private long sleptBeforeNanos = sleptNanos;
+    private long dueNanos;
+    private Timer event;
+
+    Alarm(long delayNanos, Runnable task) {
+      this.task = task;
+      dueNanos = world.nowNanos() + delayNanos;
+      event = world.add(delayNanos, SimLoop.this, this::ring);
+    }
+
+    @Override
+    public void cancel() {
+      event.cancel();
+    }
+
+    private void ring() {
+      if (sleptNanos == sleptBeforeNanos) {
+        task.run();
+      } else {
+        dueNanos += sleptNanos - sleptBeforeNanos;
+        sleptBeforeNanos = sleptNanos;
+        event = world.add(Math.max(0, dueNanos - world.nowNanos()), SimLoop.this, this::ring);
+      }
     }
   }
 }

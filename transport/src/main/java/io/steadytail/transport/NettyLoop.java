@@ -43,6 +43,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Several times what a call needs of a borrower's stack. */
   private static final int BORROWER_STACK_KIB = 16;
 
+  private static final ThreadLocal<BootClock> BOOT_CLOCKS = ThreadLocal.withInitial(BootClock::new);
+
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
   private final ValueRoom valueRoom = new ValueRoom(this, buffers);
@@ -51,7 +53,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final Turns turns;
   private long lentNanos = System.nanoTime() - BURST_NANOS;
   private @Nullable Datagrams datagrams;
-  private @Nullable BootClock bootClock;
   private @Nullable TurnSpacing spacing;
   private long turnBeganNanos;
   private long turn;
@@ -95,13 +96,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public long bootNanos() {
-    if (!Epoll.isAvailable()) {
-      return nowNanos();
-    }
-    if (bootClock == null) {
-      bootClock = new BootClock();
-    }
-    return bootClock.nowNanos();
+    return Epoll.isAvailable() ? BOOT_CLOCKS.get().nowNanos() : nowNanos();
   }
 
   @Override

@@ -105,9 +105,11 @@ public final class AgreedTime {
     if (!comparePairs(own, now)) {
       return shownWithoutPair(ownMillis, now);
     }
+    // The peers' readings may have missed a suspension that was too short to show as a jump.
+    long atMostMillis = latestMillis + WatchedClock.LEAST_JUMP_MILLIS;
     return isDisputed(now)
         ? new Time(latestMillis, false)
-        : new Time(Math.max(earliestMillis, Math.min(ownMillis, latestMillis)), true);
+        : new Time(Math.max(earliestMillis, Math.min(ownMillis, atMostMillis)), true);
   }
 
   /**
@@ -181,7 +183,7 @@ public final class AgreedTime {
       return own;
     }
     Peer peer = partition.peer(node);
-    return peer == null ? null : peer.clock();
+    return peer != null && peer.clock().wasReadSinceLastJumpOf(own) ? peer.clock() : null;
   }
 
   private long provenByPeers() {

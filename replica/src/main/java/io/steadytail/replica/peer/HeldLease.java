@@ -37,7 +37,12 @@ public final class HeldLease {
    * same millisecond, so most calls need no other clock.
    */
   public void check() {
-    if (loop.wallMillis() != checkedMillis) {
+    check(loop.wallMillis());
+  }
+
+  /** The same for a caller that has just read the wall clock. */
+  public void check(long wallMillis) {
+    if (wallMillis != checkedMillis) {
       readClocks();
     }
   }

@@ -61,6 +61,14 @@ public final class WatchedClock {
         && other.first.answeredNanos - last.askedNanos <= 0;
   }
 
+  /**
+   * Whether its last reading can be counted on from. A jump of the watcher's own wall clock may
+   * really be one of the monotonic clock, which stands still while a machine is suspended.
+   */
+  public boolean wasReadSinceLastJumpOf(WatchedClock own) {
+    return wasAskedSince(own.first.answeredNanos);
+  }
+
   /** Whether this clock and the watcher's own could not settle the time with no third. */
   public boolean disagreesWith(WatchedClock own, long nowNanos) {
     long earliest = earliestMillis(nowNanos);

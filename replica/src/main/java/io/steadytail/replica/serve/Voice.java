@@ -39,7 +39,8 @@ final class Voice {
     nowNanos = shard.now();
     load = null;
     timeSource = null;
-    shard.peers().lease().check();
+    shard.peers().readOwnClock(nowNanos); // Only that shows a suspension.
+    shard.peers().lease().check(shard.peers().ownClock().readMillis());
   }
 
   long nowNanos() {

@@ -197,6 +197,11 @@ public final class SimNode {
     loops.forEach(SimLoop::pause);
   }
 
+  /** See {@link SimLoop#suspend}. */
+  public void suspend(boolean bootClockCounts) {
+    loops.forEach(loop -> loop.suspend(bootClockCounts));
+  }
+
   public void resume() {
     loops.forEach(SimLoop::resume);
   }

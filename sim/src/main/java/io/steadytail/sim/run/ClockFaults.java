@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Wall clocks that jump: always the same one, one after another, or any number at once. */
+/**
+ * Wall clocks that jump: always the same one, one after another, or any number at once. And
+ * monotonic clocks that stand still.
+ */
 final class ClockFaults {
   private static final double LARGEST_ERROR_MILLIS = (double) Duration.ofDays(30).toMillis();
 
@@ -30,6 +33,7 @@ final class ClockFaults {
             List.of(
                 () -> faults.jump(unreliable), faults::jumpAny, faults::passOn, faults::passOn)));
     chaos.offer(faults::jumpAClient);
+    chaos.offer(faults::suspend);
   }
 
   /** Ahead or behind, by anything from less than a write takes to a month. */
@@ -43,6 +47,17 @@ final class ClockFaults {
     long errorMillis = anyErrorMillis(dice);
     chaos.note("client's clock jump", client + " to an error of " + errorMillis + " ms");
     client.loop().setClockErrorMillis(errorMillis);
+  }
+
+  /**
+   * Machines that share a host sleep together. Their wall clocks go on, so this excuses nothing.
+   */
+  private void suspend() {
+    List<SimNode> nodes = chaos.cluster.members().stream().filter(_ -> !dice.oneIn(4)).toList();
+    boolean bootClockCounts = dice.oneIn(2);
+    chaos.note("suspension", nodes);
+    nodes.forEach(node -> node.suspend(bootClockCounts));
+    chaos.undoAfter(dice.millis(2, 3000), () -> nodes.forEach(SimNode::resume));
   }
 
   private void jumpAny() {
