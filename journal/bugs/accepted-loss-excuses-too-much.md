@@ -20,7 +20,7 @@ An excused key must still be served, with what its copies hold. `Remains` stays,
 
 Of the keys in lost partitions, 7% are now excused. All were before.
 
-**A wrong first try** looked only at items. One run in 6,600 with lost disks then failed: a delete was on no disk, and a record that was still open brought back the value before it. Open proposals now count as copies that may be used.
+**A wrong first try** looked only at items. One run in 6,600 with lost disks then failed: a delete was on no disk, and a record that was still open brought back the value before it. Open proposals now count as copies that may be used (`OpenRoundAtLossScenariosTest`).
 
 **Options not taken.**
 

@@ -17,7 +17,9 @@ Making every loop's `nowNanos` the boot clock has the same gap, and much code co
 
 **Tests.** `SuspensionScenariosTest`, and four breaks in `sim/teeth/clocks.txt`. Half of the seeds now suspend nodes together, with their timers, and with or without their boot clocks.
 
-**Cost.** After two of a key's nodes resume, requests that depend on expiry wait up to 200 ms. So they do if one node's clock is set while another can't vote. A fast clock can lengthen a life by 10 ms more.
+The tester's script now shows no wrong answer, but all its writes are refused: they come before the loop has noticed its standstill (see below). Sent 40 ms later, all 120 were saved and right, where 0.4.0 gave 170 wrong answers.
+
+**Cost.** Redis writes that arrive within 25 ms of the end of a suspension of over 2 s can be refused. After two of a key's nodes resume, requests that depend on expiry wait up to 200 ms. So they do if one node's clock is set while another can't vote. A fast clock can lengthen a life by 10 ms more.
 A batch of votes reads no more clocks than before, since the lease needs the same reading.
 
 ## Other users of the monotonic clock
