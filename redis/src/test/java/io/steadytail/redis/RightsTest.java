@@ -3,6 +3,7 @@ package io.steadytail.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.net.Rights;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
@@ -85,6 +86,21 @@ class RightsTest {
     for (String[] step : script) {
       assertThat(client.reply()).as(step[0]).startsWith(step[1]);
     }
+  }
+
+  /** An open bug: a transaction with any script counts as a write. */
+  @Test
+  void aReaderMayRunAReadOnlyScriptInATransaction() throws Exception {
+    String[] script = {"EVAL_RO", "return redis.call('GET', KEYS[1])", "1", "a"};
+    assertThat(client.pipeline("AUTH d", "SET a 1", "AUTH viewer v")).containsOnly("+OK");
+    assertThat(client.call(script)).isEqualTo("1");
+
+    assertThat(client.call("MULTI")).isEqualTo("+OK");
+    assertThat(client.call(script)).isEqualTo("+QUEUED");
+
+    KnownBug.expectFailure(
+        "no permissions to run the 'exec' command",
+        () -> assertThat(client.call("EXEC")).isEqualTo("[1]"));
   }
 
   @Test

@@ -29,12 +29,16 @@ final class Machine implements NodeListener {
   SimDisk shardDisk;
   ClusterName cluster = ClusterName.NONE;
   EngineSettings engine = EngineSettings.tiny();
+  ReplicaSettings replica = ReplicaSettings.defaults();
 
   /** The name that it tells others to call, if that is not its host. */
   String advertised;
 
   /** Whether it starts with a second lane, as on a machine with more cores. */
   boolean spareLane;
+
+  /** The second lane's folder. That lane is a shard if the node had it when it joined. */
+  final SimDisk spareDisk = new SimDisk(0);
 
   /** What its next start finds out about its files. */
   Provenance files = Provenance.OWN;
@@ -78,7 +82,7 @@ final class Machine implements NodeListener {
             seeds,
             founders,
             engine,
-            ReplicaSettings.defaults(),
+            replica,
             SchedulerSettings.defaults(),
             CoordinatorSettings.defaults(),
             centre.settings.withName(cluster));
@@ -88,7 +92,7 @@ final class Machine implements NodeListener {
         new Node(
             settings,
             control,
-            spareLane ? List.of(shard, lane(1, new SimDisk(0))) : List.of(shard),
+            spareLane ? List.of(shard, lane(1, spareDisk)) : List.of(shard),
             this);
     node.maps(0).subscribe(centre::observe);
     node.noteProvenance(files);
@@ -98,12 +102,24 @@ final class Machine implements NodeListener {
 
   /** Cuts its power, and resets its connections. */
   void kill() {
+    end();
+    controlDisk.powerLoss();
+    shardDisk.powerLoss();
+    spareDisk.powerLoss();
+  }
+
+  /** Stops it in order, and returns once it has ended. */
+  void stop() {
+    Node leaving = node;
+    leaving.leave(() -> leaving.stop(this::end));
+    centre.world.await(() -> node == null);
+  }
+
+  private void end() {
     node = null;
     started = false;
     loops.forEach(SimLoop::kill);
     loops.clear();
-    controlDisk.powerLoss();
-    shardDisk.powerLoss();
     centre.network.reset(host);
   }
 
