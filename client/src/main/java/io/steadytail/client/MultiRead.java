@@ -11,7 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads many keys on one loop, a bounded number at a time. The first failure fails them all. */
 final class MultiRead {
-  private static final int AT_ONCE = 256;
+  /** Until the first answer, nothing tells how large the values are. */
+  private static final int FIRST_AT_ONCE = 32;
+
+  private static final int LEAST_AT_ONCE = 4;
+  private static final int MOST_AT_ONCE = 256;
+
+  /** More would only queue on the link, ahead of the client's other replies. */
+  private static final long BYTES_AT_ONCE = 2 << 20;
 
   private final Operations operations;
   private final List<byte[]> keys;
@@ -21,6 +28,7 @@ final class MultiRead {
 
   private int started;
   private int finished;
+  private long readBytes;
   private boolean failed;
 
   MultiRead(
@@ -40,10 +48,16 @@ final class MultiRead {
     if (finished == keys.size()) {
       outcome.succeeded(values);
     }
-    while (!failed && started < keys.size() && started - finished < AT_ONCE) {
+    while (!failed && started < keys.size() && started - finished < atOnce()) {
       int index = started++;
       operations.read(keys.get(index), true, deadlineNanos, new One(index));
     }
+  }
+
+  private int atOnce() {
+    return finished == 0
+        ? FIRST_AT_ONCE
+        : Math.clamp(BYTES_AT_ONCE * finished / (readBytes + 1), LEAST_AT_ONCE, MOST_AT_ONCE);
   }
 
   private final class One implements Outcome<@Nullable Found> {
@@ -57,6 +71,7 @@ final class MultiRead {
     public void succeeded(@Nullable Found found) {
       values.set(index, found == null || found.type() != ValueType.STRING ? null : found.value());
       finished++;
+      readBytes += found == null ? 0 : found.valueBytes();
       start();
     }
 

@@ -73,6 +73,8 @@ final class SimConnection {
       delayNanos += transferNanos;
       from.lastArrivalNanos += transferNanos;
       to.receivingUntilNanos = from.lastArrivalNanos;
+      to.station.receivingUntilNanos =
+          Math.max(to.station.receivingUntilNanos, to.receivingUntilNanos);
     }
     if (network.happens(network.weather.straggling())) {
       delayNanos += network.random.nextLong(network.weather.maxStraggleNanos() + 1);

@@ -42,6 +42,7 @@ public final class SimNetwork {
     VersionRange versions = VersionRange.OF_THIS_RELEASE;
     long sent;
     long nanosPerKibibyteIn;
+    long slowKibibytesIn;
   }
 
   /** A loop's place on the network. */
@@ -51,6 +52,7 @@ public final class SimNetwork {
     final Host host;
     private final VersionRange versions;
     @Nullable Receiver listener;
+    long receivingUntilNanos;
 
     /** A test double that has none answers to any. */
     private @Nullable String name;
@@ -71,6 +73,11 @@ public final class SimNetwork {
     public void listen(Receiver receiver) {
       listener = receiver;
       listening.put(endpoint, this);
+    }
+
+    @Override
+    public boolean isReceiving() {
+      return loop.nowNanos() < receivingUntilNanos;
     }
 
     @Override
@@ -131,6 +138,11 @@ public final class SimNetwork {
    */
   public void slowDownLargeMessages(String to, long nanosPerKibibyte) {
     host(to).nanosPerKibibyteIn = nanosPerKibibyte;
+  }
+
+  /** How much was sent to a host while it was {@linkplain #slowDownLargeMessages slowed down}. */
+  public long slowKibibytesTo(String host) {
+    return host(host).slowKibibytesIn;
   }
 
   /** What {@link Link#rights} says of this host at the other end of its links. */
@@ -229,7 +241,9 @@ public final class SimNetwork {
     }
     scratch.clear();
     codecs.stream().filter(each -> each.encodes(message)).forEach(c -> c.encode(message, scratch));
-    return scratch.readableBytes() / 1024 * to.host.nanosPerKibibyteIn;
+    int kibibytes = scratch.readableBytes() / 1024;
+    to.host.slowKibibytesIn += kibibytes;
+    return kibibytes * to.host.nanosPerKibibyteIn;
   }
 
   boolean happens(double chance) {

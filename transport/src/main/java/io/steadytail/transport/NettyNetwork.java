@@ -95,6 +95,11 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public boolean isReceiving() {
+    return dialled.stream().anyMatch(DialledLink::isReceiving);
+  }
+
+  @Override
   public void listen(Receiver receiver) {
     listener = receiver;
   }

@@ -76,6 +76,11 @@ final class ShardLink implements Link {
     return up;
   }
 
+  @Override
+  public boolean isReceiving() {
+    return trunk.isReceiving() || (stream != null && stream.isReceiving());
+  }
+
   /** Only nodes accept links. */
   @Override
   public Rights rights() {
@@ -139,6 +144,8 @@ final class ShardLink implements Link {
       if (stream == null && ticks >= dialAtTick) {
         network.loop().execute(this::dial);
       }
+    } else if (stream != null && stream.isReceiving()) {
+      closeStreamAtTick = ticks + STREAM_REST_TICKS;
     } else if (ticks >= closeStreamAtTick) {
       closeStream();
     }

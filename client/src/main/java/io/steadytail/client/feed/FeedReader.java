@@ -41,12 +41,18 @@ public final class FeedReader {
 
   /**
    * Partitions that keep failing go apart, so that the others don't wait for them. Over a long
-   * link, so do those that keep up, since a backlog's rounds are long there.
+   * link, so do those that keep up, since a backlog's rounds are long there. One request asks for
+   * values in all its partitions or in none.
    */
-  private record Kind(ShardLinks.Shard source, boolean failing, boolean keepingUp) {
+  private record Kind(
+      ShardLinks.Shard source, boolean failing, boolean keepingUp, boolean keysFirst) {
     static Kind of(Track track, Pass pass) {
       ShardLinks.Shard source = track.shardOf(pass.source);
-      return new Kind(source, track.misses() > 1, source.isFar() && track.keepsUp());
+      return new Kind(
+          source,
+          track.misses() > 1,
+          source.isFar() && track.keepsUp(),
+          pass.manner == Pass.Manner.KEYS_FIRST);
     }
   }
 
@@ -58,6 +64,7 @@ public final class FeedReader {
   private final FeedOptions options;
   private final Sink sink;
   private final ShardLinks links;
+  private final LargeReads largeReads;
   private final long intervalNanos;
   private final Map<Kind, Group> groups = new LinkedHashMap<>();
 
@@ -99,6 +106,7 @@ public final class FeedReader {
     this.sink = sink;
     intervalNanos = options.interval().toNanos();
     links = new ShardLinks(loop, network, INTERVALS_PER_CALL * intervalNanos);
+    largeReads = new LargeReads(loop, reads, links.timeouts, () -> !closed && sink.hasRoom());
     holds = new HoldSender(loop, links, maps, options, from);
     all = from.partitions().stream().map(each -> new Track(each, from.of(each))).toList();
     stalled.tracks.addAll(all);
@@ -133,6 +141,7 @@ public final class FeedReader {
 
   /** Call it when the sink has room again. */
   public void resume() {
+    largeReads.resume();
     while (!closed && rounds < mostRounds && !due.isEmpty() && sink.hasRoom()) {
       due.remove().begin();
     }
@@ -158,6 +167,14 @@ public final class FeedReader {
       pass.fail(Member.NONE);
     } else if (--toSkip == 0) {
       stopSkipping();
+    }
+  }
+
+  private void giveEarly(Pass pass) {
+    var step = new FeedStep();
+    pass.giveEarly(step.events);
+    if (!closed && !step.events.isEmpty()) {
+      sink.take(step);
     }
   }
 
@@ -190,7 +207,7 @@ public final class FeedReader {
 
     Group(@Nullable Kind kind) {
       this.kind = kind;
-      stride = new Stride(kind != null && kind.keepingUp);
+      stride = new Stride(kind != null && (kind.keepingUp || kind.keysFirst));
     }
 
     void wake(long afterNanos) {
@@ -239,11 +256,20 @@ public final class FeedReader {
       rounds++;
       beganNanos = loop.nowNanos();
       stride.begin(passes.values(), kind.source.isFar());
-      // A large value on a slow link needs longer.
+      // A key that only the partner listed may have a large value, and the link may be slow.
       int misses = passes.keySet().stream().mapToInt(Track::misses).max().orElse(0);
       long readNanos =
           Math.min(1 + misses, MOST_CALLS_PER_READ) * intervalNanos * INTERVALS_PER_CALL;
-      new Round(loop, reads, options.prefix(), passes, stride, readNanos, () -> end(passes))
+      new Round(
+              loop,
+              reads,
+              largeReads,
+              options.prefix(),
+              passes,
+              stride,
+              readNanos,
+              FeedReader.this::giveEarly,
+              () -> end(passes))
           .start();
     }
 

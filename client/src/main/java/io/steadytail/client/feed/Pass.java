@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.feed.FeedEvent.Cause;
+import io.steadytail.core.Invariant;
 import io.steadytail.core.Item;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.feed.FeedMessage;
@@ -20,9 +21,11 @@ import io.steadytail.protocol.quorum.Reply.Listed.State;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The <i>partner</i> lists its new keys and versions. That is skipped while far behind.
  *   <li>The <i>source</i> lists its own, with values, and says which of the partner's it lacks.
  *   <li>The partner confirms those of the source's entries that it did not list.
- *   <li>Each key on which they differ is read at quorum.
+ *   <li>Each key on which they differ, or whose value was left out, is read at quorum.
  * </ol>
  *
  * <p>Two votes for one version are a quorum read (R3), so every event is a read made during the
@@ -51,9 +54,19 @@ final class Pass {
     FAILED
   }
 
+  /** How it goes about it. */
+  enum Manner {
+    USUAL,
+    /** Without the partner's list, which is of no use until the source's head is near. */
+    FAR_BEHIND,
+    /** The source lists no values, so that its page has room to reach the head. */
+    KEYS_FIRST
+  }
+
   final int partition;
   final int source;
   final int partner;
+  final Manner manner;
 
   private final Progress before;
   final boolean skipsExisting;
@@ -62,6 +75,9 @@ final class Pass {
 
   /** The keys to read, and the version that each read must reach. */
   private final Map<ByteBuffer, Version> disputed = new LinkedHashMap<>();
+
+  /** Those of them that the source listed without their values. */
+  private final Set<ByteBuffer> leftOut = new HashSet<>();
 
   private Stage stage;
   private @Nullable Page ofPartner;
@@ -76,14 +92,15 @@ final class Pass {
       int source,
       int partner,
       Progress before,
-      boolean farBehind,
+      Manner manner,
       boolean skipsExisting) {
     this.partition = partition;
     this.source = source;
     this.partner = partner;
     this.before = before;
     this.skipsExisting = skipsExisting && !before.hasBegun();
-    stage = farBehind ? Stage.SOURCES_PAGE : Stage.PARTNERS_LIST;
+    this.manner = manner;
+    stage = manner == Manner.FAR_BEHIND ? Stage.SOURCES_PAGE : Stage.PARTNERS_LIST;
   }
 
   Stage stage() {
@@ -104,6 +121,10 @@ final class Pass {
       case CONFIRMATION -> new Question(partition, null, 0, checksOf(unconfirmed));
       case READS, FAILED -> throw new IllegalStateException("nothing is left to ask");
     };
+  }
+
+  boolean asksForValues() {
+    return stage == Stage.SOURCES_PAGE && manner != Manner.KEYS_FIRST;
   }
 
   int whomToAsk() {
@@ -145,6 +166,11 @@ final class Pass {
     return disputed.keySet().stream().map(ByteBuffer::array).toList();
   }
 
+  /** Whether the source's page left the key's value out, so that it may be of any size. */
+  boolean lacksValueOf(byte[] key) {
+    return leftOut.contains(ByteBuffer.wrap(key));
+  }
+
   /**
    * Returns false if the read is older than the entry that was listed. That write may yet take
    * effect, and no log need show it again, so the cursor must not pass it.
@@ -184,6 +210,18 @@ final class Pass {
 
   End end() {
     return page().end();
+  }
+
+  /**
+   * Moves out its events so far, if no page bounds their size. Each is a quorum read, so it holds
+   * even if the pass fails. The cursor stays, and a later pass then gives those keys again.
+   */
+  void giveEarly(List<FeedEvent> events) {
+    if (manner == Manner.KEYS_FIRST) {
+      Invariant.check(before.hasBegun(), "a listing is announced before its first key");
+      events.addAll(changes);
+      changes.clear();
+    }
   }
 
   /** Call it once every read is heard. It adds its events, and returns the progress after them. */
@@ -250,6 +288,9 @@ final class Pass {
       }
     }
     for (Listed own : page().entries()) {
+      if (own.state() != State.GONE && own.item().value() == null) {
+        leftOut.add(ByteBuffer.wrap(own.item().key()));
+      }
       if (!vouched.isEmpty()
           && own.item().version().equals(vouched.get(ByteBuffer.wrap(own.item().key())))) {
         take(own, true);

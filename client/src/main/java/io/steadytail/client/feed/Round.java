@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** Takes the passes that share a source through their stages, with one message for each shard. */
 final class Round {
@@ -30,10 +31,12 @@ final class Round {
 
   private final Loop loop;
   private final Operations reads;
+  private final LargeReads largeReads;
   private final byte[] prefix;
   private final Map<Track, Pass> passes;
   private final Stride stride;
   private final long readNanos;
+  private final Consumer<Pass> onRead;
   private final Runnable done;
   private final Queue<KeyRead> unread = new ArrayDeque<>();
   private int awaited;
@@ -41,17 +44,21 @@ final class Round {
   Round(
       Loop loop,
       Operations reads,
+      LargeReads largeReads,
       byte[] prefix,
       Map<Track, Pass> passes,
       Stride stride,
       long readNanos,
+      Consumer<Pass> onRead,
       Runnable done) {
     this.loop = loop;
     this.reads = reads;
+    this.largeReads = largeReads;
     this.prefix = prefix;
     this.passes = passes;
     this.stride = stride;
     this.readNanos = readNanos;
+    this.onRead = onRead;
     this.done = done;
   }
 
@@ -80,8 +87,9 @@ final class Round {
           List<Question> questions =
               asking.stream().map(pass -> pass.question(stride.endFor(pass))).toList();
           int bytes = stride.bytes() / byShard.size();
+          boolean withValues = asking.getFirst().asksForValues();
           shard.call(
-              id -> new Ask(id, prefix, stage == Stage.SOURCES_PAGE, bytes, questions),
+              id -> new Ask(id, prefix, withValues, bytes, questions),
               reply -> {
                 Map<Integer, Answer> answers = new HashMap<>();
                 if (reply instanceof Answers all) {
@@ -126,12 +134,17 @@ final class Round {
     }
 
     void start() {
-      reads.watch(key, true, loop.nowNanos() + readNanos, this);
+      if (pass.lacksValueOf(key)) {
+        largeReads.read(pass, key, readNanos, this);
+      } else {
+        reads.watch(key, true, loop.nowNanos() + readNanos, this);
+      }
     }
 
     @Override
     public void succeeded(Watched read) {
       if (pass.hearRead(key, read)) {
+        onRead.accept(pass);
         end();
       } else if (rereads < MOST_REREADS) {
         loop.schedule(FIRST_REREAD_NANOS << rereads++, this::start);

@@ -26,6 +26,8 @@ final class ShardLinks {
 
   private record Call(long sentNanos, Loop.Timer timer, Consumer<@Nullable FeedMessage> done) {}
 
+  final Timeouts timeouts;
+
   private final Loop loop;
   private final Network network;
   private final long leastWaitNanos;
@@ -36,6 +38,7 @@ final class ShardLinks {
     this.loop = loop;
     this.network = network;
     this.leastWaitNanos = Math.min(leastWaitNanos, LONGEST_WAIT_NANOS);
+    timeouts = new Timeouts(loop, network);
     nextId = loop.random().nextLong();
   }
 
@@ -104,7 +107,7 @@ final class ShardLinks {
         LongFunction<FeedMessage> request, long nanos, Consumer<@Nullable FeedMessage> done) {
       long id = nextId++;
       if (isUp() && link.send(request.apply(id))) {
-        calls.put(id, new Call(loop.nowNanos(), loop.schedule(nanos, () -> end(id, null)), done));
+        calls.put(id, new Call(loop.nowNanos(), timeouts.start(nanos, () -> end(id, null)), done));
       } else {
         loop.execute(() -> done.accept(null));
       }

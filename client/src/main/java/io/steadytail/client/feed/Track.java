@@ -1,5 +1,6 @@
 package io.steadytail.client.feed;
 
+import io.steadytail.client.feed.Pass.Manner;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class Track {
   /** How many partitions of its source were being listed when its own listing began. */
   int listedAmong = Integer.MAX_VALUE;
 
+  private final Laps laps = new Laps();
   private Progress progress;
   private @Nullable ClusterMap mapOfVoters;
   private List<Voter> voters = List.of();
@@ -30,6 +32,7 @@ final class Track {
   private int source = Member.NONE;
 
   private boolean behind;
+  private boolean lapped;
   private boolean keepsUp;
   private int misses;
   private int avoided = Member.NONE;
@@ -60,8 +63,9 @@ final class Track {
     int first = line.get(0);
     int second = line.get(1);
     boolean swaps = hasPlace(second) && (second == source || !hasPlace(first));
+    Manner manner = lapped ? Manner.KEYS_FIRST : behind ? Manner.FAR_BEHIND : Manner.USUAL;
     return new Pass(
-        partition, swaps ? second : first, swaps ? first : second, progress, behind, skipsExisting);
+        partition, swaps ? second : first, swaps ? first : second, progress, manner, skipsExisting);
   }
 
   /** Of a voter of the last pass to begin. */
@@ -100,7 +104,14 @@ final class Track {
       passesToAvoid = PASSES_AVOIDED;
       return;
     }
+    int earlier = step.events.size();
     progress = pass.finish(step.events);
+    if (lapped || pass.catchesUp()) {
+      lapped = false;
+      laps.forget();
+    } else {
+      lapped = laps.areClosedBy(step.events.subList(earlier, step.events.size()));
+    }
     if (pass.catchesUp()) {
       step.caughtUp.add(partition);
     }

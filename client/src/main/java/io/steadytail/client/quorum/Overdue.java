@@ -67,11 +67,16 @@ final class Overdue {
     if (call == null) {
       return;
     }
+    if (mayBeArriving(seats, seat, call, now)) {
+      call.noteHeldUp(now);
+    }
     long waited = now - call.notedNanos();
+    long unexplained = call.unexplainedNanos(now);
     if (call.isOpen() && isInQueue(seats, waited, now)) {
       return;
     }
-    if (!call.isOpen() || (waited >= patience.deadNanos() && seat.peer.condition.isDead(now))) {
+    if (!call.isOpen()
+        || (unexplained >= patience.deadNanos() && seat.peer.condition.isDead(now))) {
       giveUp(seats, seat, Count.REPLACEMENTS);
       seat.restUntilNanos =
           call.isOpen() ? call.sentNanos() + lostNanos(seats, seat, call, now) : now;
@@ -83,7 +88,7 @@ final class Overdue {
       return;
     }
     seat.peer.condition.noteLate(call);
-    if (waited >= lostNanos(seats, seat, call, now)
+    if (unexplained >= lostNanos(seats, seat, call, now)
         && !isQueued(seats, seat, call, now)
         && (call.kind() == Kind.VERSION || retries.trySpend(now))) {
       giveUp(seats, seat, Count.RESENDS);
@@ -94,6 +99,17 @@ final class Overdue {
         && seats.operation.mayHedge(call)) {
       hedge(seats, seat, call, now);
     }
+  }
+
+  /**
+   * A value that is on its way in, or behind one that is, would only be slowed by a second copy. A
+   * link may never fall quiet, so that excuses it for only half of the operation's time.
+   */
+  private static boolean mayBeArriving(Seats seats, Seat seat, Call call, long now) {
+    return seat.forValue
+        && call.isOpen()
+        && seat.peer.isReceiving()
+        && !seats.operation.isHalfwayToDeadline(now);
   }
 
   private static boolean isInQueue(Seats seats, long waited, long now) {

@@ -37,6 +37,7 @@ public final class Call {
   @Nullable Caller caller;
 
   long notedNanos;
+  long heldUpNanos;
   int unwantedNotes;
   long tookNanos;
   boolean open = true;
@@ -48,6 +49,7 @@ public final class Call {
     this.kind = kind;
     this.sentNanos = sentNanos;
     this.notedNanos = sentNanos;
+    this.heldUpNanos = sentNanos;
     this.graceNanos = graceNanos;
     this.caller = caller;
   }
@@ -63,6 +65,16 @@ public final class Call {
   /** When it was sent, or the replica last said that it is pending. */
   public long notedNanos() {
     return notedNanos;
+  }
+
+  /** Says that its reply may be among the bytes that are arriving now, or behind them. */
+  public void noteHeldUp(long now) {
+    heldUpNanos = now;
+  }
+
+  /** How long there has been no sign that a reply is to come. */
+  public long unexplainedNanos(long now) {
+    return Math.min(now - notedNanos, now - heldUpNanos);
   }
 
   /** Whether a reply would still be heard. */

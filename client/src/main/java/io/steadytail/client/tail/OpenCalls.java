@@ -128,7 +128,7 @@ final class OpenCalls {
       Call call = ring[indexOf(oldestId)];
       if (call != null) {
         long life = call.caller == null ? ABANDONED_LIFE_NANOS : LONGEST_LIFE_NANOS;
-        if (now - call.sentNanos < life && nextId - oldestId < MOST_CALLS) {
+        if (now - call.heldUpNanos < life && nextId - oldestId < MOST_CALLS) {
           return;
         }
         remove(oldestId);

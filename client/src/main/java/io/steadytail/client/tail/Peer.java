@@ -71,6 +71,11 @@ public final class Peer {
     return link.isUp();
   }
 
+  /** See {@link Link#isReceiving}. */
+  public boolean isReceiving() {
+    return link.isReceiving();
+  }
+
   /** A second link to the same shard, so that reads don't queue behind large values. */
   public Peer bulk() {
     if (bulk == null) {

@@ -11,6 +11,11 @@ public interface Network {
   /** Names who hears from the links that others open to this loop's lane. */
   void listen(Receiver receiver);
 
+  /** Whether any link that this loop dialled {@linkplain Link#isReceiving is receiving}. */
+  default boolean isReceiving() {
+    return false;
+  }
+
   /** Says which node this loop is part of, before it listens. Links for another are refused. */
   default void answerTo(String node) {}
 
