@@ -20,7 +20,7 @@ One transaction with a write and five such `HGETALL`s failed by itself, though e
 - `SharedChanges` halves a voided request. After a refusal it regroups the callers by what they need of the replicas, and refuses only those who needed all of it. A caller whose script was refused goes alone.
 - `ChangeCall` runs its first command again without its riders, within the same deadline. While it has riders, a refused script voids them all, which keeps their order.
 - Plain puts share only with puts that need the time as much.
-- A lone transaction whose values overflow asks for the value that it finds, and `Replay` works out its replies.
+- A lone transaction whose values overflow asks for the value that it finds, and `Replay` works out its reads' replies. At first that [lost data](replay-applies-a-wrong-type.md).
 - The coordinator's trial now notices answers that overflow. A voided round gives the key a new version, so a watch would fail on every second try.
 
 **Options that lost.** Sending everyone alone after any refusal is simpler, but under overload it turns one round into a thousand. Larger messages would need a new cluster version, and more memory on every replica.

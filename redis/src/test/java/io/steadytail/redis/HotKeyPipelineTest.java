@@ -136,6 +136,19 @@ class HotKeyPipelineTest {
 
   /** An open bug. */
   @Test
+  void soDoesOneThatRenewsEachValueAsItReadsIt() throws Exception {
+    client.call("SET", "k", LARGE);
+    client.pipeline(("MULTI" + ";APPEND k a;GETEX k EX 100".repeat(8)).split(";", -1));
+
+    String reply = shortened(client.call("EXEC"));
+
+    boolean toldWhyNot = reply.matches("-ERR not applied: .* at most 4 MiB");
+    assertThat(client.call("STRLEN", "k")).isEqualTo(toldWhyNot ? ":900000" : ":900008");
+    KnownBug.expectFailure("at most 4 MiB", () -> assertThat(reply).startsWith("[:900001"));
+  }
+
+  /** An open bug. */
+  @Test
   void soDoesATransactionWithAScript() throws Exception {
     client.call("HSET", "k", "large", LARGE);
     String queued = "MULTI;HINCRBY k n 1;EVAL '' 1 k" + ";HGETALL k".repeat(8);

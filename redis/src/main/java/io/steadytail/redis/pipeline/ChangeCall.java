@@ -36,6 +36,9 @@ public final class ChangeCall extends Call {
   private static final Resp TOO_LONG =
       Resp.error("ERR not applied: a transaction with a script returns at most 4 MiB");
 
+  private static final Resp WRITES_TOO_LONG =
+      Resp.error("ERR not applied: a transaction's writes together return at most 4 MiB");
+
   private final Function<List<Resp>, Resp> join;
   private final int values;
   private final boolean hasScript;
@@ -175,6 +178,7 @@ public final class ChangeCall extends Call {
   /** Nothing was applied, for a reason of its own. */
   private void onVoided(Pipeline pipeline, List<Answer> answers, long deadlineNanos) {
     byte[] reason = answers.getFirst().reply();
+    boolean isTooLarge = answers.getFirst().status() == Answer.Status.TOO_LARGE;
     if (reason != null && answers.getFirst().status() == Answer.Status.FAILED) {
       String cause = new String(reason, ISO_8859_1);
       pipeline.finish(this, Resp.error("EXECABORT Transaction discarded because of: " + cause));
@@ -184,19 +188,18 @@ public final class ChangeCall extends Call {
       runAgainWithRoom(pipeline);
     } else if (atoms.size() > 1 && isUndoneByAScript(answers)) {
       pipeline.finish(this, TOO_LONG);
-    } else if (!replays
-        && answers.getFirst().status() == Answer.Status.TOO_LARGE
-        && Replay.mayHelp(atoms)) {
+    } else if (!replays && isTooLarge && Replay.mayHelp(atoms)) {
       replays = true;
       send(pipeline, deadlineNanos);
+    } else if (isTooLarge && reason == null && values > 1 && !isUnchangeable(answers)) {
+      pipeline.finish(this, WRITES_TOO_LONG);
     } else {
       shareOut(pipeline, answers);
     }
   }
 
   private void shareOut(Pipeline pipeline, List<Answer> answers) {
-    if (answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES
-        && answers.stream().noneMatch(Answer::isDone)) {
+    if (isUnchangeable(answers) && answers.stream().noneMatch(Answer::isDone)) {
       endAsRead(pipeline, answers);
       return;
     }
@@ -206,6 +209,10 @@ public final class ChangeCall extends Call {
       from += rider.atoms.size();
     }
     pipeline.finish(this, replyTo(pipeline, answers));
+  }
+
+  private static boolean isUnchangeable(List<Answer> answers) {
+    return answers.getFirst().before().valueBytes() > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
   private boolean isUndoneByAScript(List<Answer> answers) {

@@ -11,16 +11,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Serves a transaction whose values together fit in no message. Its request asks only for the value
- * that it found, and the rest is worked out here. That gives what the round did, since commands
- * other than scripts are pure functions of the key and the time.
+ * Serves a transaction whose values together fit in no message. Its request asks for the value that
+ * it found, and the replies of its reads are worked out here. That gives what the round did, since
+ * commands other than scripts are pure functions of the key and the time.
  */
 final class Replay {
   private Replay() {}
 
   static boolean mayHelp(List<Atom> atoms) {
     List<Command> request = request(atoms);
-    return atoms.stream().filter(Atom::showsValue).count() > 1
+    return atoms.stream().anyMatch(Replay::isLeftOut)
         && !Commands.haveScript(request)
         && Commands.fit(request);
   }
@@ -28,7 +28,8 @@ final class Replay {
   /** A look at the value, and then commands with the atoms' effects. */
   static List<Command> request(List<Atom> atoms) {
     return Stream.concat(
-            Stream.of(new Command.Look(true)), atoms.stream().map(Atom::command).map(Replay::quiet))
+            Stream.of(new Command.Look(true)),
+            atoms.stream().map(atom -> isLeftOut(atom) ? new Command.Look(false) : atom.command()))
         .toList();
   }
 
@@ -39,7 +40,7 @@ final class Replay {
     List<Answer> answers = new ArrayList<>();
     for (Atom atom : atoms) {
       Answer answer = heard.get(1 + answers.size());
-      boolean shows = atom.showsValue() && answer.status() != Answer.Status.ABORTED;
+      boolean shows = isLeftOut(atom) && answer.status() != Answer.Status.ABORTED;
       Answer replayed = shows || answer.isDone() ? sequence.run(atom.command()) : answer;
       answers.add(shows ? replayed : answer);
       if (!answer.after().exists()) {
@@ -54,16 +55,11 @@ final class Replay {
     return new Sequence(content, nowMillis, _ -> false, Sequence.Scripts.NONE, Work.unlimited());
   }
 
-  private static Command quiet(Command command) {
-    return switch (command) {
-      case Command.Put put ->
-          new Command.Put(put.value(), put.life(), put.when(), put.expected(), false);
-      case Command.Delete delete -> new Command.Delete(delete.expected(), false);
-      case Command.Expire expire -> new Command.Expire(expire.life(), expire.conditions(), false);
-      case Command.Look _ -> new Command.Look(false);
-      case Command.Typed typed when typed.onlyLooks() && typed.verb().showsRows() ->
-          new Command.Look(false);
-      default -> command;
-    };
+  /**
+   * A command that may write is sent as it is. Asking for the old value is part of its effect,
+   * since it then spares a collection.
+   */
+  private static boolean isLeftOut(Atom atom) {
+    return atom.showsValue() && atom.command().onlyLooks();
   }
 }
