@@ -105,11 +105,13 @@ public final class Holds {
         && known.lastingAt(nowMillis).count() >= FeedMessage.Hold.MAX_CONSUMERS) {
       return false;
     }
-    long keepMillis = Math.max(request.keepMillis(), known.endedMillis() + 1 - asOfMillis);
+    // The saved hold must also cover the later reports that are not saved.
+    long slackMillis = Math.min(MOST_UNSAVED_MILLIS, request.keepMillis() / SAVES_PER_KEEP);
+    long keepMillis =
+        Math.max(request.keepMillis() + slackMillis, known.endedMillis() + 1 - asOfMillis);
     if (lasting == null
         || lasting.era() != reached.era()
-        || Math.abs(asOfMillis + keepMillis - lasting.endMillis())
-            > Math.min(MOST_UNSAVED_MILLIS, request.keepMillis() / SAVES_PER_KEEP)) {
+        || Math.abs(asOfMillis + keepMillis - lasting.endMillis()) > slackMillis) {
       int serial = saved == null ? 0 : saved.serial() + 1;
       var hold = new Hold(request.name(), serial, reached.era(), asOfMillis, keepMillis);
       long endedMillis = known.endingAt(partition.time.agreedMillis()).endedMillis();
