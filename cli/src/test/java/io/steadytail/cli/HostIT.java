@@ -2,6 +2,7 @@ package io.steadytail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -34,6 +35,19 @@ class HostIT {
                   .succeeded())
           .contains("ride = a  -Xmx1g", "Usage:");
     }
+  }
+
+  /** An open bug: the launcher doesn't look into such a file. */
+  @Test
+  void aCollectorInAFileOfOptionsIsLeftOutToo() throws Exception {
+    Path file = Files.writeString(dir.resolve("options"), "-Dride=1");
+    Object[] command = {"env", "JDK_JAVA_OPTIONS=@" + file, Shell.STEADYTAIL, "status", "--help"};
+    assertThat(Shell.run(command).succeeded()).contains("Usage:");
+
+    Files.writeString(file, "-XX:+UseG1GC");
+
+    KnownBug.expectFailure(
+        "Multiple garbage collectors selected", () -> Shell.run(command).succeeded());
   }
 
   @Test

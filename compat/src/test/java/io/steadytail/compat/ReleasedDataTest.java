@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.SteadytailClient;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * format 5 from 0.4.0, by {@code compat/keep-release}. Their maps fix their ports.
  */
 class ReleasedDataTest {
+  private static final String MAY_GO_BACK = "any node can go back to the older release";
+
   @TempDir Path dir;
 
   @ParameterizedTest
@@ -40,10 +43,13 @@ class ReleasedDataTest {
     try (var cluster = new TestCluster(dir)) {
       cluster.run("up").succeeded();
       cluster.awaitHealthy();
-      assertThat(cluster.run("status", "--json").succeeded())
+      String status = cluster.run("status", "--json").succeeded();
+      assertThat(status)
           .as("the Raft log was resumed, and not rebuilt")
           .containsPattern("\"mapVersion\" ?: 1,");
       checkContents(port, rides);
+      // An open bug: these releases refuse a folder once this one has opened it.
+      KnownBug.expectFailure(MAY_GO_BACK, () -> assertThat(status).doesNotContain(MAY_GO_BACK));
 
       cluster.run("down").succeeded();
       Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));

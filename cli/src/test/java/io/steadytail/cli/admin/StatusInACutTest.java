@@ -4,11 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cli.admin.SimulatedNodes.Machine;
 import io.steadytail.cluster.admin.ClusterStatus;
+import io.steadytail.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusInACutTest {
   private final SimulatedNodes cluster = new SimulatedNodes();
+
+  /** An open bug: the warning's remedy looks only for nodes that the operator can't reach. */
+  @Test
+  void aMapThatACutLeavesWithoutALeaderIsNotSaidToGetOneByItself() throws Exception {
+    for (Machine from : cluster.machines) {
+      cluster.machines.stream()
+          .filter(to -> !to.equals(from))
+          .forEach(to -> cluster.network.cut(from.name, to.name));
+    }
+    cluster.runFor(100);
+
+    List<String> remedies =
+        cluster.status().warnings().stream()
+            .filter(warning -> warning.what().contains("the map has no leader"))
+            .map(ClusterStatus.Problem::remedy)
+            .toList();
+
+    assertThat(remedies).hasSize(1);
+    KnownBug.expectFailure(
+        "it ends by itself", () -> assertThat(remedies).doesNotContain("it ends by itself"));
+  }
 
   @Test
   void nodesThatAllRestartedAndWaitAcrossACutBlameTheNetwork() {

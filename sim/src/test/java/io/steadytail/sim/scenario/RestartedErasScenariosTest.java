@@ -14,7 +14,11 @@ class RestartedErasScenariosTest extends Scene {
 
   @Override
   Blueprint blueprint() {
-    Blueprint usual = super.blueprint();
+    return atTheDefaultIntervals();
+  }
+
+  static Blueprint atTheDefaultIntervals() {
+    Blueprint usual = Blueprint.onePartition();
     return new Blueprint(
         usual.nodes(),
         usual.maxShards(),
