@@ -12,15 +12,16 @@ Replacement stops while many nodes are silent, but their silence went on countin
 
 ## Fix
 
-While many nodes have been silent for half of `replace-after` or more, and for a whole `replace-after` from then, none is replaced. A new leader waits that long too if the last one was holding back.
+While many nodes have been silent for half of `replace-after` or more, and for a whole `replace-after` from then, none is replaced. The roll call tells every node how much of that is left, and they tell a new leader.
+
+At first a new leader only guessed, from whether the last one was holding back. An independent tester (a model) of that fix restarted the leader before any node was due, and the last node was removed early again.
 
 Starting the wait again whenever many nodes are down lost on paper: beside one dead node, each restart of another would put its replacement off.
 
 ## Test
 
-`GrowthAndLossTest.theLastNodeOfAReturningZoneGetsItsWholeTime`, with and without a change of leader. Both failed before.
+`GrowthAndLossTest.theLastNodeOfAReturningZoneGetsItsWholeTime`, with and without a change of leader. Three of its five cases failed with the first attempt, and the other two with no fix.
 
 ## Cost
 
-A node that never returns from such an outage is replaced 15 minutes later than before, unless an operator removes it. So is one whose replacement was held back for another reason when the leader changed.
-A leader that is elected straight after its own restart has heard from no other, and doesn't know of the wait.
+A node that never returns from such an outage is replaced 15 minutes later than before, unless an operator removes it. Two control messages have a new field, which 0.4.0 passes over.

@@ -56,6 +56,7 @@ final class Condition {
   private long drainEndNanos;
   private @Nullable Outlook outlook;
   private SortedMap<Integer, Long> untold = new TreeMap<>();
+  private @Nullable Long untoldGraceMillis;
   private long ledAtNanos;
 
   Condition(Site site, HeldMap maps, LeaseKeeper lease, SeatHolder seats, HeldVersion heldVersion) {
@@ -92,6 +93,8 @@ final class Condition {
     untold
         .entrySet()
         .removeIf(old -> heard.silentMillis().getOrDefault(old.getKey(), 0L) >= old.getValue());
+    boolean mayNotKnow = !heard.steady() && heard.graceMillis() == null;
+    untoldGraceMillis = mayNotKnow && outlook != null ? outlook.graceMillis() : null;
     outlook = heard;
     ledAtNanos = site.loop().nowNanos();
   }
@@ -211,7 +214,8 @@ final class Condition {
         lacksMap,
         outlook != null && maps.failsToSave(outlook.mapVersion()),
         !maps.identity().hasLatestDisk(),
-        newerMap());
+        newerMap(),
+        untoldGraceMillis);
   }
 
   private void logSickness(Trouble now) {

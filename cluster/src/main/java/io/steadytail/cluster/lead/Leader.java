@@ -83,8 +83,8 @@ public final class Leader {
     this.log = log;
     this.rollCall = rollCall;
     attendance = new Attendance(loop, last == null ? Map.of() : last.silentMillis());
-    boolean wasBraked = last != null && !last.brake().isEmpty();
-    replacement = new Replacement(loop, attendance, settings.replaceAfter(), wasBraked);
+    replacement = new Replacement(loop, attendance, settings.replaceAfter());
+    replacement.recallGrace(last == null ? null : last.graceMillis());
     settlement = new Settlement(log.map());
     roster = new Roster(attendance, settlement);
     disks = new DiskRegistry(loop, network, life, attendance);
@@ -174,7 +174,8 @@ public final class Leader {
             log.seats(),
             attendance.silentMillis(Attendance.DOWN_AFTER),
             movesLeft,
-            verdict.brake());
+            verdict.brake(),
+            replacement.graceMillis());
     List<Integer> others = nodes.stream().filter(node -> node != self).toList();
     Roll roll = new Roll(map.clusterId(), attendance.call(nodes), others, outlook);
     settlement.onRoll(map, roll.round());
@@ -183,6 +184,7 @@ public final class Leader {
         present -> {
           attendance.hear(present);
           settlement.hear(present);
+          present.notes().forEach(note -> replacement.recallGrace(note.graceMillis()));
         });
   }
 

@@ -1,5 +1,8 @@
 package io.steadytail.cluster.lead;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -29,14 +32,24 @@ final class Replacement {
   /** Nodes that left together return one by one, so the last get their whole time from then on. */
   private long graceEndsNanos;
 
-  /**
-   * @param wasBraked whether the last leader held back, perhaps for such an outage
-   */
-  Replacement(Loop loop, Attendance attendance, Duration after, boolean wasBraked) {
+  Replacement(Loop loop, Attendance attendance, Duration after) {
     this.loop = loop;
     this.attendance = attendance;
     this.after = after;
-    graceEndsNanos = loop.nowNanos() + (wasBraked ? after.toNanos() : 0);
+    graceEndsNanos = loop.nowNanos();
+  }
+
+  /** What is left of the grace, if any. */
+  @Nullable Long graceMillis() {
+    long left = NANOSECONDS.toMillis(graceEndsNanos - loop.nowNanos());
+    return left > 0 ? left : null;
+  }
+
+  /** Carries on an earlier leader's. */
+  void recallGrace(@Nullable Long millis) {
+    if (millis != null && graceMillis() == null) {
+      graceEndsNanos = loop.nowNanos() + MILLISECONDS.toNanos(millis);
+    }
   }
 
   Verdict judge(ClusterMap map) {
@@ -66,7 +79,7 @@ final class Replacement {
     if (!attendance.disputes().isEmpty()) {
       return braked("the map is wrong about some partitions");
     }
-    if (loop.nowNanos() - graceEndsNanos < 0) {
+    if (graceMillis() != null) {
       return braked("it may be about to return from a wider outage");
     }
     return due.stream()

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param unnumbered its disk waits for a number
  * @param newerMap a version that the leader's map must reach for this node to follow it, if the
  *     roll's was too low
+ * @param graceMillis what the last roll told of {@link Outlook#graceMillis}, if this one lacks it
  */
 public record Note(
     int node,
@@ -45,7 +46,8 @@ public record Note(
     boolean lacksMap,
     boolean failsToSave,
     boolean unnumbered,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Long newerMap) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Long newerMap,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Long graceMillis) {
   public boolean saysNothing() {
     return !unfit
         && !sick
@@ -59,6 +61,7 @@ public record Note(
         && silentMillis.isEmpty()
         && !lacksMap
         && !unnumbered
-        && newerMap == null;
+        && newerMap == null
+        && graceMillis == null;
   }
 }

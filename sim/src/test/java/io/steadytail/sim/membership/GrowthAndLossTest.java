@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes join, leave and die while clients check every answer. */
 class GrowthAndLossTest {
@@ -118,20 +118,20 @@ class GrowthAndLossTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theLastNodeOfAReturningZoneGetsItsWholeTime(boolean leaderChanges) {
+  @CsvSource({"90,", "90,5", "90,0", "25,5", "25,0"})
+  void theLastNodeOfAReturningZoneGetsItsWholeTime(int outageSeconds, Integer leaderAwaySeconds) {
     Datacentre centre = Datacentre.of(1, 6, IMPATIENT);
     Machine first = centre.node(2);
     Machine last = centre.node(5);
     first.kill();
     last.kill();
-    centre.runFor(90);
+    centre.runFor(outageSeconds);
     first.start();
     centre.runFor(5);
-    if (leaderChanges) {
+    if (leaderAwaySeconds != null) {
       Machine leader = centre.leader();
       leader.kill();
-      centre.runFor(5);
+      centre.runFor(leaderAwaySeconds);
       leader.start();
     }
     centre.runFor(20);
