@@ -177,8 +177,10 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`accept-loss --yes` reported success though a node had not heard](bugs/accept-loss-hides-a-missed-order.md)
 - [`accept-loss` never ended the wait for a damaged value and a removed node](bugs/accept-loss-never-ends.md)
 - [`accept-loss` went on without a copy that it had counted](bugs/accept-loss-skips-a-counted-copy.md)
+- [In the simulator, an accepted loss excused too much](bugs/accepted-loss-excuses-too-much.md)
 - [One wrong clock, or a slow network, changed an answer](bugs/answers-rest-on-one-clock.md)
 - [A decimal amount out of range hung the client, or failed other callers](bugs/bad-decimal.md)
+- [On a slow link, `getAll` asked for each value about three times](bugs/batch-floods-a-slow-link.md)
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bugs/broken-link-holds-conditional-writes.md)
 - [A documented call of 0.3.0 stopped compiling, with no step in the changelog](bugs/callback-scan-broke-without-a-step.md)
 - [Closing the client, or busy virtual threads, left calls without an outcome](bugs/client-close-hangs.md)
@@ -190,6 +192,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Crafted keys hid a missed write from routine repair](bugs/crafted-keys-fool-repair.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bugs/crash-loop-looks-like-rollback.md)
 - [Overload ends in timeouts and uncertain writes, and retries keep it going](bugs/crowd-swamps-replicas.md)
+- [With one node cut from its peers, deletes of expired keys are refused (open)](bugs/cut-node-and-expired-keys.md)
 - [A node that was cut off advertised every slot as its own](bugs/cut-off-node-claims-every-slot.md)
 - [A node that its peers could not reach counted as a whole voter](bugs/cut-off-node-counts-as-healthy.md)
 - [A replaced machine that restarted while it was cut off ended its successor](bugs/cut-off-restart-ends-successor.md)
@@ -198,6 +201,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [The simulator's operator never gave up a node that died while it drained](bugs/death-in-drain-in-simulator.md)
 - [With disputed clocks, a delete counted keys that had expired](bugs/delete-counts-expired-keys.md)
 - [A delete answered 0 for a key that had just been renewed](bugs/delete-misses-a-renewal.md)
+- [Deleted files fill a disk that is slow to free space (open)](bugs/deleted-files-fill-the-disk.md)
 - [`--dir` acted on whichever cluster ran on the folder's ports](bugs/dir-reaches-another-cluster.md)
 - [A member's disk that returned after `accept-loss` undid later conditional writes](bugs/disk-returns-after-accepted-loss.md)
 - [A node that could make no file counted as healthy](bugs/disk-without-inodes-counts-as-healthy.md)
@@ -216,6 +220,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
 - [One `FLUSHDB` deleted a key twice](bugs/flush-deletes-a-key-twice.md)
 - [`FLUSHDB` missed writes that had failed before it](bugs/flush-misses-failed-writes.md)
+- [A forgotten consumer came back, and pushed out a live one](bugs/forgotten-consumer-returns.md)
 - [A client kept a partition's old voters after a fork of the map](bugs/forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bugs/former-member-erases-last-copy.md)
 - [A founder that died during `init` blocked its partitions](bugs/founder-dies-during-init.md)
@@ -240,8 +245,10 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A node counted as whole while it knew that its values were gone](bugs/healthy-while-values-are-missing.md)
 - [A node ran on in a deleted folder, and stayed healthy](bugs/healthy-with-deleted-folder.md)
 - [A flood takes a node past its stated memory (narrowed)](bugs/heap-passes-its-allowance.md)
+- [A named consumer's deletes were purged before it was `--keep` behind](bugs/hold-ends-before-its-time.md)
 - [A long line of conditional writes overflowed the stack](bugs/hot-key-line.md)
 - [A get or put of a hot key outlived its timeout](bugs/hot-key-timeout.md)
+- [A few hot, large keys kept the feed from catching up](bugs/hot-large-keys-outrun-the-feed.md)
 - [After a pause, a connection's `SET`s of a hot key piled up until its node ran out of memory](bugs/hot-set-leaks.md)
 - [Idle connections to the HTTP port took all of a node's descriptors](bugs/http-port-uses-up-descriptors.md)
 - [One caller's short timeout made other callers' writes uncertain](bugs/hurried-call-makes-others-uncertain.md)
@@ -287,9 +294,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [An old `accept-loss` set aside a damaged disk that had taken part in it](bugs/old-loss-sets-damaged-disk-aside.md)
 - [One broken link to the map's leader got a serving node removed](bugs/one-broken-link.md)
 - [One node added to three full ones left some full](bugs/one-new-node-leaves-cluster-full.md)
+- [One node that can't start Lua gets scripts refused through every node (open)](bugs/one-node-without-lua.md)
 - [A few legal requests ended every node, or froze them](bugs/one-request-ends-nodes.md)
 - [A node that connects in one direction only stopped every key](bugs/one-way-node.md)
 - [One wrong clock got locks refused, with all three nodes up](bugs/one-wrong-clock-refuses-locks.md)
+- [Saving the caches at an orderly stop can fill the disk (open)](bugs/orderly-stop-fills-the-disk.md)
 - [A folder's `origin` stayed unknown for good](bugs/origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bugs/outages-with-two-good-nodes.md)
 - [Two switches at once could leave two primaries](bugs/overlapping-switches-leave-two-primaries.md)
@@ -300,6 +309,8 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
 - [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
+- [A reader's `EVAL_RO` is refused inside `MULTI` (open)](bugs/read-only-script-in-a-transaction.md)
+- [Read-only scripts are refused while reads go by proxy (open)](bugs/read-only-scripts-by-proxy.md)
 - [A pipeline of `EVAL_RO` ignored its connection's window](bugs/reading-scripts-pass-the-window.md)
 - [After `accept-loss`, the slower rebuild waited for a removed node that had rightly stopped](bugs/rebuild-waits-for-a-keeper-that-left.md)
 - [Requests are refused while background work still runs](bugs/refusals-out-of-order.md)
@@ -307,6 +318,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Requests were refused although there was time to serve them](bugs/refused-though-there-was-time.md)
 - [After one refused `WATCH`, a pooled connection failed every transaction](bugs/refused-watch-poisons-a-pool.md)
 - [A rejoined standby trusted its old checkpoint](bugs/rejoined-standby-trusts-old-checkpoint.md)
+- [A write that is refused during a seal holds up its key's conditional writes (open)](bugs/release-after-a-seal.md)
 - [`node remove` dropped the replies of applied writes](bugs/removal-drops-replies.md)
 - [`node remove` failed with "a has a leader"](bugs/remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bugs/remove-gives-up-full-nodes.md)
@@ -315,11 +327,14 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`accept-loss` waited for ever for a removed node on the older release](bugs/removed-node-on-older-release.md)
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
+- [In a transaction with long replies, a command that answered `WRONGTYPE` destroyed the key](bugs/replay-applies-a-wrong-type.md)
 - [Six replies differed from Redis 7.0's](bugs/replies-unlike-redis.md)
 - [A restart beside a node with a very slow disk fails reads](bugs/restart-beside-a-slow-disk.md)
+- [After a restart, a node overstates a stopped consumer's lag](bugs/restart-overstates-a-consumers-lag.md)
 - [Nothing is purged while all three nodes restart within each minute](bugs/restarts-of-all-nodes-stop-purging.md)
 - [After a flush, a restore stood silent for a round trip for each deleted key](bugs/restore-stands-silent-after-flush.md)
 - [A resumed backup hid a failed sync](bugs/resumed-backup-hides-failed-sync.md)
+- [Nodes that resumed from a suspension kept the old time](bugs/resumed-nodes-keep-the-old-time.md)
 - [Retiring a password failed requests](bugs/retiring-a-password-fails-requests.md)
 - [Two intact disks that were brought back counted as lost](bugs/returned-disks.md)
 - [The last node of a returning zone was removed for good](bugs/returning-zone-loses-its-last-node.md)
@@ -336,6 +351,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A client that was still sending its pipeline was closed as stalled](bugs/sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bugs/set-aside-holds-conditional-writes.md)
 - [Callers who shared a request failed for each other's reasons](bugs/sharers-fail-for-each-other.md)
+- [Reads of a hot key with a very short life are slow or refused (open)](bugs/short-lived-hot-key.md)
 - [Five things that the engine took for granted](bugs/short-reads-and-renames.md)
 - [`accept-loss` dropped a damaged disk's writes on the word of a snapshot](bugs/sift-trusts-a-snapshot.md)
 - [A sifted newcomer brought back deleted keys and failed writes](bugs/sifted-newcomer.md)
@@ -343,6 +359,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [The simulator misjudged four runs with lost disks](bugs/simulator-misjudges-losses.md)
 - [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bugs/slow-link-stalls-backup.md)
+- [On a slow link, the feed threw large values away and asked for them again](bugs/slow-link-stalls-the-feed.md)
 - [A node with slow syncs never rejoined](bugs/slow-syncs-never-rejoin.md)
 - [`node adopt` took the copy from a move that had been called off](bugs/stale-copy-is-adopted.md)
 - [Stale seeds kept a sound member from restarting](bugs/stale-seeds-lock-out-a-member.md)
