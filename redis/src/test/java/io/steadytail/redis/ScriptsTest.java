@@ -94,6 +94,20 @@ class ScriptsTest {
     assertThat(client.call("EVAL", doubling, "0", "6")).contains("the script took");
   }
 
+  /** It makes all of its garbage before Lua's memory is first checked. */
+  @ParameterizedTest
+  @ValueSource(strings = {"12", "58"})
+  void garbageIsNotCounted(String keptMib) throws IOException {
+    String script =
+        """
+        local kept, s = {}, ('x'):rep(2^10):rep(2^10)
+        for i = 1, ARGV[1] do kept[i] = s .. i end
+        for i = #kept, 110 do local dropped = s .. -i end
+        return #kept
+        """;
+    assertThat(client.call("EVAL", script, "0", keptMib)).isEqualTo(":" + keptMib);
+  }
+
   @Test
   void whatEarlierScriptsTookCountsAgainstNoLaterOne() throws IOException {
     String inLua =

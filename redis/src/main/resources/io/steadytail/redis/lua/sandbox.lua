@@ -18,6 +18,11 @@ local clock, sethook, yield = os.clock, debug.sethook, coroutine.yield
 
 -- Limits
 
+-- The kernel's limit counts garbage, and Lua does not collect when an allocation fails. By default
+-- it takes one small step for each allocation, however large, and so falls behind.
+collectgarbage("setstepmul", 0) -- Each step is a whole cycle.
+collectgarbage("setpause", 130)
+
 local stopped, deadline
 
 local function stop(reason)
