@@ -15,12 +15,12 @@ A round also took its place in a lane by the size of the value, though it holds 
 
 | What | Bound |
 |---|---|
-| A request's work | `Work` counts words, edits, items, distances and bytes at fixed prices, up to about 120 ms |
+| A request's work | `Work` counts words, edits, items, distances and bytes at fixed prices, up to about 160 ms |
 | The values and replies that it keeps | 32 MiB, checked after each command |
 | An exception or a broken invariant in a command | It is logged, and voids the request. Commands touch only their own copy of the key |
 | A command | 200,000 words, checked first. It stops at the 65,536th member |
 | A coordinator | It waits longer for a proposer if the request has many words |
-| A round | It takes no more requests after 60 ms of work or 4 MiB of answers |
+| A round | It takes no more requests after 80 ms of work or 4 MiB of answers |
 | A shard's rounds | 16 MiB of long answers. Further rounds start over in the lane of large values |
 
 The two new statuses travel as "too large" with a spare bit, so release 0.4.0 reads them, and no cluster version is needed.
@@ -28,7 +28,7 @@ The two new statuses travel as "too large" with a spare bit, so release 0.4.0 re
 **What lost.** A heavier weight for looks would have refused legal calls on small values, and nodes would drop the links of older clients that send them.
 A clock in place of prices would let a coordinator and a proposer disagree, and would fail honest requests on a busy machine.
 
-**Prices.** Twenty extreme requests were timed on a loaded machine. Those that used up the 120 ms took 83 to 198 ms, and the slowest legal one, a `ZADD` of 57,000 long fractions, 359 ms.
+**Prices.** Twenty extreme requests were timed on a loaded machine. Those that used up the first limit, of 120 ms, took 83 to 198 ms, and the slowest legal one, a `ZADD` of 57,000 long fractions, 359 ms.
 That also showed one `GEOSEARCH` with `COUNT` measuring the same crowd some twenty times, so it now gives up its growing circles sooner.
 
 **Tests.** `CommandsTest`, `HeavyTransactionTest`, and `HeavyRoundScenariosTest`, with three breaks of C15 in `sim/teeth`. A seed fails if a command throws.

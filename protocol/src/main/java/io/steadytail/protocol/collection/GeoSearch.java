@@ -213,12 +213,13 @@ final class GeoSearch {
   private List<Match> nearest(Area area, BitSet candidates) {
     double height = area.frame().heightMeters();
     double likely = height * Math.sqrt((double) count / candidates.cardinality());
-    int measured = 0;
-    for (double meters = Math.max(1, likely);
-        meters < height / 2 && measured < Rows.MAX_COUNT; // A crowd may lie just outside the area.
-        meters *= 2) {
+    int spare = candidates.cardinality() / 3;
+    for (double meters = Math.max(1, likely); meters < height / 2; meters *= 2) {
       BitSet near = new Area.Circle(area.center(), meters).frame().candidates(rows);
-      measured += near.cardinality();
+      spare -= near.cardinality();
+      if (spare < 0) {
+        break; // A crowd may lie just outside every circle, and be measured for each.
+      }
       List<Match> matches = within(area, meters, near);
       if (matches.size() >= count) {
         return matches;

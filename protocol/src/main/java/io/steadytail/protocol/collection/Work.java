@@ -5,8 +5,8 @@ package io.steadytail.protocol.collection;
  * need. It counts steps at fixed prices and reads no clock, so every node comes to the same answer.
  */
 public final class Work {
-  /** Enough for any one command, or to empty a full collection and fill it again. */
-  public static final long MAX_NANOS = 120_000_000;
+  /** Enough for any one command, to refill a full collection, or to search it eight times. */
+  public static final long MAX_NANOS = 160_000_000;
 
   /** A kind of step, and about what it takes. */
   public enum Step {
@@ -19,7 +19,7 @@ public final class Work {
     /** Passes over a row, as a merge does. */
     ROW(10),
     /** Measures the distance to a member, and sorts it by that. */
-    DISTANCE(400),
+    DISTANCE(200),
     /** Tests a member against a polygon's corner. */
     CORNER(20),
     /** Copies a byte, or matches it against 64 bytes of a pattern. */

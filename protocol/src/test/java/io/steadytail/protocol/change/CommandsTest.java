@@ -59,6 +59,28 @@ class CommandsTest {
   }
 
   @Test
+  void itCanAlsoBeEmptiedByName() {
+    Command fill = ofMembers(Verb.ZADD, 60_000, "1");
+    Command empty = ofMembers(Verb.ZREM, 60_000);
+    Command refill = ofMembers(Verb.GEOADD, 60_000, "13.4", "52.5");
+    assertThat(Commands.apply(List.of(empty, refill), made(fill), 0).answers())
+        .extracting(Answer::status)
+        .containsOnly(Status.DONE);
+  }
+
+  @Test
+  void itCanBeSearchedEightTimesFromAnyDistance() {
+    Content crowd = made(ofMembers(Verb.GEOADD, 60_000, "13.4", "52.5"));
+    for (String from : List.of("13.4 52.5", "13.1 52.5", "13.2 52.38", "13.39 52.49")) {
+      String search = "FROMLONLAT " + from + " BYRADIUS 90 KM ASC COUNT 5";
+      List<Command> searches = times(8, typed(Verb.GEOSEARCH, search.split(" ", -1)));
+      assertThat(Commands.apply(searches, crowd, 0).answers())
+          .extracting(Answer::status)
+          .containsOnly(Status.SKIPPED);
+    }
+  }
+
+  @Test
   void aSearchForTheNearestDoesNotMeasureACrowdOutsideItsAreaAgainAndAgain() {
     Content crowd = made(ofMembers(Verb.GEOADD, 60_000, "13.4", "52.5"));
     String search = "FROMLONLAT 13.401 52.5 BYBOX 0.01 20000 KM COUNT 1";
