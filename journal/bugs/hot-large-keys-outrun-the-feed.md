@@ -6,7 +6,7 @@
 
 **Cause.** A pass catches up only if one page reaches the log's head. Four such values filled a page, and a rewritten key moves to the head, so no page ever got there.
 
-**Fix.** `Laps` notices when a partition that has not caught up gives a large value's key a second time. Its next pass lists keys without values, which reaches the head, and then reads each at quorum.
+**Fix.** `Laps` notices when a partition that has not caught up gives a remembered key again, for over 128 KiB in all. Its next pass lists keys without values, which reaches the head, and then reads each at quorum.
 No page bounds those values, so each goes to the consumer as it is read, and only while the consumer has room. The cursor moves after the last. Only the consumer changed, so it works with 0.4.0's nodes.
 
 **Not chosen.** If nodes charged a page only for the bytes that it carries, a 0.4.0 consumer could be made to hold gigabytes, and hot values of 200 KiB would still fill every page. A page that grows helps only up to its limit of 4 MiB.

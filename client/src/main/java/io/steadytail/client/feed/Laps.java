@@ -10,28 +10,30 @@ import org.jspecify.annotations.Nullable;
  * keeps each twice as long as the last.
  */
 final class Laps {
-  /** Hundreds of smaller values fit a page, and reading each by itself would gain nothing. */
-  private static final int LEAST_BYTES = 4 << 10;
+  /** A key also comes twice in an ordinary catch-up, and pages carry small values much faster. */
+  private static final int MOST_REPEATED_BYTES = 128 << 10;
 
   private byte @Nullable [] marked;
   private long given;
+  private long repeatedBytes;
 
-  /** Takes a pass's events, and returns whether the remembered key has come round again. */
+  /** Takes a pass's events, and returns whether the remembered key has come round too often. */
   boolean areClosedBy(List<FeedEvent> events) {
     for (FeedEvent event : events) {
-      if (event instanceof FeedEvent.Put put && put.value().length >= LEAST_BYTES) {
+      if (event instanceof FeedEvent.Put put) {
         if (Arrays.equals(put.key(), marked)) {
-          return true;
+          repeatedBytes += put.value().length;
         } else if (Long.bitCount(++given) == 1) {
           marked = put.key().clone();
         }
       }
     }
-    return false;
+    return repeatedBytes > MOST_REPEATED_BYTES;
   }
 
   void forget() {
     marked = null;
     given = 0;
+    repeatedBytes = 0;
   }
 }

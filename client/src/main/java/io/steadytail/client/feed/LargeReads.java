@@ -2,10 +2,8 @@ package io.steadytail.client.feed;
 
 import io.steadytail.client.Operations;
 import io.steadytail.client.Operations.Failure;
-import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.Operations.Watched;
-import io.steadytail.core.Limits;
 import io.steadytail.core.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -13,14 +11,11 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Reads the values that a reader's pages left out. Any may be of the largest size, so it keeps only
- * as many in flight as the link could then carry in a few seconds. It is only tuning.
+ * as many in flight as the link has lately carried in a few seconds. It is only tuning.
  */
 final class LargeReads {
   private static final int MOST_AT_ONCE = 32;
   private static final long LONGEST_QUEUE_NANOS = 5_000_000_000L;
-
-  /** A smaller value's time tells of the distance, and not of the link's rate. */
-  private static final int LEAST_TIMED_BYTES = 64 << 10;
 
   private final Loop loop;
   private final Operations reads;
@@ -72,10 +67,8 @@ final class LargeReads {
 
     @Override
     public void succeeded(Watched read) {
-      Found found = read.found();
-      long bytes = Math.max(LEAST_TIMED_BYTES, found == null ? 0 : found.valueBytes());
       long tookNanos = Math.max(1, loop.nowNanos() - startNanos);
-      long fitting = sharers * bytes * LONGEST_QUEUE_NANOS / tookNanos / Limits.MAX_VALUE_BYTES;
+      long fitting = sharers * LONGEST_QUEUE_NANOS / tookNanos;
       mostInFlight = Math.clamp(fitting, 1, Math.min(mostInFlight + 1, MOST_AT_ONCE));
       end(() -> outcome.succeeded(read));
     }
