@@ -165,6 +165,7 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Giving a busy loop its core](hot-loops.md)
 - [Where a node's microseconds go](hot-path.md)
 - [Spacing a busy shard's turns](spaced-turns.md)
+- [What the fixes of 0.5.0 cost the main job](cost-of-the-0.5.0-fixes.md)
 
 ## Bugs
 

@@ -1,0 +1,19 @@
+# What the fixes of 0.5.0 cost the main job
+
+Each [bug's page](README.md#bugs) has its own cost. This asks whether they add up to anything in plain reads and writes.
+
+Release 0.4.0 and 09908d63 ran alternately, three times each, on an otherwise idle virtual machine with 32 EPYC cores:
+
+```sh
+bin/steadytail bench capacity --form short --no-search --cores 0-30 --keys 300000 --warm-up 15 --hold 20 --within 55 --trials 1 --rate 100000
+```
+
+| In the three runs | 0.4.0 | 09908d63 |
+|---|---|---|
+| Read p99 of the worse window, ms | 1.74, 1.78, 1.73 | 1.83, 1.79, 1.74 |
+| Read p999 of the worse window, ms | 2.42, 2.62, 5.47 | 3.49, 2.64, 2.46 |
+| Write p99, ms | 5.38, 5.54, 5.34 | 5.54, 5.44, 5.34 |
+| Servers' CPU for an operation, µs | 59.3, 60.6, 57.2 | 59.9, 60.5, 60.0 |
+| Clients' CPU for an operation, µs | 63.7, 63.3, 60.5 | 62.9, 64.0, 62.4 |
+
+No request failed, and no answer was wrong. The differences are about as large as those between runs. This rate is about half of the capacity, and the load has no conditional writes, so it shows no cost to either.
