@@ -83,7 +83,8 @@ public final class Holds {
   private static void forget(Partition partition, String name) {
     Hold saved = partition.state.watermarks().consumers().named(name);
     if (saved != null && saved.lastsAt(0)) {
-      partition.inherit(Watermarks.of(Consumers.of(saved.forgotten())));
+      partition.inherit(
+          Watermarks.of(Consumers.of(saved.forgottenAt(partition.time.leastMillis()))));
     }
   }
 

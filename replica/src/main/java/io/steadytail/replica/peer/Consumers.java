@@ -50,8 +50,10 @@ public record Consumers(List<Hold> holds, long endedMillis) {
       return !isForgotten() && endMillis() > nowMillis;
     }
 
-    public Hold forgotten() {
-      return new Hold(name, serial + 1, FORGOTTEN, asOfMillis, keepMillis);
+    /** Its mark is dated from now, since the oldest marks go first. The end stays the same. */
+    public Hold forgottenAt(long nowMillis) {
+      long markedMillis = Math.max(asOfMillis, Math.min(nowMillis, endMillis()));
+      return new Hold(name, serial + 1, FORGOTTEN, markedMillis, endMillis() - markedMillis);
     }
 
     private boolean isForgotten() {

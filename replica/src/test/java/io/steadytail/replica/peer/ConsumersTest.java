@@ -30,6 +30,28 @@ final class ConsumersTest {
   }
 
   @Test
+  void theNameForgottenLastStaysGoneThoughItWasFurthestBehind() {
+    Consumers before = ofAbsentMember;
+    for (int trial = 100; trial < 103; trial++) {
+      before = before.inheriting(Consumers.of(hold(trial).forgottenAt(trial)));
+    }
+    Consumers ofOthers =
+        before
+            .inheriting(Consumers.of(hold(0).forgottenAt(200)))
+            .inheriting(Consumers.of(hold(201)));
+
+    assertThat(ofOthers.inheriting(before)).isEqualTo(ofOthers);
+    assertThat(before.inheriting(ofOthers)).isEqualTo(ofOthers);
+  }
+
+  @Test
+  void aMarkEndsWhenItsHoldWouldHave() {
+    for (long nowMillis : new long[] {1, 500, 5000}) {
+      assertThat(hold(7).forgottenAt(nowMillis).endMillis()).isEqualTo(hold(7).endMillis());
+    }
+  }
+
+  @Test
   void itBringsBackNoneOfFourEither() throws Exception {
     Consumers merged = afterReplacing(4).inheriting(ofAbsentMember);
 
@@ -40,7 +62,7 @@ final class ConsumersTest {
     Consumers known = Consumers.NONE;
     for (int i = 0; i < MAX_CONSUMERS + count; i++) {
       if (i >= MAX_CONSUMERS) {
-        known = known.inheriting(Consumers.of(hold(i - MAX_CONSUMERS).forgotten()));
+        known = known.inheriting(Consumers.of(hold(i - MAX_CONSUMERS).forgottenAt(i)));
       }
       known = known.inheriting(Consumers.of(hold(i)));
     }
