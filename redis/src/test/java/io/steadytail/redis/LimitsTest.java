@@ -216,6 +216,28 @@ class LimitsTest {
   }
 
   @Test
+  void transactionsThatWriteAndHaveLongRepliesWaitForRoom() throws Exception {
+    server.loop.execute(() -> server.front.setPatience(Duration.ofHours(1)));
+    var clients = new AtomicInteger();
+    server.onLoop(() -> server.store.hold(true));
+    server.loop.execute(() -> server.loop.schedule(500_000_000, () -> server.store.hold(false)));
+    atOnce(
+        4,
+        each -> {
+          String key = "slow" + clients.incrementAndGet();
+          String write = "SADD " + key + " " + "m".repeat(4000) + "\r\n";
+          String reads = ("SRANDMEMBER " + key + " -1000\r\n").repeat(8);
+          each.send("MULTI\r\n" + write + reads + "EXEC\r\n");
+          each.replies(10);
+          eventually(() -> assertThat(each.socket.getInputStream().available()).isPositive());
+          assertThat(server.onLoop(server.front::heldBytes)).isLessThan(64 << 20);
+          String reply = each.reply();
+          assertThat(reply.length()).isGreaterThan(32_000_000);
+          assertThat(reply.substring(0, 4)).as("the write ran once").isEqualTo("[:1,");
+        });
+  }
+
+  @Test
   void valuesThatAreTakenHaveRoomBeforeTheyAreDeleted() throws Exception {
     byte[] value = new byte[Limits.MAX_CHANGED_VALUE_BYTES];
     var clients = new AtomicInteger();

@@ -136,7 +136,7 @@ public final class ChangeCall extends Call {
             if (!Answers.areVoided(answers)) {
               shareOut(pipeline, replays ? Replay.answers(atoms, answers) : answers);
             } else if (riders.isEmpty()) {
-              onVoided(pipeline, answers, deadlineNanos);
+              onVoided(pipeline, answers);
             } else {
               sendAlone(pipeline, deadlineNanos);
             }
@@ -176,7 +176,7 @@ public final class ChangeCall extends Call {
   }
 
   /** Nothing was applied, for a reason of its own. */
-  private void onVoided(Pipeline pipeline, List<Answer> answers, long deadlineNanos) {
+  private void onVoided(Pipeline pipeline, List<Answer> answers) {
     byte[] reason = answers.getFirst().reply();
     boolean isTooLarge = answers.getFirst().status() == Answer.Status.TOO_LARGE;
     if (reason != null && answers.getFirst().status() == Answer.Status.FAILED) {
@@ -190,7 +190,7 @@ public final class ChangeCall extends Call {
       pipeline.finish(this, TOO_LONG);
     } else if (!replays && isTooLarge && Replay.mayHelp(atoms)) {
       replays = true;
-      send(pipeline, deadlineNanos);
+      awaitRoom(pipeline, values * Limits.MAX_VALUE_BYTES);
     } else if (isTooLarge && reason == null && values > 1 && !isUnchangeable(answers)) {
       pipeline.finish(this, WRITES_TOO_LONG);
     } else {
@@ -223,8 +223,13 @@ public final class ChangeCall extends Call {
   private void runAgainWithRoom(Pipeline pipeline) {
     hasRoom = true;
     atoms = atoms.stream().map(Atom::withRoom).toList();
+    awaitRoom(pipeline, atoms.size() == 1 ? Command.Script.MAX_REPLY_BYTES : Answers.MAX_BYTES);
+  }
+
+  /** Gives back the room that it has, and starts again once it has so many bytes. */
+  private void awaitRoom(Pipeline pipeline, int bytes) {
     pipeline.settle(this, 0);
-    pipeline.postpone(this, atoms.size() == 1 ? Command.Script.MAX_REPLY_BYTES : Answers.MAX_BYTES);
+    pipeline.postpone(this, bytes);
   }
 
   /**
