@@ -13,6 +13,7 @@ import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.TestServer.Client;
 import io.steadytail.redis.script.Invocation;
 import io.steadytail.redis.script.Invocation.Mode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.NettyLoop;
 import java.io.IOException;
@@ -106,6 +107,14 @@ class ScriptsTest {
         return #kept
         """;
     assertThat(client.call("EVAL", script, "0", keptMib)).isEqualTo(":" + keptMib);
+  }
+
+  @Test
+  void collectingGarbageLeavesASmallScriptItsTime() throws Exception {
+    String script =
+        "local t = {} for i = 1, 20000 do t[i] = i .. ',' collectgarbage('step') end return #t";
+    KnownBug.expectFailure(
+        "of CPU time", () -> assertThat(client.call("EVAL", script, "0")).isEqualTo(":20000"));
   }
 
   @Test
