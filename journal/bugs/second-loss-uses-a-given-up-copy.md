@@ -9,7 +9,7 @@
 **Fix.** `OfferedCopy` gives one verdict, for the command's count, for what is served to a salvage, and for whether a removed node stays.
 
 Judging by the loss in the caller's standing cures the case as it was found, but not if every member has forgotten that loss. So each node also tells the command the last loss that it knows of, from its state or else from its manifest.
-The command asks again with the latest, and its order passes that to the members, who set aside a disk of their own that it left out. A good member's record goes before any other, since a map that has forgotten its count can give a later loss a lower mark.
+The command asks again with the latest, and its order passes that to the members, who set aside a disk of their own that it left out. A good member's record goes before any other, since a map that has forgotten its count can give a later loss a lower mark. That [proved too trusting](given-up-disk-counts-as-the-good-copy.md).
 
 **Tests.** `SecondLossScenariosTest` and `LossTest`, with breaks in `sim/teeth/losses.txt`.
 

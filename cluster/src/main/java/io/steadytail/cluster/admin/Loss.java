@@ -1,5 +1,6 @@
 package io.steadytail.cluster.admin;
 
+import static java.util.Collections.disjoint;
 import static java.util.Comparator.comparingLong;
 
 import io.steadytail.cluster.wire.Control;
@@ -29,9 +30,9 @@ public final class Loss {
   /** By partition, if there are two or more. */
   private final Map<Integer, Set<Integer>> lostDisks = new TreeMap<>();
 
-  Loss(Census census, NavigableSet<Integer> accepted, Collection<Control.Copies> answers) {
+  Loss(Census census, NavigableSet<Integer> named, Collection<Control.Copies> answers) {
     this.census = census;
-    this.accepted = accepted;
+    accepted = new TreeSet<>(named);
     answers.forEach(answer -> copies.put(answer.node(), answer));
     for (int partition = 0; partition < census.map.placements().size(); partition++) {
       for (int node : members(partition)) {
@@ -47,6 +48,25 @@ public final class Loss {
         .filter(copy -> copy.stage() == Stage.WAITING_FOR_OPERATOR)
         .forEach(copy -> lostOf(copy.partition()).addAll(copy.nodes()));
     lostDisks.values().removeIf(lost -> lost.size() < 2);
+    copies.values().forEach(this::countGivenUpAsLost);
+  }
+
+  /**
+   * A member's disk that an earlier loss gave up looks good until it hears of that loss. It needs
+   * no second word from the operator, unless it has anything more to give up.
+   */
+  private void countGivenUpAsLost(Control.Copies answer) {
+    boolean lookedGood = false;
+    for (int partition : givenUpBy(answer)) {
+      if (members(partition).contains(answer.node())) {
+        lookedGood |= lostOf(partition).add(answer.node());
+      }
+    }
+    if (lookedGood
+        && disjoint(answer.values().keySet(), lostDisks.keySet())
+        && disjoint(answer.losses().keySet(), lostDisks.keySet())) {
+      accepted.add(answer.node());
+    }
   }
 
   Control.AcceptLoss order() {
@@ -59,15 +79,20 @@ public final class Loss {
     return accepted.stream().map(census::name).toList();
   }
 
-  /** The last loss of each partition that has had one. A good member knows best. */
+  /**
+   * The last loss of each partition that has had one. A whole member knows best, and a silent one
+   * may be whole. Any other may have restarted on a disk that missed it.
+   */
   SortedMap<Integer, AcceptedLoss> earlier() {
     SortedMap<Integer, AcceptedLoss> earlier = new TreeMap<>();
     lostDisks.forEach(
         (partition, lost) -> {
-          List<Integer> good =
-              members(partition).stream().filter(node -> !lost.contains(node)).toList();
+          List<Integer> whole =
+              members(partition).stream()
+                  .filter(node -> !lost.contains(node) && census.behind(node, partition) == null)
+                  .toList();
           copies.values().stream()
-              .filter(answer -> good.isEmpty() || good.contains(answer.node()))
+              .filter(answer -> whole.isEmpty() || whole.contains(answer.node()))
               .flatMap(answer -> Stream.ofNullable(answer.losses().get(partition)))
               .max(comparingLong(AcceptedLoss::mark).thenComparingInt(loss -> loss.used().size()))
               .ifPresent(last -> earlier.put(partition, last));
@@ -192,12 +217,15 @@ public final class Loss {
 
   private List<String> givenUp() {
     return copies.values().stream()
-        .filter(
-            answer ->
-                answer.givenUp() != null
-                    && answer.givenUp().stream().anyMatch(lostDisks::containsKey))
+        .filter(answer -> !givenUpBy(answer).isEmpty())
         .map(answer -> census.name(answer.node()))
         .toList();
+  }
+
+  /** The waiting partitions of which the node has found its copy to be worth nothing. */
+  private List<Integer> givenUpBy(Control.Copies answer) {
+    Set<Integer> givenUp = answer.givenUp();
+    return givenUp == null ? List.of() : givenUp.stream().filter(lostDisks::containsKey).toList();
   }
 
   private List<Integer> members(int partition) {

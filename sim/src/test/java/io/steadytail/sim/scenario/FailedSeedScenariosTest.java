@@ -48,5 +48,6 @@ class FailedSeedScenariosTest extends Scene {
 
     awaitWhole(a, b);
     assertThat(valueOn(a, KEY)).isEqualTo(value);
+    assertThat(saved(client.get(KEY, true, PATIENT, NOTHING)).value()).isEqualTo(value);
   }
 }

@@ -2,10 +2,12 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +28,7 @@ class SecondLossScenariosTest extends Scene {
     lose(a, n);
     startRemoved(b);
 
-    var assessed = cluster.operator().admin().assessLoss(List.of(a.name(), n.name()));
-    await(assessed::isDone);
-    assertThat(assessed.join().cost().givenUp()).containsExactly(b.name());
+    assertThat(costOf(a, n).givenUp()).containsExactly(b.name());
     cluster.operator().acceptLoss(List.of(a, n));
 
     awaitWhole(a, n, c);
@@ -92,6 +92,55 @@ class SecondLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void aGivenUpDiskIsNotTheGoodCopyThoughNoMemberDoubtsIt() {
+    leaveOnlyAnUnsealedGivenUpDiskAndRemovedC();
+
+    LossCost cost = costOf(b, c);
+    cluster.operator().acceptLoss(List.of(b, c));
+
+    assertBGoesOnWithoutA();
+    assertThat(cost.withGoodCopy()).isZero();
+    assertThat(cost.givenUp()).containsExactly(a.name());
+  }
+
+  @Scenario
+  void norIsOneThatRemembersAStillEarlierLoss() {
+    goThroughAnEarlierLoss();
+    leaveOnlyAnUnsealedGivenUpDiskAndRemovedC();
+
+    assertThat(costOf(b, c).waitingFor()).containsExactly(a.name());
+    cluster.operator().acceptLoss(List.of(a, b, c));
+
+    assertBGoesOnWithoutA();
+  }
+
+  /** Each knows of a higher bid than the other's, so neither hears of the one to beat (R10). */
+  @Scenario
+  void aGivenUpDiskAndAnEmptyOneComeToHearEachOther() throws Exception {
+    goThroughAnEarlierLoss();
+    Snapshot givenUp = giveUpAnUnsealedDiskOfA();
+    List.of(a, b, c).forEach(SimNode::crash);
+    lose(a, b);
+    a.crash();
+    a.start();
+    pass(500);
+
+    rollBack(a, givenUp);
+    pass(2000);
+    boolean heard =
+        b.behind().stream()
+            .noneMatch(
+                copy -> copy.stage() == Stage.WAITING_FOR_PEERS && copy.nodes().contains(a.id()));
+
+    wipeShards(a);
+    c.start();
+    lose(a, b);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+    KnownBug.expectFailure("B hears A", () -> assertThat(heard).as("B hears A").isTrue());
+  }
+
+  @Scenario
   void aCopyStaysAsideThoughItsNodeIsRemovedAndRestarts() {
     Snapshot givenUp = goOnWithoutB();
     rollBack(a, givenUp);
@@ -108,6 +157,50 @@ class SecondLossScenariosTest extends Scene {
 
     awaitWhole(n, c);
     assertThat(get()).isEqualTo(since);
+  }
+
+  private void goThroughAnEarlierLoss() {
+    lose(b, c);
+    cluster.operator().acceptLoss(List.of(b, c));
+    awaitWhole(a, b, c);
+  }
+
+  private void leaveOnlyAnUnsealedGivenUpDiskAndRemovedC() {
+    Snapshot givenUp = giveUpAnUnsealedDiskOfA();
+    List.of(a, b, c).forEach(SimNode::crash);
+    rollBack(a, givenUp);
+    removeAndLose(c, b);
+    startRemoved(c);
+  }
+
+  private Snapshot giveUpAnUnsealedDiskOfA() {
+    put("kept");
+    pass(200);
+    c.crash();
+    put(KEY);
+    List.of(a, b).forEach(SimNode::crash);
+    Snapshot givenUp = dataOf(a).snapshot();
+    c.start();
+    lose(a, b);
+    cluster.history().excuseLoss(KEY);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(a, b, c);
+    writeConditionally();
+    return givenUp;
+  }
+
+  private void assertBGoesOnWithoutA() {
+    awaitWhole(b);
+    assertThat(valueOn(b, KEY)).isEqualTo(since);
+    assertThat(isAt(a, Stage.SET_ASIDE)).isTrue();
+    var _ = cluster.operator().admin().discardSetAside(a.name());
+    assertThat(get()).isEqualTo(since);
+  }
+
+  private LossCost costOf(SimNode... nodes) {
+    var loss = cluster.operator().admin().assessLoss(Stream.of(nodes).map(SimNode::name).toList());
+    await(loss::isDone);
+    return loss.join().cost();
   }
 
   /** Returns the disk that A had before. */
@@ -129,12 +222,15 @@ class SecondLossScenariosTest extends Scene {
     cluster.operator().acceptLoss(List.of(a, b));
     await(() -> cluster.hasReplaced(b));
     awaitWhole(a, n, c);
+    writeConditionally();
+    return givenUp;
+  }
 
+  private void writeConditionally() {
     var append = new Command.Append(client.newValue(KEY, 30));
     saved(client.change(KEY, List.of(append), PATIENT, NOTHING));
     pass(500);
     since = valueOn(c, KEY);
-    return givenUp;
   }
 
   private String get() {
