@@ -209,6 +209,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [django-redis counted one call twice](bugs/django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bugs/django-incr-loses-counts.md)
 - [A drain held up the rebuild that it waited for](bugs/drain-blocks-rebuild.md)
+- [The eager collector makes some scripts run out of time (open)](bugs/eager-collector-times-scripts-out.md)
 - [With no quorum, pipelined commands on one key failed 1.5 s apart](bugs/errors-come-one-by-one.md)
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
 - [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
@@ -216,6 +217,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
 - [A switch that gave up could end the mirror](bugs/failed-switch-ends-the-mirror.md)
 - [A failed write undid a later one when clocks differed](bugs/failed-write-outranks-later.md)
+- [Over a long link, the feed fell to one key for each round trip](bugs/far-feed-reads-one-key-at-a-time.md)
 - [One clock that ran fast deleted live keys on all three nodes](bugs/fast-running-clock-expires-keys.md)
 - [The feed's time could lie in the future](bugs/feed-time-in-the-future.md)
 - [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
@@ -236,9 +238,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A full node ended the seal when a peer restarted](bugs/full-node-ends-seal-at-restart.md)
 - [A full node that was left out brought a failed write back](bugs/full-node-keeps-failed-write.md)
 - [A full node that missed deletes stayed full for good](bugs/full-node-misses-deletes.md)
+- [A script that kept 12 MiB was stopped for memory](bugs/garbage-ends-a-script.md)
 - [A power cut that garbled the end of the log counted as damage](bugs/garbled-tail-counts-as-damage.md)
 - [A gate counted as saved on a replica that never had it](bugs/gate-counted-but-not-saved.md)
 - [A gateway with write rights ran FLUSHDB for an admin](bugs/gateway-flushes-without-admin-rights.md)
+- [A disk that one `accept-loss` gave up counted as the good copy at the next](bugs/given-up-disk-counts-as-the-good-copy.md)
 - [One caller's guard dropped another caller's write](bugs/guard-drops-anothers-write.md)
 - [Wrong passwords kept right ones out](bugs/guesses-keep-right-passwords-out.md)
 - [A client that only ended its output had its writes refused](bugs/half-closed-client-refused.md)
@@ -276,9 +280,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
 - [`GEORADIUS ... STORE` left a transaction or a script half applied](bugs/limits-halve-scripts.md)
+- [A collection with a life can still stop the mirror (open)](bugs/living-hash-stops-the-mirror.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bugs/locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bugs/lock-file-shuts-out-owner.md)
 - [Behind a link of 280 ms, an idle cluster saved no write](bugs/long-link-saves-no-write.md)
+- [A forgotten consumer came back after a single replacement](bugs/longest-dead-consumer-returns.md)
 - [An accepted loss took a partition's role with it](bugs/loss-takes-the-role.md)
 - [Losing the largest zone during a move stopped keys that had two running copies](bugs/lost-zone-strands-swaps.md)
 - [Over 15 native links with the largest value at once got one closed](bugs/many-large-values-close-a-link.md)
@@ -329,9 +335,11 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
 - [In a transaction with long replies, a command that answered `WRONGTYPE` destroyed the key](bugs/replay-applies-a-wrong-type.md)
+- [Transactions that write and have long replies got prompt clients closed](bugs/replay-closes-prompt-clients.md)
 - [Six replies differed from Redis 7.0's](bugs/replies-unlike-redis.md)
 - [A restart beside a node with a very slow disk fails reads](bugs/restart-beside-a-slow-disk.md)
 - [After a restart, a node overstates a stopped consumer's lag](bugs/restart-overstates-a-consumers-lag.md)
+- [A node that restarts without free inodes counts as failing (open)](bugs/restart-without-inodes-counts-as-failing.md)
 - [Nothing is purged while all three nodes restart within each minute](bugs/restarts-of-all-nodes-stop-purging.md)
 - [After a flush, a restore stood silent for a round trip for each deleted key](bugs/restore-stands-silent-after-flush.md)
 - [A resumed backup hid a failed sync](bugs/resumed-backup-hides-failed-sync.md)
@@ -351,6 +359,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A second `accept-loss` merged a copy that the first had given up](bugs/second-loss-uses-a-given-up-copy.md)
 - [A client that was still sending its pipeline was closed as stalled](bugs/sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bugs/set-aside-holds-conditional-writes.md)
+- [A member whose copy is set aside keeps a spare node from being used (open)](bugs/set-aside-member-blocks-the-spare.md)
 - [Callers who shared a request failed for each other's reasons](bugs/sharers-fail-for-each-other.md)
 - [Reads of a hot key with a very short life are slow or refused (open)](bugs/short-lived-hot-key.md)
 - [Five things that the engine took for granted](bugs/short-reads-and-renames.md)
@@ -359,6 +368,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
 - [The simulator misjudged four runs with lost disks](bugs/simulator-misjudges-losses.md)
 - [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
+- [A slow clock and a restart end a named consumer's hold (open)](bugs/slow-clock-ends-a-hold.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bugs/slow-link-stalls-backup.md)
 - [On a slow link, the feed threw large values away and asked for them again](bugs/slow-link-stalls-the-feed.md)
 - [A node with slow syncs never rejoined](bugs/slow-syncs-never-rejoin.md)
@@ -383,7 +393,9 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [With one node left, `up` could not add two](bugs/up-cannot-regrow.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bugs/upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bugs/waiting-drain-undoes-cancel.md)
+- [A partition that `accept-loss` prints as waiting takes the order too (open)](bugs/waiting-partition-takes-the-order.md)
 - [`KEYS` of clients that had closed kept others out](bugs/walks-outlive-their-clients.md)
 - [Retired passwords and removed users kept their access](bugs/withdrawn-users-keep-access.md)
+- [The limit on work refused what the manual allows](bugs/work-limit-refuses-legal-transactions.md)
 - [After a spell of slow disks, every write was refused for 3 s more](bugs/writes-refused-after-disks-heal.md)
 - [A node took one word for which cluster it is in](bugs/wrong-cluster.md)
