@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.redis.script.WorkerMemory;
 import io.steadytail.server.process.MemoryPlan;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An open bug: {@code status} doesn't know that an index was cut to fit the memory. */
 class ShrunkIndexIT {
   private static final String USELESS = "with a larger `index`";
 
@@ -35,7 +33,7 @@ class ShrunkIndexIT {
 
       String status = Shell.eventually(() -> statusOnceFull(cluster));
 
-      KnownBug.expectFailure(USELESS, () -> assertThat(status).doesNotContain(USELESS));
+      assertThat(status).contains("with more memory").doesNotContain(USELESS);
     }
   }
 

@@ -169,6 +169,7 @@ final class Condition {
                   site.node().isWarming(),
                   lease.report(),
                   heldVersion.state(),
+                  site.node().indexLimit(),
                   figures));
         };
     site.node().inspect(answer);

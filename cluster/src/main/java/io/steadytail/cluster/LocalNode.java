@@ -1,5 +1,6 @@
 package io.steadytail.cluster;
 
+import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.core.pace.Strain;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
@@ -44,6 +45,8 @@ public interface LocalNode {
   boolean isWarming();
 
   Strain strain();
+
+  IndexLimit indexLimit();
 
   /** Counters for {@code status}, as a record that becomes JSON. */
   void figures(Consumer<Record> done);

@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cli.admin.SimulatedNodes.Machine;
 import io.steadytail.cluster.admin.ClusterStatus;
-import io.steadytail.testkit.KnownBug;
+import io.steadytail.cluster.wire.Control;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusInACutTest {
   private final SimulatedNodes cluster = new SimulatedNodes();
 
-  /** An open bug: the warning's remedy looks only for nodes that the operator can't reach. */
   @Test
-  void aMapThatACutLeavesWithoutALeaderIsNotSaidToGetOneByItself() throws Exception {
+  void aMapThatACutLeavesWithoutALeaderIsNotSaidToGetOneByItself() {
     for (Machine from : cluster.machines) {
       cluster.machines.stream()
           .filter(to -> !to.equals(from))
@@ -27,9 +26,19 @@ class StatusInACutTest {
             .map(ClusterStatus.Problem::remedy)
             .toList();
 
-    assertThat(remedies).hasSize(1);
-    KnownBug.expectFailure(
-        "it ends by itself", () -> assertThat(remedies).doesNotContain("it ends by itself"));
+    assertThat(remedies).singleElement().asString().contains("check the network");
+  }
+
+  @Test
+  void aNodeThatOnlyTheLeaderMissesIsNamed() {
+    String node = "a".equals(cluster.status().leader()) ? "b" : "a";
+    cluster.network.addFilter(
+        (_, to, message, _) -> !(to.host().equals(node) && message instanceof Control.Roll));
+    cluster.runFor(40);
+
+    assertThat(cluster.status().warnings())
+        .anyMatch(
+            warning -> warning.what().endsWith("doesn't reach " + node) && warning.needsOperator());
   }
 
   @Test
@@ -49,5 +58,6 @@ class StatusInACutTest {
     assertThat(cluster.status().healthy()).isTrue();
 
     assertThat(inTheCut.problems()).anyMatch(problem -> problem.remedy().contains("network"));
+    assertThat(inTheCut.toJson()).doesNotContain("it ends by itself");
   }
 }

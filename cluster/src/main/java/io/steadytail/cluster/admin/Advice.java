@@ -1,5 +1,9 @@
 package io.steadytail.cluster.admin;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.cluster.wire.Outlook;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.replica.ShardStatus.Behind;
@@ -40,6 +44,16 @@ final class Advice {
     return gone
         ? "start it again; or if it is gone for good: steadytail node remove " + names
         : "start " + names + " again, or mend the network";
+  }
+
+  /** What would let a node's index grow. The sentence calls the node {@code subject}. */
+  String onFullIndex(int node, String subject) {
+    IndexLimit limit = requireNonNull(census.reports.get(node)).indexLimit();
+    return switch (requireNonNullElse(limit, IndexLimit.SETTING)) {
+      case SETTING -> "restart " + subject + " with a larger `index`";
+      case MEMORY -> "restart " + subject + " with more memory (its `index` doesn't fit)";
+      case SHARDS -> "replace " + subject + " by a node with more `shards` and a larger `index`";
+    };
   }
 
   /** For partitions whose replicas say that two of their disks are lost. */

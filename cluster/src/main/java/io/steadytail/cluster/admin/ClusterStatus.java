@@ -47,9 +47,15 @@ public record ClusterStatus(
    */
   public record Problem(String what, int partitions, @Nullable Long forMillis, String remedy) {
     static final String BY_ITSELF = "it ends by itself";
+    private static final String AFTER_THE_REST = "it may last until the other trouble is put right";
 
     public boolean needsOperator() {
-      return !remedy.equals(BY_ITSELF);
+      return !remedy.equals(BY_ITSELF) && !remedy.equals(AFTER_THE_REST);
+    }
+
+    /** Beside one that needs an operator. Every wait is for other nodes, so none is sure to end. */
+    Problem besideLastingTrouble() {
+      return needsOperator() ? this : new Problem(what, partitions, forMillis, AFTER_THE_REST);
     }
   }
 

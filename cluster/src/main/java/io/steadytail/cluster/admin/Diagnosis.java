@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Works out from a census what is wrong, and what would put it right. */
@@ -44,10 +45,11 @@ final class Diagnosis {
 
   private static final long LONG_WAIT_MILLIS = 20_000;
 
+  private static final String CHECK_NETWORK = "the nodes run, so check the network between them";
   private static final String ADD_A_NODE = "add a node, so that there are three";
 
   private static final String TOMBSTONES_GO =
-      "they go within minutes wherever two copies serve; if this recurs, give it a larger `index`";
+      "they go within minutes wherever two copies serve; if this recurs, ";
 
   private static final Set<Stage> FETCHING = EnumSet.of(Stage.FETCHING_VALUES, Stage.SHORT_OF_ROOM);
 
@@ -94,6 +96,10 @@ final class Diagnosis {
     }
     problems.sort(Comparator.comparing(problem -> !problem.needsOperator()));
     examineLeader();
+    if (Stream.concat(problems.stream(), warnings.stream()).anyMatch(Problem::needsOperator)) {
+      problems.replaceAll(Problem::besideLastingTrouble);
+      warnings.replaceAll(Problem::besideLastingTrouble);
+    }
     new Upgrade(census).notice().ifPresent(warnings::add);
     if (!hasSpareNode()
         && census.map.present().stream().anyMatch(m -> m.status() == Member.Status.LEAVING)) {
@@ -226,7 +232,7 @@ final class Diagnosis {
   private String cure(int sick) {
     String cure =
         switch (census.sickness(sick)) {
-          case INDEX_FULL -> "restart %s with a larger `index`";
+          case INDEX_FULL -> advice.onFullIndex(sick, "%s");
           case DISK_FULL, DISK_JAMMED -> "give %s more space, and it rejoins by itself";
           default -> "mend the disk of %s, and it rejoins by itself";
         };
@@ -330,13 +336,13 @@ final class Diagnosis {
           String what =
               "%s's %s is full, so it %s".formatted(node.name(), index ? "index" : "disk", effect);
           String remedy =
-              (index ? "restart it with a larger `index`" : "give it more space")
+              (index ? advice.onFullIndex(node.id(), "it") : "give it more space")
                   + (partitions > 0 ? "" : ", delete keys, or add nodes");
           if (index && partitions == 0 && tombstones > keys / 2) {
             // Deleting more would only add to them.
             what +=
                 ", and %d%% of it is deleted or expired keys".formatted(100 * tombstones / keys);
-            remedy = TOMBSTONES_GO;
+            remedy = TOMBSTONES_GO + advice.onFullIndex(node.id(), "it");
           }
           problems.add(new Problem(what, partitions, null, remedy));
         });
@@ -410,8 +416,22 @@ final class Diagnosis {
   private void examineLeader() {
     if (outlook.isEmpty()) {
       String what = "the map has no leader, so nodes can't join or be replaced";
-      warnings.add(new Problem(what, 0, census.unledMillis(), remedyForSilence()));
-    } else if (!outlook.get().brake().isEmpty() && !census.silent().isEmpty()) {
+      boolean late = census.silent().isEmpty() && census.unledMillis() > ADMISSION_MILLIS;
+      String remedy =
+          late ? CHECK_NETWORK + ", and that their disks have room" : remedyForSilence();
+      warnings.add(new Problem(what, 0, census.unledMillis(), remedy));
+      return;
+    }
+    List<Integer> unled =
+        census.reports.values().stream()
+            .filter(report -> report.unledMillis() > ADMISSION_MILLIS)
+            .map(Report::node)
+            .toList();
+    if (!unled.isEmpty()) {
+      String what = "the map's leader doesn't reach " + census.names(unled, ", ");
+      warnings.add(new Problem(what, 0, null, CHECK_NETWORK));
+    }
+    if (!outlook.get().brake().isEmpty() && !census.silent().isEmpty()) {
       String what = "automatic replacement has stopped: " + outlook.get().brake();
       warnings.add(new Problem(what, 0, null, remedyForSilence()));
     }

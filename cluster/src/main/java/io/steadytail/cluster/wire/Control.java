@@ -176,6 +176,7 @@ public sealed interface Control extends Message {
    * @param sickness why it steps aside, if it does (R12)
    * @param outOfService whether it can't catch up for that, and so is as good as dead
    * @param warming whether a cache is still being filled after its start
+   * @param indexLimit null from release 0.4.0
    * @param figures counters for people and benchmarks
    */
   record Report(
@@ -198,6 +199,7 @@ public sealed interface Control extends Message {
       boolean warming,
       LeaseReport lease,
       VersionState versions,
+      @JsonSetter(nulls = Nulls.SET) @Nullable IndexLimit indexLimit,
       JsonNode figures)
       implements Control {}
 

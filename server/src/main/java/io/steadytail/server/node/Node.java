@@ -8,6 +8,7 @@ import io.steadytail.cluster.LocalNode;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.lease.RenewalCodec;
 import io.steadytail.cluster.wire.ControlCodec;
+import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.cluster.wire.SeatState;
 import io.steadytail.core.Loop;
 import io.steadytail.core.pace.Strain;
@@ -52,6 +53,7 @@ public final class Node {
   private @Nullable ControlLane controlLane;
   private Lease lease = Lease.NONE;
   private volatile boolean copied;
+  private volatile IndexLimit indexLimit = IndexLimit.SETTING;
   private volatile int id = Member.NONE;
   private volatile @Nullable ClusterMap map;
 
@@ -90,6 +92,11 @@ public final class Node {
   public void noteProvenance(Provenance files) {
     copied = files == Provenance.COPIED;
     shards.forEach(shard -> shard.noteProvenance(files));
+  }
+
+  /** For the advice of {@code status}. */
+  public void noteIndexLimit(IndexLimit limit) {
+    indexLimit = limit;
   }
 
   public void start() {
@@ -346,6 +353,11 @@ public final class Node {
     @Override
     public boolean isWarming() {
       return Node.this.isWarming();
+    }
+
+    @Override
+    public IndexLimit indexLimit() {
+      return indexLimit;
     }
 
     @Override

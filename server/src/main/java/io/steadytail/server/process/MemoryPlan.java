@@ -1,6 +1,7 @@
 package io.steadytail.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.engine.MemoryBudget;
 import io.steadytail.redis.script.WorkerMemory;
 import io.steadytail.server.config.NodeConfig;
@@ -95,6 +96,13 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     // The smallest containers can't spare it all. There, the kernel may end the process for Lua.
     long luaBytes = Math.min(WorkerMemory.MOST_BYTES, totalBytes / 8);
     return totalBytes - heapBytes - OWN_BYTES - luaBytes - slackBytes(totalBytes);
+  }
+
+  IndexLimit indexLimit(MemoryPlan asked, int shards) {
+    if (indexBytes >= shards * MemoryBudget.MOST_INDEX_BYTES_PER_STORE) {
+      return IndexLimit.SHARDS;
+    }
+    return indexBytes < asked.indexBytes ? IndexLimit.MEMORY : IndexLimit.SETTING;
   }
 
   /** What to tell the operator, if this is less than was asked for. */

@@ -86,8 +86,8 @@ public final class NodeProcess {
     MemoryPlan memory = MemoryPlan.of(config);
     memory.shortfall(MemoryPlan.askedBy(config), Shards.of(config)).ifPresent(LOG::warn);
     security = loadSecurity(config);
-    InetSocketAddress address = address();
-    InetSocketAddress httpAddress = httpAddress();
+    InetSocketAddress address = address(config, security);
+    InetSocketAddress httpAddress = httpAddress(config);
     folder = DataFolder.lock(config.data());
     int shards = Shards.of(config);
 
@@ -98,6 +98,7 @@ public final class NodeProcess {
     }
     cores = Cores.deal(lanes.stream().map(Lane::loop).toList());
     node = new Node(settings(shards, memory, found), control, lanes, new Progress(shards, memory));
+    node.noteIndexLimit(memory.indexLimit(MemoryPlan.askedBy(config), shards));
     List<KeyRouter.Lane> coordinators =
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
@@ -212,6 +213,12 @@ public final class NodeProcess {
     }
   }
 
+  /** Fails as a start would for these settings, but takes no port and leaves the folder alone. */
+  public static void check(NodeConfig config) throws IOException {
+    var _ = address(config, loadSecurity(config));
+    var _ = httpAddress(config);
+  }
+
   private static Security loadSecurity(NodeConfig config) throws IOException {
     if (config.security().isEmpty()) {
       return Security.OFF;
@@ -222,7 +229,8 @@ public final class NodeProcess {
         Tls.ofNode(files.authority(), files.certificate(), files.key(), host), files.users());
   }
 
-  private InetSocketAddress address() throws IOException {
+  private static InetSocketAddress address(NodeConfig config, Security security)
+      throws IOException {
     NodeConfig.Addresses addresses = config.addresses();
     return security.address(
         addresses.listen(),
@@ -231,7 +239,7 @@ public final class NodeProcess {
         "set tls-ca, tls-certificate, tls-key and users, or 'allow-insecure = yes'");
   }
 
-  private InetSocketAddress httpAddress() throws IOException {
+  private static InetSocketAddress httpAddress(NodeConfig config) throws IOException {
     NodeConfig.Addresses addresses = config.addresses();
     return Security.OFF.address(
         addresses.httpListen(),
