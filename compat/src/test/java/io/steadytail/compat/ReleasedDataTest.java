@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.SteadytailClient;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -48,8 +47,8 @@ class ReleasedDataTest {
           .as("the Raft log was resumed, and not rebuilt")
           .containsPattern("\"mapVersion\" ?: 1,");
       checkContents(port, rides);
-      // An open bug: these releases refuse a folder once this one has opened it.
-      KnownBug.expectFailure(MAY_GO_BACK, () -> assertThat(status).doesNotContain(MAY_GO_BACK));
+      // These releases refuse a folder once this one has opened it.
+      assertThat(status).contains("to no earlier release").doesNotContain(MAY_GO_BACK);
 
       cluster.run("down").succeeded();
       Files.move(cluster.folder(2).resolve("shard-0"), dir.resolve("lost"));

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toList;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.Control.Report;
+import io.steadytail.core.ClusterVersion;
 import io.steadytail.protocol.map.Member;
 import java.time.Duration;
 import java.util.Collection;
@@ -63,6 +64,9 @@ public final class Upgrade {
             : !silent.isEmpty()
                 ? "start %s on the new release, and then run: %s".formatted(names(silent), FINISH)
                 : "to turn on version %d, run: %s".formatted(target, FINISH);
+    // Only a cluster that was founded before 0.4.0 is at the first version.
+    String wayBack =
+        version == ClusterVersion.FIRST ? "0.4.0, but to no earlier release" : "the older release";
     boolean pledged =
         census.reports.values().stream().anyMatch(node -> node.versions().pledged() > version);
     return notice(
@@ -70,7 +74,7 @@ public final class Upgrade {
         next
             + (pledged
                 ? ". That command has begun already, so don't go back to the older release"
-                : ". Until then, any node can go back to the older release"));
+                : ". Until then, any node can go back to " + wayBack));
   }
 
   /** It changes nothing unless every node answers, with a release that has the target. */
