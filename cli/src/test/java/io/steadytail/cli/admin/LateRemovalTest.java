@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.cluster.admin.AdminClient;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.Member;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -23,12 +22,18 @@ class LateRemovalTest {
   }
 
   @Test
-  void theCommandThenSaysWhyTheNodeStays() throws Exception {
+  void theCommandThenSaysWhyTheNodeStays() {
     String reason = AdminClient.reason(removeANodeThatReturns().exceptionNow());
 
-    KnownBug.expectFailure(
-        "the leader has not removed it",
-        () -> assertThat(reason).containsAnyOf("answers again", "three are needed"));
+    assertThat(reason).contains("answers again", "three are needed");
+  }
+
+  @Test
+  void orLetsItHandOverIfThreeStay() {
+    cluster.add("d");
+    cluster.runFor(120);
+
+    assertThat(removeANodeThatReturns()).isCompleted();
   }
 
   private CompletableFuture<?> removeANodeThatReturns() {

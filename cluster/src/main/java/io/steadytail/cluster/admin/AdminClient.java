@@ -138,15 +138,6 @@ public final class AdminClient {
         now -> {
           NavigableSet<Integer> live = ids(now, names, now::handsOver);
           NavigableSet<Integer> dead = ids(now, names, node -> !live.contains(node));
-          long staying =
-              now.map.present().stream()
-                  .filter(node -> node.status() == Member.Status.ACTIVE)
-                  .filter(node -> !names.contains(node.name()))
-                  .count();
-          if (!live.isEmpty() && staying < 3) {
-            throw new IllegalStateException(
-                "that would leave " + staying + " nodes, and three are needed: add one first");
-          }
           return remove(now, live, dead, deadlineNanos());
         });
   }
@@ -231,7 +222,25 @@ public final class AdminClient {
   }
 
   private CompletableFuture<ClusterMap> remove(
-      Census now, NavigableSet<Integer> live, NavigableSet<Integer> dead, long deadlineNanos) {
+      Census now, Set<Integer> wereLive, Set<Integer> wereDead, long deadlineNanos) {
+    // One that is back hands over. A moment's silence doesn't give up one that was to hand over.
+    List<Integer> back = wereDead.stream().filter(now::handsOver).toList();
+    NavigableSet<Integer> live = new TreeSet<>(wereLive);
+    NavigableSet<Integer> dead = new TreeSet<>(wereDead);
+    live.addAll(back);
+    dead.removeAll(back);
+    long staying =
+        now.map.present().stream()
+            .filter(node -> node.status() == Member.Status.ACTIVE)
+            .filter(node -> !live.contains(node.id()) && !dead.contains(node.id()))
+            .count();
+    if (!live.isEmpty() && staying < 3) {
+      throw new IllegalStateException(
+          (back.isEmpty() ? "" : now.names(back, ", ") + " answers again: ")
+              + "that would leave "
+              + staying
+              + " nodes, and three are needed: add one first");
+    }
     boolean givenUp = dead.stream().allMatch(now.map::isRemoved);
     if (givenUp && live.stream().allMatch(n -> now.member(n).status() != Member.Status.ACTIVE)) {
       return completedFuture(now.map);
@@ -241,7 +250,7 @@ public final class AdminClient {
     }
     CompletableFuture<?> asked = completedFuture(true);
     if (isLeaderless(now)) {
-      if (dead.stream().anyMatch(now::handsOver)) {
+      if (!back.isEmpty()) {
         throw new IllegalStateException(
             "a node that was silent answers again: nothing was removed");
       }
