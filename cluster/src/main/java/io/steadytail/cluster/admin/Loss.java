@@ -69,9 +69,12 @@ public final class Loss {
     }
   }
 
-  Control.AcceptLoss order() {
+  /** It covers only the partitions that the agreed cost showed as going on. */
+  Control.AcceptLoss order(Loss agreed) {
     SortedMap<Integer, List<Integer>> keepers = new TreeMap<>();
-    lostDisks.keySet().forEach(partition -> keepers.put(partition, keepers(partition)));
+    lostDisks.keySet().stream()
+        .filter(agreed::goesOn)
+        .forEach(partition -> keepers.put(partition, keepers(partition)));
     return new Control.AcceptLoss(census.map.header().losses(), accepted, keepers, earlier());
   }
 
@@ -177,6 +180,11 @@ public final class Loss {
         waitingFor.stream().map(census::name).toList(),
         unheard(),
         givenUp());
+  }
+
+  private boolean goesOn(int partition) {
+    Set<Integer> lost = lostDisks.get(partition);
+    return lost != null && needed(partition, lost).isEmpty();
   }
 
   private Set<Integer> needed(int partition, Set<Integer> lost) {

@@ -49,7 +49,7 @@ public record LossCost(
     }
     if (stillWaiting > 0) {
       lines.add(
-          "%d partitions go on waiting for %s, which must be named or started."
+          "%d partitions go on waiting for %s, which must be named or started before the command is repeated."
               .formatted(stillWaiting, String.join(", ", waitingFor)));
     }
     if (endsAWait() && !unheard.isEmpty()) {

@@ -54,7 +54,7 @@ record LossSteps(Inquiry inquiry, List<String> names) {
         .thenCompose(
             latest -> {
               latest.requireNoWorseThan(agreed);
-              return inquiry.ask(now.map.present(), latest.order(), Report.class);
+              return inquiry.ask(now.map.present(), latest.order(agreed), Report.class);
             })
         .thenAccept(heard -> requireAllHeard(now, heard.keySet()))
         .thenCompose(_ -> inquiry.after(AdminClient.POLL));

@@ -37,7 +37,8 @@ class LossTest {
     Control.Copies old = read("{\"node\":1,\"values\":{\"0\":5}}", Control.Copies.class);
 
     assertThatCode(lossWith(old)::requireAllJudged).doesNotThrowAnyException();
-    assertThat(lossWith(old).order().keepers()).isEqualTo(Map.of(0, List.of(1)));
+    Loss ofAll = lossOf(List.of(1, 2, 3), old);
+    assertThat(ofAll.order(ofAll).keepers()).isEqualTo(Map.of(0, List.of(1)));
     assertThatThrownBy(lossWith(old, answer(3, FIRST))::requireAllJudged)
         .hasMessageContainingAll("nothing was changed", "n1");
   }
@@ -65,14 +66,21 @@ class LossTest {
   }
 
   private static Loss lossWith(Control.Copies... answers) {
+    return lossOf(List.of(1, 2), answers);
+  }
+
+  private static Loss lossOf(List<Integer> lost, Control.Copies... answers) {
     List<Member> nodes =
         IntStream.rangeClosed(1, 3)
             .mapToObj(id -> new Member(id, "n" + id, "z", "h", id, 1, Member.Status.ACTIVE))
             .toList();
     ClusterMap first = FirstMap.of(new UUID(1, 2), nodes, 1);
     List<Member> removed =
-        nodes.stream().limit(2).map(node -> node.withStatus(Member.Status.REMOVED)).toList();
+        nodes.stream()
+            .limit(lost.size())
+            .map(node -> node.withStatus(Member.Status.REMOVED))
+            .toList();
     ClusterMap map = MapDelta.next(first, removed, new TreeMap<>()).applyTo(first);
-    return new Loss(new Census(map, List.of()), new TreeSet<>(List.of(1, 2)), List.of(answers));
+    return new Loss(new Census(map, List.of()), new TreeSet<>(lost), List.of(answers));
   }
 }

@@ -6,12 +6,15 @@ import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * To go on with a disk that may be a snapshot is an accepted loss like any other (R11). In most
@@ -75,6 +78,10 @@ class AcceptedSnapshotScenariosTest extends Scene {
   void theOrderDoesNotPutTheSnapshotsSealInForce() {
     startBesideWipedA(a, b);
     cluster.operator().acceptLoss(List.of(a, b));
+    await(cluster.operator()::isIdle);
+    // The order that it gives if C stops just after the cost was worked out.
+    var order = new LossOrder(1, Set.of(a.id(), b.id()), Map.of(0, List.of(b.id())));
+    List.of(a, b).forEach(node -> node.tellReplicas(replicas -> replicas.acceptLoss(order)));
     pass(5000);
     assertThat(List.of(a, b)).noneMatch(SimNode::isWhole);
     c.start();

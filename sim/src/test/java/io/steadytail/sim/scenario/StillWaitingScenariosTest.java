@@ -3,15 +3,12 @@ package io.steadytail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import java.util.List;
 
-/**
- * A partition whose cost {@code accept-loss} has not printed should take no order from it (R11).
- */
+/** A partition whose cost {@code accept-loss} has not printed takes no order from it (R11). */
 class StillWaitingScenariosTest extends Scene {
   @Scenario
-  void oneThatWaitedForASilentMemberAsksAgainWhenThatStarts() throws Exception {
+  void oneThatWaitedForASilentMemberAsksAgainWhenThatStarts() {
     String value = put(KEY);
     pass(200);
     List.of(a, b, c).forEach(SimNode::crash);
@@ -26,9 +23,7 @@ class StillWaitingScenariosTest extends Scene {
     c.start();
     pass(3000);
 
-    KnownBug.expectFailure(
-        "never printed",
-        () -> assertThat(a.isWhole()).as("went on at a cost that was never printed").isFalse());
+    assertThat(a.isWhole()).as("went on at a cost that was never printed").isFalse();
     cluster.operator().acceptLoss(List.of(a, b));
     awaitWhole(a, b, c);
     assertEveryPairReads(KEY, value);
