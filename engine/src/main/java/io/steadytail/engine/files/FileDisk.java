@@ -25,7 +25,10 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int WRITE_HANDLES = 32;
 
-  /** Files get a quarter of the process's descriptors. Connections need the rest. */
+  /**
+   * Files get a quarter of the descriptors, and deleted ones a sixteenth. Connections need the
+   * rest.
+   */
   private static final long READ_HANDLES =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
           ? Math.min(unix.getMaxFileDescriptorCount() / 4, Integer.MAX_VALUE)
@@ -51,7 +54,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     channels = new Channels(direct, ALIGNMENT_BYTES);
     this.loop = loop;
     threads = new IoThreads(loop, "io-" + this.folder.getFileName());
-    reclaimer = new Reclaimer("io-" + this.folder.getFileName() + "-reclaim");
+    reclaimer =
+        new Reclaimer(
+            "io-" + this.folder.getFileName() + "-reclaim",
+            this.folder.toFile()::getUsableSpace,
+            () -> readHandles.getAsInt() / 4);
     context =
         new ChannelFile.Context(
             threads,
