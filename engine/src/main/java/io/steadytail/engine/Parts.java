@@ -74,7 +74,9 @@ final class Parts {
     scrub = new Scrub(device, settings, catalog, index, segments, runs, onDamage);
     inspection = new Inspection(device, settings.sliceBytes(), index, segments, onDamage);
     files = new FileWatch(this);
-    var saved = new SavedCache(device, catalog, index, space, settings.sliceBytes());
+    var saved =
+        new SavedCache(
+            device, catalog, index, () -> space.spareBytes(memory.stores()), settings.sliceBytes());
     refill = new Refill(device, index, segments, saved, settings.sliceBytes());
     checkup = new Checkup(this);
   }

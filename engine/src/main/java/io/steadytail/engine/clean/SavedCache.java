@@ -11,12 +11,12 @@ import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.engine.io.Sectors;
 import io.steadytail.engine.io.Span;
-import io.steadytail.engine.log.Space;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -44,14 +44,15 @@ public final class SavedCache {
   private final Catalog catalog;
   private final Index index;
   private final Entries entries;
-  private final Space space;
+  private final LongSupplier spareBytes;
   private final int blockSectors;
 
-  public SavedCache(Device device, Catalog catalog, Index index, Space space, int sliceBytes) {
+  public SavedCache(
+      Device device, Catalog catalog, Index index, LongSupplier spareBytes, int sliceBytes) {
     this.device = device;
     this.catalog = catalog;
     this.index = index;
-    this.space = space;
+    this.spareBytes = spareBytes;
     entries = index.entries;
     blockSectors = device.sectorsFor(2 * sliceBytes / Sectors.BYTES * Sectors.PAYLOAD);
   }
@@ -100,7 +101,7 @@ public final class SavedCache {
     private final ByteBuffer block =
         ByteBuffer.allocate(blockBytes()).order(ByteOrder.LITTLE_ENDIAN).position(BLOCK_HEADER);
     private final ArrayDeque<Value> found = new ArrayDeque<>();
-    private final long mostBlocks = space.spareBytes() / ((long) blockSectors * Sectors.BYTES);
+    private final long mostBlocks = spareBytes.getAsLong() / ((long) blockSectors * Sectors.BYTES);
     private long cursor = Index.FIRST_STRETCH;
     private int blocks;
 

@@ -158,9 +158,11 @@ public final class Space {
     return freeBytes + blankBytes < 2 * reserveBytes() || isTight();
   }
 
-  /** What a passing file may take, without making the disk nearly full. */
-  public long spareBytes() {
-    return Math.max(0, freeBytes - 3 * reserveBytes());
+  /**
+   * What a passing file of each of so many stores may take, without making their disk nearly full.
+   */
+  public long spareBytes(int stores) {
+    return Math.max(0, freeBytes / stores - 3 * reserveBytes());
   }
 
   /** The store is full only for as long as this finds it so. */

@@ -8,16 +8,12 @@ import io.steadytail.core.pace.Work;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.engine.Entry;
 import io.steadytail.engine.Store;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * An open bug: at an orderly stop, each shard's saved cache may take all that the disk can spare.
- */
 class SavedCachesTest {
   private static final String SAVED = "the bytes of both shards' saved caches";
   private static final long FREE_BYTES = 24 << 20;
@@ -26,7 +22,7 @@ class SavedCachesTest {
   private final Datacentre centre = new Datacentre(1, ClusterSettings.defaults().withPartitions(2));
 
   @Test
-  void theShardsTogetherSaveNoMoreThanTheDiskHasFree() throws Exception {
+  void theShardsTogetherSaveNoMoreThanTheDiskHasFree() {
     List<Machine> machines = centre.build(3);
     Machine node = machines.getFirst();
     node.spareLane = true;
@@ -52,7 +48,7 @@ class SavedCachesTest {
 
     assertThat(folders).allSatisfy(folder -> assertThat(savedIn(folder)).isLessThan(FREE_BYTES));
     long saved = folders.stream().mapToLong(SavedCachesTest::savedIn).sum();
-    KnownBug.expectFailure(SAVED, () -> assertThat(saved).as(SAVED).isLessThan(FREE_BYTES));
+    assertThat(saved).as(SAVED).isPositive().isLessThan(FREE_BYTES);
   }
 
   /** Only values that clients have read are saved. */
