@@ -85,6 +85,19 @@ class TroubleTest {
     assertThat(rig.read(0, "key1")).isEqualTo(value(1, 200));
   }
 
+  @Test
+  void oneThatStillHasRoomInItsOwnFilesIsNotFailing() {
+    offerValues();
+    rig.disk.useUpInodes();
+
+    for (int i = 0; i < 6000; i++) {
+      var value = i < 2000 ? value(i, 300) : i < 4000 ? null : value(i, 20);
+      rig.store.put(0, rig.item("key" + i % 2000, value), Work.FOREGROUND);
+      rig.world.runFor(Duration.ofMillis(5));
+      assertThat(rig.store.trouble()).isIn(Trouble.NONE, Trouble.DISK_FULL);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"log-", "run-", "manifest-a"})
   void aStoreThatCannotMakeOneKindOfFileIsFailing(String kind) {

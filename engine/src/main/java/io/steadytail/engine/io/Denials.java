@@ -11,15 +11,17 @@ public final class Denials {
   private static final Pattern NO_ROOM = Pattern.compile("(?i)no space left|quota exceeded");
 
   private boolean noRoom;
+  private boolean lastLackedRoom;
   private boolean failedInTick;
   private int failedTicks;
 
   void onError(IOException cause) {
-    noRoom |= NO_ROOM.matcher(cause.toString()).find();
+    lastLackedRoom = NO_ROOM.matcher(cause.toString()).find();
+    noRoom |= lastLackedRoom;
   }
 
   public void onFileFailed() {
-    failedInTick = true;
+    failedInTick |= !lastLackedRoom;
   }
 
   public void clear() {
@@ -38,7 +40,7 @@ public final class Denials {
     return noRoom;
   }
 
-  /** Whether new files keep failing, whatever the error. */
+  /** Whether new files keep failing for any other reason. A store can live without room. */
   public boolean areLasting() {
     return failedTicks == LASTING_TICKS;
   }
