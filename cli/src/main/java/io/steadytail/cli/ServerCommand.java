@@ -23,7 +23,9 @@ public final class ServerCommand implements Subcommand {
   @Option(names = "--config", paramLabel = "FILE", required = true, description = "Its settings.")
   private Path file = Path.of("");
 
-  @Option(names = "--check", description = "Print the settings that the file means, and exit.")
+  @Option(
+      names = "--check",
+      description = "Print the settings that the file means, check them, and exit.")
   private boolean check;
 
   /** For the first {@code up} only. In a unit file it would make wiped disks a new cluster. */
@@ -38,6 +40,7 @@ public final class ServerCommand implements Subcommand {
       MemoryPlan.of(config)
           .shortfall(MemoryPlan.askedBy(config), Shards.of(config))
           .ifPresent(System.err::println);
+      NodeProcess.check(config);
       return 0;
     }
     Daemon.guardOutput();

@@ -2,7 +2,6 @@ package io.steadytail.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.process.Shell;
 import io.steadytail.testkit.process.TestCluster;
 import java.io.IOException;
@@ -37,7 +36,6 @@ class HostIT {
     }
   }
 
-  /** An open bug: the launcher doesn't look into such a file. */
   @Test
   void aCollectorInAFileOfOptionsIsLeftOutToo() throws Exception {
     Path file = Files.writeString(dir.resolve("options"), "-Dride=1");
@@ -46,8 +44,7 @@ class HostIT {
 
     Files.writeString(file, "-XX:+UseG1GC");
 
-    KnownBug.expectFailure(
-        "Multiple garbage collectors selected", () -> Shell.run(command).succeeded());
+    assertThat(Shell.run(command).succeeded()).contains("Usage:");
   }
 
   @Test
@@ -55,6 +52,18 @@ class HostIT {
     String options = "STEADYTAIL_JAVA_OPTS=-Xmx128m -XX:+UseZGC -XX:+PrintCommandLineFlags";
     assertThat(Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded())
         .contains("-XX:+UseZGC", "-XX:MaxHeapSize=" + (128 << 20));
+  }
+
+  @Test
+  void aCheckRefusesWhatAStartWould() throws IOException {
+    String tls = "tls-ca = lost.pem\ntls-certificate = lost.pem\ntls-key = lost.pem\nusers = users";
+
+    assertThat(check("listen = 0.0.0.0\nadvertise = a").failed()).contains("refusing to listen");
+    assertThat(check(tls).failed().lines().toList().getLast()).contains("lost.pem");
+  }
+
+  private Shell check(String more) throws IOException {
+    return Shell.run(Shell.STEADYTAIL, "server", "--check", "--config", config(7400, more));
   }
 
   @Test

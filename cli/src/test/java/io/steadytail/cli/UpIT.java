@@ -102,8 +102,12 @@ class UpIT {
       assertThat(cluster.redis(2, "get", "a")).isEqualTo("b");
     }
     Path sample = scratch.resolve("deploy/steadytail.conf");
-    Shell.run(scratch.resolve("bin/steadytail"), "server", "--check", "--config", sample)
-        .succeeded();
+    assertThat(
+            Shell.run(scratch.resolve("bin/steadytail"), "server", "--check", "--config", sample)
+                .failed())
+        .as("it lacks only its certificates")
+        .contains("name = node-a")
+        .containsPattern("ca.pem.*$");
     try (var files = Files.walk(scratch)) {
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
         assertThat(LINK.matcher(Files.readString(page)).results())

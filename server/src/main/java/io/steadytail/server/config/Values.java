@@ -119,7 +119,11 @@ public final class Values {
 
   /** The control lanes of a list of HOST:PORT. */
   public static List<Endpoint> seeds(String text) {
-    return Arrays.stream(text.strip().split("[,\\s]+", 0)).map(Values::seed).distinct().toList();
+    String[] seeds = text.strip().split("[,\\s]+", 0);
+    if (seeds.length == 0) {
+      throw new IllegalArgumentException("expected at least one HOST:PORT");
+    }
+    return Arrays.stream(seeds).map(Values::seed).distinct().toList();
   }
 
   private static Endpoint seed(String text) {

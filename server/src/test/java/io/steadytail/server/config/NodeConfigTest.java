@@ -104,6 +104,12 @@ class NodeConfigTest {
         .hasMessageContaining(complaint);
   }
 
+  @Test
+  void aListOfNoSeedsIsRefused() {
+    assertThatThrownBy(() -> parse("name = a\ndata = store\nseeds = ,"))
+        .hasMessageContaining("at least one");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "127.0.0.1,false",
