@@ -9,23 +9,45 @@ import io.steadytail.cli.data.BackupFile.Part;
 import io.steadytail.cli.data.BackupFile.Reader;
 import io.steadytail.cli.data.BackupFile.Relisting;
 import io.steadytail.protocol.map.Slots;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A full backup and the incremental ones that follow it. Only each key's last state comes out, so a
  * restore needs no order, never writes a value that was replaced, and deletes nothing.
  */
 final class Chain {
-  /** Errors name {@code file}, whose bytes are in {@code copy}. */
-  record Link(Path file, Path copy) {
+  /**
+   * One backup.
+   *
+   * @param copy its bytes, if the file can be read only once
+   */
+  record Link(Path file, @Nullable FileChannel copy) {
     Reader open() throws IOException {
-      return new Reader(file, Files.newInputStream(copy));
+      if (copy == null) {
+        return new Reader(file);
+      }
+      return new Reader(
+          file,
+          new FilterInputStream(Channels.newInputStream(copy.position(0))) {
+            @Override
+            public void close() {
+              // The copy has no name to be opened by again.
+            }
+          });
+    }
+
+    long bytes() throws IOException {
+      return copy == null ? Files.size(file) : copy.size();
     }
   }
 
@@ -55,7 +77,7 @@ final class Chain {
   void prepare(Consumer<String> report) throws IOException {
     long bytes = 0;
     for (Link link : links) {
-      bytes += Files.size(link.copy);
+      bytes += link.bytes();
     }
     try (var repeats = new Repeats(bytes)) {
       Visitor note =

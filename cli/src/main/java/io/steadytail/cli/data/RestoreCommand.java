@@ -1,11 +1,17 @@
 package io.steadytail.cli.data;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.steadytail.cli.ClusterOptions;
 import io.steadytail.cli.Subcommand;
 import io.steadytail.cli.data.BackupFile.Entry;
 import io.steadytail.client.Expiry;
 import io.steadytail.core.Item;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +46,7 @@ public final class RestoreCommand implements Subcommand {
     for (Path named : files) {
       Path file = named.toString().equals("-") ? Path.of("/dev/stdin") : named;
       boolean rereadable = Files.isRegularFile(file) && file.equals(named);
-      links.add(new Chain.Link(file, checkOnly || rereadable ? file : spool(file)));
+      links.add(new Chain.Link(file, checkOnly || rereadable ? null : spool(file)));
     }
     var chain = new Chain(links);
     if (checkOnly) {
@@ -52,13 +58,13 @@ public final class RestoreCommand implements Subcommand {
     return 0;
   }
 
-  /** A pipe can be read only once. The copy is readable by its owner alone. */
-  private static Path spool(Path file) throws IOException {
-    Path copy = Files.createTempFile("steadytail-restore", "");
-    copy.toFile().deleteOnExit();
-    try (var in = Files.newInputStream(file);
-        var out = Files.newOutputStream(copy)) {
-      in.transferTo(out);
+  /** A pipe can be read only once. The copy loses its name at once, so no kill leaves it behind. */
+  private static FileChannel spool(Path file) throws IOException {
+    var copy =
+        FileChannel.open(
+            Files.createTempFile("steadytail-restore", ""), READ, WRITE, DELETE_ON_CLOSE);
+    try (var in = Files.newInputStream(file)) {
+      in.transferTo(Channels.newOutputStream(copy));
     }
     return copy;
   }

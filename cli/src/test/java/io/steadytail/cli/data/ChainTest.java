@@ -118,7 +118,7 @@ class ChainTest {
   }
 
   private static List<String> restored(Path... files) throws IOException {
-    var chain = new Chain(Stream.of(files).map(file -> new Chain.Link(file, file)).toList());
+    var chain = new Chain(Stream.of(files).map(file -> new Chain.Link(file, null)).toList());
     chain.prepare(_ -> {});
     List<String> keys = new ArrayList<>();
     chain.forEachKey(

@@ -228,6 +228,22 @@ class ImportIT {
   }
 
   @Test
+  void aRestoreThatIsKilledLeavesNoCopyOfItsPipe() throws Exception {
+    Path temporary = Files.createDirectory(dir.resolve("temporary"));
+    String options = "STEADYTAIL_JAVA_OPTS=-Djava.io.tmpdir=" + temporary;
+    Process restore =
+        Shell.builder("env", options, Shell.STEADYTAIL, "restore", "--dir", cluster.dir, "-")
+            .start();
+    try {
+      restore.getOutputStream().write(new byte[4 << 20]); // More than a pipe holds.
+    } finally {
+      restore.destroyForcibly().waitFor();
+    }
+
+    assertThat(temporary).isEmptyDirectory();
+  }
+
+  @Test
   void aSecuredSourceNeedsItsAuthorityItsNameAndAPassword() throws Exception {
     Authority.in(dir).issue("redis", List.of(TestCluster.HOST), false);
     String files = " --tls-cert-file %s/redis.pem --tls-key-file %<s/redis.key".formatted(dir);
