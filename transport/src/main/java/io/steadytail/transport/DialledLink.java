@@ -155,6 +155,13 @@ final class DialledLink implements Link {
         : 0;
   }
 
+  @Override
+  public void passOverAddress() {
+    if (isUp()) {
+      network.hosts().passOver(to.host(), peer().getAddress());
+    }
+  }
+
   /** Looking up a name, a password or an authority can block, so it happens away from the loop. */
   void dial() {
     boolean knowsCluster = network.cluster().get() != null;

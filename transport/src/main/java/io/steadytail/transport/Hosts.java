@@ -87,6 +87,15 @@ public final class Hosts {
     }
   }
 
+  /** Has the name's next address tried first. */
+  void passOver(String host, InetAddress address) {
+    Name name = names.get(host);
+    if (name != null) {
+      List<InetAddress> all = name.known;
+      name.working = all.get((all.indexOf(address) + 1) % all.size());
+    }
+  }
+
   private final class Name {
     private final String host;
     private volatile List<InetAddress> known = List.of();

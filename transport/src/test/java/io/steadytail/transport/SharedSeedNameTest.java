@@ -10,7 +10,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.SeedPoll;
 import io.steadytail.protocol.net.Endpoint;
-import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,10 +23,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/**
- * An open bug: an empty node's poll stays with the first of a seed's addresses that answers, even
- * if it rules that cluster out.
- */
+/** An empty node begins a new poll every few seconds. */
 class SharedSeedNameTest implements SeedPoll.Verdict {
   private static final String FOUND = "the cluster that the poll has found";
   private static final UUID OURS = new UUID(1, 1);
@@ -50,12 +46,10 @@ class SharedSeedNameTest implements SeedPoll.Verdict {
 
     try (Listener own = serve(OURS, OWN, port)) {
       assertThat(own.port()).isEqualTo(port);
-      UUID soon = found.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
-      stray.close();
-
-      KnownBug.expectFailure(FOUND, () -> assertThat(soon).as(FOUND).isEqualTo(OURS));
       Rig.on(loop, () -> new SeedPoll(loop, network().lookingUpIn(hosts), seeds, this));
       assertThat(found.get(1, TimeUnit.MINUTES)).isEqualTo(OURS);
+    } finally {
+      stray.close();
     }
     assertThat(fatal).isEmpty();
   }

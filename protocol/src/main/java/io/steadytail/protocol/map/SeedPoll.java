@@ -220,6 +220,9 @@ public final class SeedPoll {
     public void onMessage(Link from, Message message) {
       if (message instanceof MapDelta delta && delta.advances(null)) {
         map = delta.applyTo(null);
+        if (verdict.rulesOut(map)) {
+          link.passOverAddress();
+        }
         if (!answered) {
           answered = true;
           loop.schedule(PATIENCE_NANOS, SeedPoll.this::losePatience);

@@ -17,6 +17,11 @@ public interface ForwardingLink extends Link {
   }
 
   @Override
+  default void passOverAddress() {
+    link().passOverAddress();
+  }
+
+  @Override
   default boolean isUp() {
     return link().isUp();
   }

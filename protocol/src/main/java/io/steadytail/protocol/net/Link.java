@@ -30,6 +30,9 @@ public interface Link {
   /** Whether it is connected now. An outgoing link reconnects by itself until it is closed. */
   boolean isUp();
 
+  /** The wrong cluster has answered, so later links to this host first try its other addresses. */
+  default void passOverAddress() {}
+
   /** Whether its other end is on the same loop, so that a message costs no packet and no wait. */
   default boolean isLocal() {
     return false;
