@@ -135,7 +135,11 @@ final class Replica {
 
   /** Takes in a holder's standing. Everything taken only rises, so a late one does no harm. */
   void learn(int from, Standing peer) {
-    if (partition.isClosed() || state.incarnations().supersede(from, peer)) {
+    if (partition.isClosed()) {
+      return;
+    }
+    if (state.incarnations().supersede(from, peer)) {
+      partition.incarnation.learnBidToBeat(peer);
       return;
     }
     if (partition.incarnation.isSupersededBy(peer)) {

@@ -9,6 +9,7 @@ import io.steadytail.replica.peer.Incarnation;
 import io.steadytail.replica.peer.Peer;
 import io.steadytail.replica.peer.Presence;
 import io.steadytail.replica.peer.Standing;
+import java.util.List;
 
 /**
  * This process's right to act as its node in one partition (R10).
@@ -122,6 +123,17 @@ public final class OwnIncarnation {
       return false;
     }
     return shown.disk() > disk() || (established && own != null && shown.outranks(own));
+  }
+
+  /**
+   * All that is taken from a peer that has been outbid. It may know a higher bid than this
+   * process's too, and neither would then ever hear the other.
+   */
+  public void learnBidToBeat(Standing peer) {
+    if (!isSupersededBy(peer)
+        && partition.state.inherit(peer.incarnations().only(List.of(self())).withoutFences())) {
+      partition.save();
+    }
   }
 
   Presence presenceFor(int receiver) {

@@ -7,7 +7,6 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +115,7 @@ class SecondLossScenariosTest extends Scene {
 
   /** Each knows of a higher bid than the other's, so neither hears of the one to beat (R10). */
   @Scenario
-  void aGivenUpDiskAndAnEmptyOneComeToHearEachOther() throws Exception {
+  void aGivenUpDiskAndAnEmptyOneComeToHearEachOther() {
     goThroughAnEarlierLoss();
     Snapshot givenUp = giveUpAnUnsealedDiskOfA();
     List.of(a, b, c).forEach(SimNode::crash);
@@ -137,7 +136,7 @@ class SecondLossScenariosTest extends Scene {
     lose(a, b);
     cluster.operator().acceptLoss(List.of(a, b));
     awaitWhole(a, b, c);
-    KnownBug.expectFailure("B hears A", () -> assertThat(heard).as("B hears A").isTrue());
+    assertThat(heard).as("B hears A").isTrue();
   }
 
   @Scenario
