@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 
 /** An empty node begins a new poll every few seconds. */
 class SharedSeedNameTest implements SeedPoll.Verdict {
-  private static final String FOUND = "the cluster that the poll has found";
   private static final UUID OURS = new UUID(1, 1);
   private static final InetAddress OWN = NetUtil.createInetAddressFromIpAddressString("127.0.0.71");
   private static final InetAddress STRAY = NetUtil.LOCALHOST4;
