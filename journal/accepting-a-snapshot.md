@@ -49,9 +49,9 @@ It demands all that it did of a removed partner, of a newcomer, and of any key w
 ## Left open
 
 - An idle shard hid a snapshot of any age. That is [now cured](idle-snapshots.md).
-- If B is a snapshot, and the pair purged a later delete, the key returns. With A wiped, no disk shows the delete. With A removed but running, only its lack of the key does, and `PairPurgeScenariosTest` has that as an expected failure. A cure would sift the members on the word of a copy that no fence has checked. It was not tried.
+- If B is a snapshot, and the pair purged a later delete, the key returns. With A wiped, no disk shows the delete. With A removed but running, it [no longer does](bugs/removed-partners-purge.md).
 - If A's disk is damaged, it is [no longer sifted](bugs/sift-trusts-a-snapshot.md) as an old copy on B's and C's word.
-- By reading only: `node adopt --force` is the operator's word that a copy is not old, and records no loss if that is false. Every check for a snapshot still applies to the copy. Where all pass, the surviving disks are the same as if the word were true.
+- `node adopt --force` recorded no loss. It [now does](bugs/forced-adoption-records-no-loss.md).
 
 ## A good disk that salvages
 

@@ -36,7 +36,7 @@ A replica that hears the order after a peer has recorded the loss goes one highe
 The command first asked for one more than the count that it saw. In two runs of five, the nodes had restarted before saving their copies of the map, and two losses got one number. It now waits for a map that shows its own random token.
 
 Eras and the ceiling on counters used to leap by the time of day, in case they had gone with the disks. They now leap by the count: 2^22 eras, or eight years' worth, and 2^38 counters for each of the first 400 losses.
-A partition that outruns a leap is at risk only if it then loses all three disks, and one of them turns up.
+A partition that outran a leap was at risk if it then lost all three disks, and one of them turned up. That is [now cured](bugs/eras-outrun-the-leap.md).
 
 ## Surviving damage
 

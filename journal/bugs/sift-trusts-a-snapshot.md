@@ -23,7 +23,14 @@ If the doubted disk last pulled from another disk of that node, either may be th
 
 **Cost.** Three bytes in a damaged partition's saved state, which release 0.4.0 passes over.
 
-**Limits,** by reading. Both need a real snapshot and two more faults of its partner's disk, or two snapshots.
+## Two more histories
 
-- The partner's disk was replaced after the snapshot, and then damaged. A plain write over the snapshot's conditional one is dropped.
-- The partner is a later snapshot, and the third node has heard of a fence after that, but pulled nothing. The writes between the two snapshots are dropped.
+A developer found both by reading, and scenarios then showed them. Each needs a real snapshot.
+
+| History | What was dropped | Fix |
+|---|---|---|
+| The partner is a later snapshot, and the third node has heard of a fence after both | The writes between the two | A replica saves the last fence under which it was whole. It counts as the older copy only if the doubted disk was found under a later one |
+| The partner's disk was replaced after the snapshot, and then damaged | A plain write over the snapshot's conditional one | A doubted disk shows the ceiling that it was found with. It can't have gone on without a version above that |
+
+The tests are `aPartnerThatIsALaterSnapshotGivesTheWritesBetweenTheTwo`, `evenOverAConditionalWriteOfTheSnapshot` and the one after it. The cost is a few bytes of saved state.
+A snapshot that 0.4.0 wrote lacks the first of them, and is judged as before.

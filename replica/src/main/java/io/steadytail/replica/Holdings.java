@@ -300,13 +300,15 @@ final class Holdings implements Holding.Register, Desk.Partitions {
         if (damaged) {
           state.markLostKeys();
         }
-        boolean isCopy = files == Provenance.COPIED;
-        boolean isVouchedFor = files == Provenance.VOUCHED_FOR && state.isOnlyCopied();
+        boolean isCopy = files.isCopy();
+        boolean isVouchedFor =
+            files == Provenance.FORCED || (files == Provenance.VOUCHED_FOR && state.isOnlyCopied());
         if (isCopy) {
           // The peers whose cursors would show how old it is may be lost too.
           state.markCopied();
-        } else if (isVouchedFor) {
-          state.vouchFor();
+        }
+        if (isVouchedFor) {
+          state.vouchFor(shard.loop().wallMillis());
         }
         Holding holding = add(partition, state);
         if (damaged || isCopy || isVouchedFor) {

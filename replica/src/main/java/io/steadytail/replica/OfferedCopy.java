@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * What a store has of a partition, as an accepted loss counts it and then reads it (R11).
  *
  * @param recorded the last loss in its state
+ * @param purgedUpTo a key that it lacks has no live version up to this counter, if its disk is
+ *     sound
  */
-record OfferedCopy(Store store, int partition, DiskTrust trust, AcceptedLoss recorded) {
+record OfferedCopy(
+    Store store, int partition, DiskTrust trust, AcceptedLoss recorded, long purgedUpTo) {
 
   /**
    * @param holdings null on a node that was removed before it started
@@ -21,8 +24,13 @@ record OfferedCopy(Store store, int partition, DiskTrust trust, AcceptedLoss rec
   static OfferedCopy of(Store store, int partition, @Nullable Holdings holdings) {
     PartitionState state = holdings == null ? saved(store, partition) : holdings.stateOf(partition);
     return state == null
-        ? new OfferedCopy(store, partition, DiskTrust.INCOMPLETE, AcceptedLoss.NONE)
-        : new OfferedCopy(store, partition, state.trust(), state.watermarks().loss());
+        ? new OfferedCopy(store, partition, DiskTrust.INCOMPLETE, AcceptedLoss.NONE, 0)
+        : new OfferedCopy(
+            store,
+            partition,
+            state.trust(),
+            state.watermarks().loss(),
+            Math.min(state.eras().forgotten(), state.completeUpTo()));
   }
 
   /**
@@ -30,6 +38,15 @@ record OfferedCopy(Store store, int partition, DiskTrust trust, AcceptedLoss rec
    */
   Worth worthAfter(AcceptedLoss last) {
     return Worth.ofOffered(trust, last.leftOut(store.replication(), partition, recorded));
+  }
+
+  /**
+   * Zero if its lack of a key proves nothing. An old snapshot's does, since every later write ranks
+   * above its purges. Those after a loss need not.
+   */
+  long purgedUpToAfter(AcceptedLoss last) {
+    boolean isSound = trust == DiskTrust.GOOD && !store.integrity().hasLostKeys();
+    return isSound && recorded.mark() >= last.mark() ? purgedUpTo : 0;
   }
 
   void addTo(Inventory inventory, AcceptedLoss last) {

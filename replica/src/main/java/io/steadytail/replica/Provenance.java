@@ -9,5 +9,12 @@ public enum Provenance {
   COPIED,
 
   /** If they were copied, an operator says that they lack nothing. */
-  VOUCHED_FOR
+  VOUCHED_FOR,
+
+  /** They were copied, and only an operator's word says that they lack nothing. */
+  FORCED;
+
+  public boolean isCopy() {
+    return this == COPIED || this == FORCED;
+  }
 }

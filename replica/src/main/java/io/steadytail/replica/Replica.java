@@ -166,7 +166,9 @@ final class Replica {
       // The others went on without us. Only a new term ends their seal and lets our votes count.
       startOver();
     }
-    learnEras(peer.eras());
+    if (knowsLastLoss) {
+      learnEras(peer.eras());
+    }
     partition.inherit(peer.watermarks());
     long lossMark = state.watermarks().loss().mark();
     if (lossMark > 0 && !state.isSetAside()) {
@@ -257,6 +259,7 @@ final class Replica {
         partition.shard.store().replication(), partition.id, state.watermarks().loss())) {
       // These tell of disks that are gone, and would make the new ones seem old.
       state.forgetLostDisks();
+      state.forgetErasPastLeapOf(loss);
       if (mayHoldOldItems && hasItems()) {
         state.setAside();
         partition.save();

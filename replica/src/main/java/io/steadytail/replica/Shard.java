@@ -35,6 +35,7 @@ import io.steadytail.replica.serve.Desk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,9 @@ public final class Shard implements ShardReplicas, Receiver {
 
   /** Once the node is removed it takes no part, but lets others copy what it has. */
   private boolean retired;
+
+  /** By partition. A replica that is closed no longer says whether its disk was good. */
+  private final Map<Integer, OfferedCopy> offeredAtRemoval = new TreeMap<>();
 
   public Shard(
       int nodeId,
@@ -111,6 +115,9 @@ public final class Shard implements ShardReplicas, Receiver {
     if (!retired && map.isRemoved(shard.self())) {
       retired = true;
       shard.peers().setOwnFitness(Fitness.LEAVING);
+      replicas().stream()
+          .map(replica -> replica.partition.id)
+          .forEach(id -> offeredAtRemoval.put(id, offered(id)));
       replicas().forEach(Replica::close);
     } else if (!retired) {
       holdings(map).onMap(map);
@@ -242,7 +249,8 @@ public final class Shard implements ShardReplicas, Receiver {
     } else if (message instanceof PeerMessage.OfKeptCopy(Exchange call)
         && call.partition() < partitionCount) {
       AcceptedLoss last = call.standing().watermarks().loss();
-      source.serveKeptCopy(link, call, offered(call.partition()).worthAfter(last));
+      OfferedCopy copy = offered(call.partition());
+      source.serveKeptCopy(link, call, copy.worthAfter(last), copy.purgedUpToAfter(last));
     } else if (holdings != null && !retired) {
       onHoldersMessage(link, holdings, message);
     }
@@ -324,7 +332,8 @@ public final class Shard implements ShardReplicas, Receiver {
   }
 
   private OfferedCopy offered(int partition) {
-    return OfferedCopy.of(shard.store(), partition, holdings);
+    OfferedCopy kept = offeredAtRemoval.get(partition);
+    return kept != null ? kept : OfferedCopy.of(shard.store(), partition, holdings);
   }
 
   private List<Replica> replicas() {

@@ -86,7 +86,9 @@ class PeerCodecFuzzTest {
                 new Acceptance(12, true, List.of(3), List.of(1, 4)),
                 13),
             new Stability(new Level(9, 3, 7), new Level(8, 2, 6), 5),
-            new Fence(1, 0, 3));
+            new Fence(1, 0, 3),
+            14,
+            15);
     Stream<Message> exchanges =
         Stream.of(
                 new Body.Hello(),
@@ -112,7 +114,7 @@ class PeerCodecFuzzTest {
                 new Body.Ship(-3),
                 new Body.Shipment(new long[] {12, 11}, List.of(key, new byte[0]), false),
                 new Body.ListVersions(List.of(key, key)),
-                new Body.Versions(List.of(new Entry(key, version, 9, 2))),
+                new Body.Versions(List.of(new Entry(key, version, 9, 2)), 7),
                 new Body.Listing(
                     List.of(new Entry(key, version, 9, 2)),
                     List.of(new Entry(key, version, 1, 7)),

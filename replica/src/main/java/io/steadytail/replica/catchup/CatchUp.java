@@ -527,12 +527,13 @@ public final class CatchUp {
   private void becomeWhole(Plan plan) {
     boolean rebuilt = state.isBad();
     boolean afterLoss = rules().isAfterLoss(plan, round.pulled());
+    long mark = Math.max(partition.accepted.held().mark(), rules().forcedMark(round.pulled()));
     if (afterLoss || (rebuilt && rules().isAccepted(shard.self()))) {
-      partition.inherit(AcceptedLoss.ceilingAfter(partition.accepted.held().mark()));
+      partition.inherit(AcceptedLoss.ceilingAfter(mark));
     }
     state.caughtUp(plan.rank(), plan.throughSeal());
     if (afterLoss) {
-      salvage.record(round.heads());
+      salvage.record(mark, round.heads());
     }
     enter(new Whole(plan));
 

@@ -216,11 +216,31 @@ record Recovery(Situation own) {
    * that to the rebuilds, but beside a possible snapshot two good disks would make a quorum.
    */
   boolean isAfterLoss(Plan plan, Map<Integer, Standing> answered) {
-    return (own.bad()
-            || own.placement().members().stream().anyMatch(node -> mayBeSnapshot(node, answered)))
+    boolean hasLostTwo =
+        (own.bad()
+                || own.placement().members().stream()
+                    .anyMatch(node -> mayBeSnapshot(node, answered)))
+            && lostDisks(answered).size() >= 2;
+    return (hasLostTwo || forcedMark(answered) > 0)
         && !plan.throughSeal()
-        && !hasTrustee(plan, answered)
-        && lostDisks(answered).size() >= 2;
+        && !hasTrustee(plan, answered);
+  }
+
+  /**
+   * A copy that was adopted by force needs no further word from an operator, but may be old. So it
+   * is a loss to go on with two such disks, or one beside a lost one. Returns its mark, or zero.
+   */
+  long forcedMark(Map<Integer, Standing> answered) {
+    List<Integer> lost = lostDisks(answered);
+    long highest = 0;
+    int unsure = 0;
+    for (int member : own.placement().members()) {
+      Standing shown = answered.get(member);
+      long mark = member == own.self() ? own.forcedMark() : shown == null ? 0 : shown.forcedMark();
+      highest = Math.max(highest, mark);
+      unsure += mark > 0 || lost.contains(member) ? 1 : 0;
+    }
+    return unsure >= 2 ? highest : 0;
   }
 
   /** What a node's copy counts for, given those that answered. Silence is nothing against it. */

@@ -17,7 +17,9 @@ import io.steadytail.replica.peer.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,6 +42,7 @@ final class Salvage {
   private final Map<Integer, Standing> lastShown;
   private final Map<Integer, Integer> passes = new TreeMap<>();
   private final Map<Integer, Position> heads = new TreeMap<>();
+  private final Set<Integer> purgesTaken = new TreeSet<>();
   private @Nullable Pull pull;
 
   Salvage(Partition partition, Supplier<Recovery> rules, Map<Integer, Standing> lastShown) {
@@ -51,6 +54,7 @@ final class Salvage {
   void clear() {
     passes.clear();
     heads.clear();
+    purgesTaken.clear();
   }
 
   /** The keepers that must still be pulled, given the last answers of the plan's sources. */
@@ -58,19 +62,25 @@ final class Salvage {
     if (!rules.get().isAfterLoss(plan, pulled)) {
       return List.of();
     }
-    return keepers()
-        .filter(node -> node != partition.shard.self() && !pulled.containsKey(node))
-        .filter(node -> rules.get().worthOf(node, pulled).givesValues())
-        .filter(node -> passes.getOrDefault(node, 0) < PASSES)
+    List<Integer> useful =
+        keepers()
+            .filter(node -> node != partition.shard.self() && !pulled.containsKey(node))
+            .filter(node -> rules.get().worthOf(node, pulled).givesValues())
+            .toList();
+    if (!useful.stream().allMatch(this::isPulled)) {
+      return useful.stream().filter(node -> !isPulled(node)).toList();
+    }
+    // Purges come last, since any other copy may bring a purged key.
+    return useful.stream()
+        .filter(node -> partition.sources().contains(node) && !purgesTaken.contains(node))
         .toList();
   }
 
   /** Ends a catch-up after a loss, and records which copies it has taken in. */
-  void record(List<Position> ofSources) {
+  void record(long mark, List<Position> ofSources) {
     List<Position> used = new ArrayList<>(ofSources);
     used.add(partition.shard.store().replication().head());
     used.addAll(heads.values());
-    long mark = partition.accepted.held().mark();
     // The new era is clean here only once a peer knows of it (R8).
     partition.state.inherit(AcceptedLoss.erasAfter(mark));
     // If a peer has recorded this loss already, that record stands.
@@ -93,6 +103,10 @@ final class Salvage {
    */
   void pull(
       int keeper, Map<Integer, Standing> pulled, BooleanSupplier wanted, Consumer<Boolean> done) {
+    if (isPulled(keeper)) {
+      takePurges(keeper, pulled, wanted, done);
+      return;
+    }
     long vouched = Sift.vouchedUpTo(partition, rules.get(), pulled);
     pull =
         new Pull(
@@ -108,12 +122,34 @@ final class Salvage {
                 passes.merge(keeper, all ? PASSES : 1, Integer::sum);
                 heads.put(keeper, requireNonNull(pull).listedTo());
               } else if (wanted.getAsBoolean()) {
-                // A member's news that it is whole may have been lost.
-                unfinished(pulled).forEach(node -> partition.call(node, new Body.Hello(), _ -> {}));
+                greetUnfinished(pulled);
               }
               done.accept(all);
             });
     pull.salvage(entry -> entry.version().counter() > vouched || !mayBeDeleted(entry));
+  }
+
+  private boolean isPulled(int keeper) {
+    return passes.getOrDefault(keeper, 0) >= PASSES;
+  }
+
+  private void takePurges(
+      int keeper, Map<Integer, Standing> pulled, BooleanSupplier wanted, Consumer<Boolean> done) {
+    Consumer<Boolean> over =
+        all -> {
+          if (wanted.getAsBoolean() && all) {
+            purgesTaken.add(keeper);
+          } else if (wanted.getAsBoolean()) {
+            greetUnfinished(pulled);
+          }
+          done.accept(all);
+        };
+    new MissedPurges(partition, keeper, wanted, over).start();
+  }
+
+  /** A member's news that it is whole may have been lost. */
+  private void greetUnfinished(Map<Integer, Standing> pulled) {
+    unfinished(pulled).forEach(node -> partition.call(node, new Body.Hello(), _ -> {}));
   }
 
   /** A newcomer has just been fenced, so it runs, even if it was down when the command asked. */

@@ -1,11 +1,10 @@
 package io.steadytail.replica.catchup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.steadytail.core.Invariant;
 import io.steadytail.core.Version;
-import io.steadytail.core.pace.Cost;
-import io.steadytail.core.pace.Work;
 import io.steadytail.engine.Entry;
-import io.steadytail.engine.KeyOrder;
 import io.steadytail.engine.Position;
 import io.steadytail.engine.Store;
 import io.steadytail.replica.ReplicaCounters.Event;
@@ -116,11 +115,7 @@ final class Sift {
 
   /** Waiting for the disk bounds the removals in flight, and lets earlier writes be seen. */
   private void nextPage(Store.Page rest) {
-    store.whenDurable(
-        () -> {
-          partition.shard.debt().note(Work.REPAIR, false, false);
-          partition.shard.pacer().submit(Work.REPAIR, Cost.CPU_ONLY, () -> scan(rest));
-        });
+    store.whenDurable(() -> Pages.pace(partition, () -> scan(rest)));
   }
 
   private void scan(Store.Page rest) {
@@ -128,12 +123,10 @@ final class Sift {
       done.accept(false);
       return;
     }
-    int most = partition.shard.settings().pageEntries();
-    Store.Page found =
-        rest.entries().isEmpty() ? store.scan(partition.id, rest.nextPlace(), most) : rest;
-    List<Entry> entries = found.entries();
-    int cut = Math.min(most, entries.size());
-    var left = new Store.Page(entries.subList(cut, entries.size()), found.nextPlace());
+    Pages.next(partition, rest, this::beginPage);
+  }
+
+  private void beginPage(List<Entry> entries, Store.Page left) {
     Page page =
         new Page(
             new LinkedHashMap<>(),
@@ -142,7 +135,7 @@ final class Sift {
             new HashSet<>(),
             new TreeMap<>(),
             left);
-    for (Entry entry : entries.subList(0, cut)) {
+    for (Entry entry : entries) {
       page.doubtful().put(ByteBuffer.wrap(entry.key()), entry);
       if (missed.isOldCopy()) {
         page.unshared().put(ByteBuffer.wrap(entry.key()), entry);
@@ -218,14 +211,31 @@ final class Sift {
         drop(entry);
       }
     }
-    if (isComplete || (areTwoGood && !partition.state.mayHaveLostState())) {
+    List<Standing> doubted = witnesses(now, page.answered(), Worth.DOUBTED::equals).toList();
+    if (isComplete || (areTwoGood && isOlderThan(doubted))) {
       page.unshared().values().forEach(this::drop);
     } else if (areTwoGood
-        && witnesses(now, page.answered(), Worth.DOUBTED::equals).anyMatch(this::sawAnotherDisk)) {
+        && partition.state.mayHaveLostState()
+        && doubted.stream().anyMatch(this::sawAnotherDisk)) {
       // Nothing shows which is older. So only what would cost a sound peer its writes is dropped.
-      page.unshared().values().stream().filter(entry -> mayUndo(page, entry)).forEach(this::drop);
+      page.unshared().values().stream()
+          .filter(entry -> mayUndo(page, entry) && !isNewerThan(doubted, entry))
+          .forEach(this::drop);
     }
     endPage(page);
+  }
+
+  /** A peer that went on with another disk of this node did so under a later fence. */
+  private boolean isOlderThan(List<Standing> doubted) {
+    return !partition.state.mayHaveLostState()
+        && doubted.stream()
+            .map(peer -> requireNonNull(peer.unconfirmed()))
+            .anyMatch(found -> found.rank() > partition.state.lastWholeRank());
+  }
+
+  /** A peer that went on without a write has a ceiling above it (R1). */
+  private static boolean isNewerThan(List<Standing> doubted, Entry unshared) {
+    return doubted.stream().allMatch(peer -> unshared.version().counter() > peer.foundCeiling());
   }
 
   /** Whether a peer last pulled from this node in a history that was never this store's. */
@@ -275,7 +285,7 @@ final class Sift {
         || doubtfulUpTo(now) != doubtfulUpTo(missed)) {
       // Earlier pages were judged without knowing of this.
       done.accept(false);
-    } else if (!page.rest().entries().isEmpty() || page.rest().nextPlace() != KeyOrder.END) {
+    } else if (!Pages.isEnd(page.rest())) {
       nextPage(page.rest());
     } else {
       partition.state.markSifted();

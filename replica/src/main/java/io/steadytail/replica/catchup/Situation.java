@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param purged the era of the last purge that it knows of
  * @param bad its disk is known bad
  * @param unconfirmed as in a standing
+ * @param forcedMark as in a standing
  * @param well it has room, and can store
  * @param links to everyone whom a new term must reach. Removed nodes are not among them
  * @param accepted the nodes whose loss an operator has accepted
@@ -31,6 +32,7 @@ record Situation(
     int purged,
     boolean bad,
     @Nullable Fence unconfirmed,
+    long forcedMark,
     Age age,
     boolean well,
     Members members,
@@ -72,6 +74,7 @@ record Situation(
         state.eras().purged(),
         state.isBad(),
         state.unconfirmed(),
+        state.forcedMark(),
         ageOf(partition),
         partition.shard.peers().ownFitness() == Fitness.WELL,
         new Members(

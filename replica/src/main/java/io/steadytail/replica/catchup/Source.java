@@ -45,8 +45,10 @@ public final class Source {
    * What a call is answered from: a replica, or a copy that is only kept and has no state.
    *
    * @param mayBeListed whether its word counts that it lacks a key. An old disk's must not
+   * @param purgedUpTo as in {@link Body.Versions}
    */
-  private record Copy(int id, Exchange call, @Nullable Partition replica, boolean mayBeListed) {
+  private record Copy(
+      int id, Exchange call, @Nullable Partition replica, boolean mayBeListed, long purgedUpTo) {
     Standing standing() {
       return replica == null ? call.standing() : replica.standing(call.from());
     }
@@ -79,7 +81,7 @@ public final class Source {
   }
 
   public void serve(Link link, Partition partition, CatchUp catchUp, Exchange call) {
-    Copy copy = new Copy(partition.id, call, partition, catchUp.mayBeListed());
+    Copy copy = new Copy(partition.id, call, partition, catchUp.mayBeListed(), 0);
     if (partition.state.isSetAside()) {
       serveAsEmpty(link, copy, call);
     } else {
@@ -88,8 +90,8 @@ public final class Source {
   }
 
   /** Serves whatever the store has of the partition, after an accepted loss, or else nothing. */
-  public void serveKeptCopy(Link link, Exchange call, Worth worth) {
-    Copy copy = new Copy(call.partition(), call, null, true);
+  public void serveKeptCopy(Link link, Exchange call, Worth worth, long purgedUpTo) {
+    Copy copy = new Copy(call.partition(), call, null, true, purgedUpTo);
     if (worth.givesValues()) {
       serve(link, copy, call);
     } else {
@@ -107,7 +109,7 @@ public final class Source {
           case Body.News _, Body.Answer _ -> null;
           case Body.ListChanges _ ->
               new Body.Listing(List.of(), List.of(), Stranded.NONE, Position.NOWHERE, true);
-          case Body.ListVersions _ -> new Body.Versions(List.of());
+          case Body.ListVersions _ -> new Body.Versions(List.of(), 0);
           default -> new Body.Noted();
         };
     if (nothing != null && waiting < MAX_WAITING) {
@@ -130,7 +132,12 @@ public final class Source {
               call,
               Work.REPAIR,
               new Cost(0, 0, 0, (long) list.keys().size() * LISTED_BYTES_PER_KEY),
-              () -> answer(link, copy, call, new Body.Versions(held(copy, list.keys()))));
+              () ->
+                  answer(
+                      link,
+                      copy,
+                      call,
+                      new Body.Versions(held(copy, list.keys()), copy.purgedUpTo())));
       case Body.Fetch fetch when fetch.keys().size() <= Body.Fetch.MAX_KEYS ->
           paced(
               copy, call, fetch.work(), costOf(copy, fetch), () -> fetch(link, copy, call, fetch));

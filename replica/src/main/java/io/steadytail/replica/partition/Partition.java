@@ -132,6 +132,7 @@ public final class Partition {
   public void noteProgress(boolean hasEveryVersion, boolean hasEveryValue) {
     if (hasEveryVersion && !knowsEveryVersion) {
       reservations.resume();
+      state.noteVoting();
     }
     knowsEveryVersion = hasEveryVersion;
     whole = hasEveryValue;
@@ -303,6 +304,9 @@ public final class Partition {
       reservations.strand();
     }
     state.adopt(fence, whole ? held : null);
+    if (whole) {
+      state.noteWhole();
+    }
     save();
     spreadNews();
   }
@@ -395,7 +399,9 @@ public final class Partition {
         state.incarnations(),
         incarnation.presenceFor(to),
         barrier.shown(),
-        state.unconfirmed());
+        state.unconfirmed(),
+        state.ceilingGained(),
+        state.forcedMark());
   }
 
   /** Calls another holder. {@code done} runs later, once, with null if no answer came. */

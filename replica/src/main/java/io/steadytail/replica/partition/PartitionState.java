@@ -7,6 +7,7 @@ import io.steadytail.replica.partition.QuorumMode.Escrowed;
 import io.steadytail.replica.partition.QuorumMode.Excluding;
 import io.steadytail.replica.partition.QuorumMode.Sealed;
 import io.steadytail.replica.partition.QuorumMode.Three;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Cursor;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Escrow;
@@ -45,6 +46,9 @@ public final class PartitionState {
   private DiskTrust trust;
 
   private @Nullable Fence unconfirmed;
+  private long ceilingGained;
+  private long forcedMark;
+  private long lastWholeRank;
   private boolean mayHaveLostState;
   private Eras eras = Eras.FIRST;
   private @Nullable PurgeMark purgeMark;
@@ -54,6 +58,9 @@ public final class PartitionState {
   private long caughtUpRank;
   private final Map<Integer, Cursor> cursors = new TreeMap<>();
   private Stranded stranded = Stranded.NONE;
+
+  /** Not saved: whether this process has voted. */
+  private boolean hasVoted;
 
   /** Not saved. */
   private final Doubt doubt = new Doubt();
@@ -141,6 +148,22 @@ public final class PartitionState {
     return unconfirmed;
   }
 
+  /** As {@link Standing} describes it. */
+  public long ceilingGained() {
+    return ceilingGained;
+  }
+
+  /** From here on it may go on without any write below its ceiling. */
+  void noteVoting() {
+    hasVoted = true;
+    ceilingGained = 0;
+  }
+
+  /** As {@link Standing} describes it. */
+  public long forcedMark() {
+    return forcedMark;
+  }
+
   /** No running process vouches for the disk, which may have been put back to a snapshot. */
   public void markRestarted() {
     if (fence.excludesSomeone()) {
@@ -163,9 +186,10 @@ public final class PartitionState {
   }
 
   /** Takes back {@link #markCopied}, if that is all that is known against it. */
-  public void vouchFor() {
+  public void vouchFor(long wallMillis) {
     if (trust == DiskTrust.COPIED) {
       trust = DiskTrust.GOOD;
+      forcedMark = watermarks.loss().nextUncountedMark(wallMillis);
     }
   }
 
@@ -228,10 +252,21 @@ public final class PartitionState {
       seal();
     }
     caughtUpRank = fenceRank;
+    noteWhole();
+    forcedMark = 0;
     unconfirmed = null;
     mayHaveLostState = false;
     foundedUnder = null;
     eras = eras.withClean(eras.admission());
+  }
+
+  void noteWhole() {
+    lastWholeRank = fence.rank();
+  }
+
+  /** Any fence that the node has since taken on another disk ranks higher. */
+  public long lastWholeRank() {
+    return lastWholeRank;
   }
 
   /** The fence's rank at the last catch-up that finished. Older cursors prove no rollback. */
@@ -425,6 +460,9 @@ public final class PartitionState {
   boolean inherit(Watermarks shown) {
     Watermarks before = watermarks;
     watermarks = before.inheriting(shown);
+    if (unconfirmed != null && !hasVoted) {
+      ceilingGained += watermarks.ceiling() - before.ceiling();
+    }
     return !watermarks.equals(before);
   }
 
@@ -441,6 +479,17 @@ public final class PartitionState {
   public void forgetLostDisks() {
     cursors.clear(); // They would make the new disks seem old.
     incarnations = incarnations.withoutFences();
+  }
+
+  /**
+   * For the same copy. Were its eras past the leap, the members would seem to have missed purges.
+   */
+  public void forgetErasPastLeapOf(AcceptedLoss loss) {
+    if (eras.admission() >= AcceptedLoss.erasAfter(loss.mark()).admission()) {
+      eras = Eras.FIRST;
+      savedEras = eras;
+      purgeMark = null;
+    }
   }
 
   // How far it has pulled from each peer.
@@ -511,6 +560,9 @@ public final class PartitionState {
             .addAllIncarnations(Protos.write(incarnations))
             .setCaughtUpRank(caughtUpRank)
             .setMayHaveLostState(mayHaveLostState)
+            .setLastWholeRank(lastWholeRank)
+            .setCeilingGained(ceilingGained)
+            .setForcedMark(forcedMark)
             .setStranded(Protos.write(stranded));
     switch (mode) {
       case Sealed _ -> out.setSealed(true);
@@ -550,6 +602,9 @@ public final class PartitionState {
     state.watermarks = Protos.read(in.getWatermarks());
     state.incarnations = Protos.readIncarnations(in.getIncarnationsList());
     state.mayHaveLostState = in.getMayHaveLostState();
+    state.lastWholeRank = in.getLastWholeRank();
+    state.ceilingGained = in.getCeilingGained();
+    state.forcedMark = in.getForcedMark();
     state.caughtUpRank = in.getCaughtUpRank();
     for (SavedState.PeerCursor each : in.getCursorsList()) {
       state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));

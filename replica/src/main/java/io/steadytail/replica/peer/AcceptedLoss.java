@@ -52,6 +52,14 @@ public record AcceptedLoss(long mark, List<Position> used) {
   }
 
   /**
+   * The mark of a later loss that the map does not count. The time only keeps it from being used
+   * again, should the same copies be put back twice.
+   */
+  public long nextUncountedMark(long wallMillis) {
+    return Math.max(mark + 1, Math.min(wallMillis, ABOVE_TIMED_MARKS));
+  }
+
+  /**
    * The era that a partition leaps to. Purges may have been forgotten with the disks, and if one of
    * those returns, the copies that went on must not seem to have missed them.
    */

@@ -85,8 +85,12 @@ public sealed interface Body {
   /** Asks which versions of some keys the receiver holds. */
   record ListVersions(List<byte[]> keys) implements Body {}
 
-  /** The entries of those of the keys that are held. */
-  record Versions(List<Entry> entries) implements Answer {}
+  /**
+   * The entries of those of the keys that are held.
+   *
+   * @param purgedUpTo from a kept copy, the counter up to which its lack of a key shows a delete
+   */
+  record Versions(List<Entry> entries, long purgedUpTo) implements Answer {}
 
   /** Answers a hello, and any call that the receiver won't serve now. */
   record Noted() implements Answer {}

@@ -33,7 +33,8 @@ final class BodyCodec {
       case Body.Farewell _ -> head.setFarewell(PLAIN);
       case Body.Noted _ -> head.setNoted(PLAIN);
       case Body.ListVersions _ -> head.setListVersions(PLAIN);
-      case Body.Versions _ -> head.setVersions(PLAIN);
+      case Body.Versions found ->
+          head.setVersions(PeerProto.Versions.newBuilder().setPurgedUpTo(found.purgedUpTo()));
       case Body.ListChanges list -> head.setListChanges(write(list));
       case Body.Listing listing -> head.setListing(write(listing));
       case Body.ListToShip list ->
@@ -124,7 +125,9 @@ final class BodyCodec {
       case FAREWELL -> new Body.Farewell();
       case NOTED -> new Body.Noted();
       case LIST_VERSIONS -> new Body.ListVersions(Wire.readList(bulk, Wire::readKey));
-      case VERSIONS -> new Body.Versions(Wire.readList(bulk, BodyCodec::readEntry));
+      case VERSIONS ->
+          new Body.Versions(
+              Wire.readList(bulk, BodyCodec::readEntry), head.getVersions().getPurgedUpTo());
       case LIST_CHANGES -> read(head.getListChanges());
       case LISTING -> read(head.getListing(), bulk);
       case LIST_TO_SHIP -> {

@@ -46,7 +46,9 @@ final class ExchangeCodec {
             .setCursor(Protos.write(standing.cursor()))
             .addAllIncarnations(Protos.write(standing.incarnations()))
             .setPresence(write(standing.presence()))
-            .setStability(write(standing.stability()));
+            .setStability(write(standing.stability()))
+            .setCeilingGained(standing.ceilingGained())
+            .setForcedMark(standing.forcedMark());
     Escrow escrow = standing.escrow();
     if (escrow != null) {
       out.setEscrow(Protos.write(escrow));
@@ -74,7 +76,9 @@ final class ExchangeCodec {
         Protos.readIncarnations(standing.getIncarnationsList()),
         read(standing.getPresence()),
         read(standing.getStability()),
-        standing.hasUnconfirmed() ? Protos.read(standing.getUnconfirmed()) : null);
+        standing.hasUnconfirmed() ? Protos.read(standing.getUnconfirmed()) : null,
+        standing.getCeilingGained(),
+        standing.getForcedMark());
   }
 
   private static PurgeProto.Stability write(Stability stability) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param incarnations which process counts as each holder
  * @param unconfirmed the fence, leaving a member out, that it found on its disk at a start and has
  *     not caught up since. The disk may be a snapshot, which only its partner could tell
+ * @param ceilingGained how far its ceiling has risen since it found that fence
+ * @param forcedMark if only an operator's word says that its disk is current, the mark of the loss
+ *     that this may be. Otherwise zero
  */
 public record Standing(
     Placement placement,
@@ -33,7 +36,15 @@ public record Standing(
     Incarnations incarnations,
     Presence presence,
     Stability stability,
-    @Nullable Fence unconfirmed) {
+    @Nullable Fence unconfirmed,
+    long ceilingGained,
+    long forcedMark) {
+
+  /** The ceiling that an unconfirmed disk had, before it heard from its peers. */
+  public long foundCeiling() {
+    return watermarks.ceiling() - ceilingGained;
+  }
+
   /** By a plain seal, or by one in escrow. */
   public boolean holdsEveryWrite() {
     return sealed || (escrow != null && escrow.pulled());

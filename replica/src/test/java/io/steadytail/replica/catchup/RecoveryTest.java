@@ -102,7 +102,9 @@ final class RecoveryTest {
           Incarnations.NONE,
           new Presence(life, true, true, false, false, 0, Acceptance.NONE, 0),
           new Stability(Level.ZERO, Level.ZERO, Stability.COMPLETE),
-          unconfirmed());
+          unconfirmed(),
+          0,
+          0);
     }
   }
 
@@ -378,6 +380,7 @@ final class RecoveryTest {
                     PURGED,
                     bad,
                     out != Member.NONE && v.age == Age.NEW ? new Fence(TERM, 0, out) : null,
+                    0,
                     bad && v.age == Age.FOUNDER ? Age.NEW : v.age,
                     v.well,
                     new Members(v.known, v.canvassed, List.of()),
@@ -429,6 +432,7 @@ final class RecoveryTest {
         PURGED,
         true,
         null,
+        0,
         Age.NEW,
         true,
         sure,

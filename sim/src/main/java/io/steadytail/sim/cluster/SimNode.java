@@ -96,7 +96,7 @@ public final class SimNode {
 
   /** An operator says, before the next start, that copied files lack nothing. */
   public void vouchForFiles() {
-    files = Provenance.VOUCHED_FOR;
+    files = Provenance.FORCED;
   }
 
   /** Does nothing if it runs already, or is destroyed. */

@@ -172,6 +172,60 @@ class AcceptedSnapshotScenariosTest extends Scene {
     assertDamagedAGivesItsWrites(NOTHING);
   }
 
+  @Scenario
+  void evenOverAConditionalWriteOfTheSnapshot() {
+    create(ADDED);
+    orThoughTheSnapshotIsOlderThanItsDisk();
+  }
+
+  /** B takes C's ceiling on, which is above those writes. */
+  @Scenario
+  void andThoughTheThirdHasHeardOfTheirVersions() {
+    create(ADDED);
+    Snapshot old = snapshotOfSealedB();
+    wipeShards(a);
+    awaitWhole(a, b);
+    last = put(KEY);
+    put(ADDED);
+    letCHearButNotPull();
+    putBBackTo(old);
+
+    assertDamagedAGivesItsWrites(() -> restart(b));
+  }
+
+  /** C shows that A lacks a fence, but B lacks that one too. */
+  @Scenario
+  void aPartnerThatIsALaterSnapshotGivesTheWritesBetweenTheTwo() {
+    Snapshot old = snapshotOfSealedB();
+    // Neither a cursor nor a pulse may show that B is the older.
+    Gate repair = stopRepair();
+    Gate pulses = stop(PeerMessage.Pong.class).from(b).to(a);
+    last = put(KEY);
+    Snapshot later = dataOf(a).snapshot();
+    List.of(repair, pulses).forEach(Gate::lift);
+    restart(a);
+    awaitWhole(a);
+    letCHearButNotPull();
+    putBBackTo(old);
+    dataOf(a).rollBack(later);
+    List.of(a, b, c).forEach(SimNode::start);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR) && isAt(b, Stage.WAITING_FOR_OPERATOR));
+
+    cluster.operator().acceptLoss(List.of(a, b));
+
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, last);
+  }
+
+  private void letCHearButNotPull() {
+    Gate pulls = stop(Gate.body(Body.Listing.class)).to(c);
+    c.start();
+    pulls.awaitCatch();
+    pass(100);
+    c.crash();
+    pulls.lift();
+  }
+
   private void assertDamagedAGivesItsWrites(Runnable beforeTheOrder) {
     loseStateOfA();
     List.of(a, b, c).forEach(SimNode::start);

@@ -8,7 +8,9 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk.Snapshot;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** An old copy counts as a lost disk, even if no peer is left that could tell its age (R4). */
 class OldCopyScenariosTest extends Scene {
@@ -114,6 +116,53 @@ class OldCopyScenariosTest extends Scene {
     awaitWhole(a, b, c);
     assertEveryPairReads(KEY, value);
     assertEveryPairReads("deleted", null);
+  }
+
+  @Scenario
+  void oldCopiesThatAreAdoptedByForceCountAsALoss() {
+    String before = put(KEY);
+    pass(500);
+    List.of(a, b, c).forEach(SimNode::crash);
+    Map<SimNode, Snapshot> copies = new LinkedHashMap<>();
+    List.of(a, b, c).forEach(node -> copies.put(node, dataOf(node).snapshot()));
+    // The originals come to count more fences than the copies will.
+    for (int starts = 0; starts < 3; starts++) {
+      restartAll();
+    }
+    put(KEY);
+    pass(500);
+    List.of(a, b, c).forEach(SimNode::crash);
+    Snapshot original = dataOf(a).snapshot();
+    copies.forEach((node, copy) -> dataOf(node).rollBack(copy));
+    cluster.history().excuseLoss(KEY);
+
+    List.of(a, b, c).forEach(SimNode::vouchForFiles);
+    restartAll();
+    awaitWhole(a, b, c);
+    rollBack(a, original);
+    pass(3000);
+
+    assertThat(a.behind()).singleElement().matches(copy -> copy.stage() == Stage.SET_ASIDE);
+    assertThat(valueOn(b, KEY)).isEqualTo(before);
+    var _ = cluster.operator().admin().discardSetAside(a.name());
+    awaitWhole(a, b, c);
+  }
+
+  @Scenario
+  void oneSuchCopyCountsOnlyBesideALostDisk() {
+    put(KEY);
+    b.vouchForFiles();
+    restartAll();
+    awaitWhole(a, b, c);
+    assertThat(c.storeOf(0).replication().lossMark(0)).isZero();
+
+    a.crash();
+    dataOf(a).wipeAllBut(SpareMap.FILE);
+    b.vouchForFiles();
+    restartAll();
+
+    awaitWhole(a, b, c);
+    assertThat(c.storeOf(0).replication().lossMark(0)).isPositive();
   }
 
   private void restartAll() {

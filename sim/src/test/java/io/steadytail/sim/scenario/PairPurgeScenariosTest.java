@@ -2,13 +2,14 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -34,11 +35,10 @@ class PairPurgeScenariosTest extends Scene {
     assertEveryPairReads("kept", kept);
   }
 
-  /** A's copy is only a source of values, so its lack of the key says nothing. */
   @Scenario
-  void aRemovedPartnerKeepsOutWhatWasPurgedSinceASnapshot() throws Exception {
+  void aRemovedPartnerKeepsOutWhatWasPurgedSinceASnapshot() {
     put(KEY);
-    put("kept");
+    String kept = put("kept");
     c.crash();
     awaitSeal(a, b);
     var old = dataOf(b).snapshot();
@@ -51,12 +51,75 @@ class PairPurgeScenariosTest extends Scene {
     await(() -> a.isRetired() && cluster.operator().isIdle());
     a.resume();
     pass(3000);
-    cluster.history().excuseLoss(KEY);
     assertWaitsAndVouchFor(b, a);
     awaitWhole(b, c);
 
-    KnownBug.expectFailure(
-        "the deleted key", () -> assertThat(valueOn(b, KEY)).as("the deleted key").isNull());
+    assertThat(valueOn(b, KEY)).isNull();
+    await(() -> valueOn(c, KEY) == null);
+    assertThat(valueOn(b, "kept")).isEqualTo(kept);
+  }
+
+  /** C's disk is good, so only B salvages. */
+  @Scenario
+  void andWhatOnlyTheThirdStillHolds() {
+    put(KEY);
+    String kept = put("kept");
+    c.crash();
+    delete(KEY);
+    awaitPurgeByThePair();
+
+    List.of(a, b).forEach(SimNode::crash);
+    c.start();
+    goOnWithRemovedAAndEmptyB();
+
+    assertThat(valueOn(b, KEY)).isNull();
+    await(() -> valueOn(c, KEY) == null);
+    assertThat(valueOn(b, "kept")).isEqualTo(kept);
+  }
+
+  @Scenario
+  void aRemovedMembersOldSnapshotDeletesNoLaterKey() {
+    put(KEY);
+    delete(KEY);
+    awaitPurge(KEY);
+    Snapshot old = dataOf(a).snapshot();
+    var append = new Command.Append(client.newValue(KEY, 30));
+    saved(client.change(KEY, List.of(append), PATIENT, NOTHING));
+    pass(500);
+    String later = valueOn(c, KEY);
+
+    List.of(a, b).forEach(SimNode::crash);
+    dataOf(a).rollBack(old);
+    goOnWithRemovedAAndEmptyB();
+
+    assertThat(valueOn(b, KEY)).isNotNull().isEqualTo(later);
+  }
+
+  @Scenario
+  void norDoesItsDamagedDiskDeleteAKeyThatItHasLost() {
+    String damaged = "a key that damage takes";
+    String value = put(damaged);
+    delete(KEY);
+    awaitPurge(KEY);
+    put("later");
+
+    List.of(a, b).forEach(SimNode::crash);
+    SavedStates.damage(this, a, damaged);
+    goOnWithRemovedAAndEmptyB();
+
+    assertThat(valueOn(b, damaged)).isEqualTo(value);
+  }
+
+  private void goOnWithRemovedAAndEmptyB() {
+    dataOf(b).wipeAllBut(SpareMap.FILE);
+    b.start();
+    cluster.operator().remove(a);
+    await(() -> a.isRetired() && cluster.operator().isIdle());
+    a.start();
+    await(a::hasStarted);
+    pass(1000);
+    cluster.operator().acceptLoss(List.of(a, b));
+    awaitWhole(b, c);
   }
 
   @Scenario

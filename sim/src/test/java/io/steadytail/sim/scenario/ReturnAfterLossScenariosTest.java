@@ -109,6 +109,25 @@ class ReturnAfterLossScenariosTest extends Scene {
     assertThat(read(b, c, "since")).isEqualTo(since);
   }
 
+  @Scenario
+  void norDoErasThatHaveOutrunTheLeap() {
+    put(KEY);
+    pass(500);
+    List.of(a, b, c).forEach(SimNode::crash);
+    SavedStates.outrunALeap(this, a);
+    missing = dataOf(a).snapshot();
+    acceptLossOf(a, b, c);
+    String since = put("since");
+
+    rollBack(a, missing);
+    pass(3000);
+
+    assertThat(List.of(b, c)).allMatch(SimNode::isWhole);
+    discardCopyOfA();
+    assertEveryPairReads("since", since);
+    assertEveryPairReads(KEY, null);
+  }
+
   /** Three new disks count their starts from one again. */
   @Scenario
   void itDoesNotTakeTheOthersForProcessesThatHaveBeenReplaced() {

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.steadytail.engine.Replication;
 import io.steadytail.replica.partition.PartitionState;
+import io.steadytail.replica.peer.AcceptedLoss;
 import io.steadytail.replica.peer.Eras;
 import io.steadytail.replica.peer.Fence;
 import io.steadytail.sim.cluster.SimNode;
@@ -45,9 +46,28 @@ final class SavedStates {
     return before.get();
   }
 
+  /** As after so many purges that the eras are beyond the leap of the first loss. */
+  static void outrunALeap(Scene scene, SimNode node) {
+    int era = AcceptedLoss.erasAfter(AcceptedLoss.markOf(2)).admission();
+    edit(
+        scene,
+        node,
+        saved -> {
+          PartitionState state = PartitionState.decode(saved);
+          state.markClean(era);
+          state.inherit(new Eras(era, era, era, 1, 1, 0));
+          return state.encode();
+        });
+  }
+
   /** Damage that takes the state, and every record of one key. */
   static void loseAlongWith(Scene scene, SimNode node, String key) {
     edit(scene, node, _ -> null);
+    damage(scene, node, key);
+  }
+
+  /** Damage that takes every record of one key. */
+  static void damage(Scene scene, SimNode node, String key) {
     SimDisk disk = scene.dataOf(node);
     disk.snapshot()
         .files()
