@@ -44,7 +44,7 @@ The review proposed to delete `RestoredFiles` outright. That would have missed w
 
 A first draft kept the ledger across starts. An opening may reuse the name of a file that a crash left unlisted, so the ledger is now deleted before the store opens.
 
-**Two cases that 0.3.0 noticed are no longer noticed by the files.** Neither has a sign but the order of two times.
+**Two cases that 0.3.0 noticed are no longer noticed by the files.** Neither has a sign but the order of two times. Both are [noticed again](bugs/restores-in-place.md) since 0.5.0.
 
 - A restore made before this release has ever run on the folder, of a backup that leaves `origin` as it is or has none. The upgrade asks for a healthy `status` first, so the old release has judged the folder. A folder from before the upgrade that is put back after it is still noticed: by `origin`, or by the fences that its peers have counted since.
 - A restore that changes only a file which appeared in the last second before a crash, or whose line a power cut took from the ledger.

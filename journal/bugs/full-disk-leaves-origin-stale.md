@@ -6,7 +6,7 @@
 
 **Cause.** Renewing `origin` needs a block, and was tried once.
 
-**Fix.** It is tried every second until it succeeds. A restore within that second of the space returning still goes unnoticed.
+**Fix.** It is tried every second until it succeeds. A restore within that second of the space returning still went unnoticed, until [the mark needed no block](restores-in-place.md).
 
 **Test.** `OriginTest.aMarkThatFailsIsTriedAgain`.
 

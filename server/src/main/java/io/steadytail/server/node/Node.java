@@ -90,7 +90,7 @@ public final class Node {
 
   /** Call it before the start, to say whether the shards' folders may be old copies (R4). */
   public void noteProvenance(Provenance files) {
-    copied = files == Provenance.COPIED;
+    copied = files.isCopy();
     shards.forEach(shard -> shard.noteProvenance(files));
   }
 

@@ -35,6 +35,7 @@ final class DataFolder implements AutoCloseable {
   private final List<Path> subfolders = new ArrayList<>();
   private final Path path;
   private final FileChannel lock;
+  private boolean storesClosed;
 
   private DataFolder(Path path, FileChannel lock) {
     this.path = path;
@@ -92,12 +93,10 @@ final class DataFolder implements AutoCloseable {
     return subfolders.getLast();
   }
 
-  /**
-   * One shard's copied files make it a copy, and an operator vouches by deleting every mark. Call
-   * it once, before the stores open.
-   */
+  /** One shard's copied files make it a copy. Call it once, before the stores open. */
   Provenance provenance() throws IOException {
     Provenance found = examine();
+    makeOwnerLink();
     for (Path shard : shardFolders()) {
       if (found == Provenance.OWN) {
         // This takes the ledger's place until there is a new one.
@@ -112,15 +111,32 @@ final class DataFolder implements AutoCloseable {
     return found;
   }
 
-  private Provenance examine() throws IOException {
-    for (Path shard : shardFolders()) {
-      if (Origin.isCopy(shard)) {
-        return Provenance.COPIED;
+  private void makeOwnerLink() {
+    Path link = path.resolve(FileLedger.OWNER_LINK);
+    try {
+      if (!Files.isSymbolicLink(link)) {
+        Files.deleteIfExists(link);
+        Files.createSymbolicLink(link, Path.of(LOCK));
       }
-      if (Origin.isRestored(shard)) {
+    } catch (IOException cause) {
+      LOG.warn("Can't make {}: {}", link, cause.toString());
+    }
+  }
+
+  private Provenance examine() throws IOException {
+    boolean isForced = false;
+    for (Path shard : shardFolders()) {
+      if (Origin.isForced(shard)) {
+        isForced = true;
+      } else if (Origin.isCopy(shard)) {
+        return Provenance.COPIED;
+      } else if (Origin.isRestored(shard)) {
         keepVerdict(shard);
         return Provenance.COPIED;
       }
+    }
+    if (isForced) {
+      return Provenance.FORCED;
     }
     return shardFolders().stream().allMatch(shard -> Files.notExists(shard.resolve(Origin.FILE)))
         ? Provenance.VOUCHED_FOR
@@ -135,7 +151,7 @@ final class DataFolder implements AutoCloseable {
     for (boolean warns = true; lock.isOpen(); warns = false) {
       List<FileLedger> ledgers = markAnew(warns);
       for (int i = 0; i < LEDGER_UPDATES_PER_MARK && lock.isOpen(); i++) {
-        ledgers.forEach(DataFolder::tryToUpdate);
+        ledgers.forEach(this::tryToUpdate);
         LockSupport.parkNanos(MARK_AGAIN_NANOS);
       }
     }
@@ -153,9 +169,23 @@ final class DataFolder implements AutoCloseable {
     return ledgers;
   }
 
-  private static void tryToUpdate(FileLedger ledger) {
+  /**
+   * Makes every backup that lacks a write older than the marks. Call it once the stores have
+   * closed, and only where {@link #markAsOriginal} may be called. It blocks.
+   */
+  synchronized void markAsClosed() throws IOException {
+    storesClosed = true;
+    for (Path shard : shardFolders()) {
+      Origin.mark(shard);
+      FileLedger.writeLast(shard);
+    }
+  }
+
+  private synchronized void tryToUpdate(FileLedger ledger) {
     try {
-      ledger.update();
+      if (!storesClosed) {
+        ledger.update();
+      }
     } catch (IOException cause) {
       // The store reports a disk that is full or failing, and the next update tries again.
       LOG.debug("Can't note a store's new files: {}", cause.toString());
@@ -171,9 +201,11 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static boolean tryToMark(Path shard, boolean warns) {
+  private synchronized boolean tryToMark(Path shard, boolean warns) {
     try {
-      Origin.mark(shard);
+      if (!storesClosed) {
+        Origin.mark(shard);
+      }
       return true;
     } catch (IOException cause) {
       if (warns) {

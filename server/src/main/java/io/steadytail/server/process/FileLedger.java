@@ -7,52 +7,54 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * Notices the restores that leave {@link Origin} in place but replace a store's files. A running
- * node notes each file's time of creation, which a restored file can't have. Those times serve only
- * as names: they are never ordered, so no clock can make a sound folder look restored.
+ * Notices the restores that leave {@link Origin} in place but change a store's files.
  *
- * <p>The ledger is not synced. A line that is lost or torn only leaves a file unchecked.
+ * <p>A node notes each file's time of creation, which a file that replaces it can't have. It also
+ * notes when each was last touched, which shows a backup that is written into the file itself. A
+ * file without a line is judged by its own {@link FileTimes}.
  */
 final class FileLedger {
   static final String FILE = "ledger";
 
+  /**
+   * A symbolic link beside the shards' folders. A change of owner touches every file, as a restore
+   * may. But no tool can write into a link, so only the former touches this one and leaves it
+   * there.
+   */
+  static final String OWNER_LINK = "owner";
+
   private static final String STORE_FILE = "manifest-[ab]|(?:log|run)-[0-9]+";
-  private static final Pattern LINE = Pattern.compile("(?m)^(" + STORE_FILE + ") (-?[0-9]+)\n");
+  private static final String TOUCHED = "touched ";
+  private static final Pattern LINE = Pattern.compile("(?m)^([a-z0-9 -]+) (-?[0-8]?[0-9]{1,18})\n");
 
   private final Path folder;
-  private final Map<String, String> noted = new HashMap<>();
+  private final Map<String, Long> noted = new HashMap<>();
   private FileTime folderChanged = FileTime.fromMillis(0);
 
   FileLedger(Path folder) {
     this.folder = folder;
   }
 
-  /** Whether a file that a node noted has since been replaced by another of the same name. */
+  /** Whether a file has been replaced or overwritten since the node last ran. */
   static boolean showsRestore(Path folder) throws IOException {
-    Path ledger = folder.resolve(FILE);
-    if (!Files.exists(ledger)) {
-      return false;
+    var ledger = new FileLedger(folder);
+    Path file = folder.resolve(FILE);
+    if (Files.exists(file) && Files.exists(folder.resolve(Origin.FILE))) {
+      LINE.matcher(Files.readString(file, ISO_8859_1))
+          .results()
+          .forEach(line -> ledger.noted.put(line.group(1), Long.valueOf(line.group(2))));
     }
-    Map<String, String> noted = new HashMap<>();
-    LINE.matcher(Files.readString(ledger, ISO_8859_1))
-        .results()
-        .forEach(line -> noted.put(line.group(1), line.group(2)));
-    for (var file : noted.entrySet()) {
-      if (!creationOf(folder.resolve(file.getKey())).map(file.getValue()::equals).orElse(true)) {
-        return true;
-      }
-    }
-    return false;
+    Map<String, FileTimes> files = ledger.storeFiles(_ -> true);
+    return ledger.isAnyReplaced(files) || (ledger.isAnyOverwritten(files) && !ledger.hasNewOwner());
   }
 
   /** Call it before a store opens, which may make a file anew under a name that a crash left. */
@@ -66,36 +68,107 @@ final class FileLedger {
    */
   void update() throws IOException {
     FileTime changed = Files.getLastModifiedTime(folder);
-    if (changed.equals(folderChanged) || !Origin.hasTimeOfCreation(folder)) {
-      return;
+    if (!changed.equals(folderChanged)) {
+      noteNewFiles(true);
+      folderChanged = changed;
     }
-    Map<String, String> found = new HashMap<>();
+  }
+
+  /**
+   * For a store that was marked after it had closed. Every backup that lacks a write has an older
+   * {@link Origin}, so where that shows, the files may be touched at will. It blocks.
+   */
+  static void writeLast(Path folder) throws IOException {
+    new FileLedger(folder).noteNewFiles(!Origin.hasTimeOfCreation(folder));
+  }
+
+  private void noteNewFiles(boolean withTouches) throws IOException {
+    Map<String, Long> found = new HashMap<>();
+    // A running store reuses no name, but it makes a manifest anew if that is deleted.
+    storeFiles(name -> !noted.containsKey(name) || name.startsWith("manifest"))
+        .forEach(
+            (name, times) -> {
+              found.put(name, times.createdMillis());
+              found.put(TOUCHED + name, times.touched());
+            });
+    for (Path mark : new Path[] {folder.resolve(Origin.FILE), folder.resolveSibling(OWNER_LINK)}) {
+      FileTimes.of(mark).ifPresent(times -> found.put(lineOf(mark, times), times.touched()));
+    }
+    found.entrySet().removeAll(noted.entrySet());
+    found.keySet().removeIf(line -> line.startsWith(TOUCHED) && noted.containsKey(line));
+    boolean withCreations = Origin.hasTimeOfCreation(folder);
+    StringBuilder lines = new StringBuilder();
+    found.forEach(
+        (line, time) -> {
+          if (line.startsWith(TOUCHED) ? withTouches : withCreations) {
+            lines.append(line).append(' ').append(time).append('\n');
+          }
+        });
+    if (!lines.isEmpty()) {
+      var mode = noted.isEmpty() ? TRUNCATE_EXISTING : APPEND;
+      Files.writeString(folder.resolve(FILE), lines, ISO_8859_1, CREATE, mode);
+    }
+    if (noted.isEmpty() && !lines.isEmpty()) {
+      // The lines that follow may be lost, since any older backup also has older manifests.
+      Origin.sync(folder.resolve(FILE));
+    }
+    noted.putAll(found);
+  }
+
+  private boolean isAnyReplaced(Map<String, FileTimes> files) throws IOException {
+    // Files that were copied before the store last ran here, or was adopted, have been judged.
+    long judged =
+        files.values().stream()
+            .mapToLong(FileTimes::modified)
+            .reduce(Origin.markedAtNanos(folder), Math::max);
+    return files.entrySet().stream()
+        .anyMatch(
+            file ->
+                noted(file.getKey())
+                    .map(created -> created != file.getValue().createdMillis())
+                    .orElse(file.getValue().wasPutBackAfter(judged)));
+  }
+
+  private boolean isAnyOverwritten(Map<String, FileTimes> files) throws IOException {
+    return wasTouched(folder.resolve(Origin.FILE))
+        || files.entrySet().stream()
+            .anyMatch(
+                file ->
+                    noted(TOUCHED + file.getKey())
+                        .filter(file.getValue()::wasAlteredAfter)
+                        .isPresent());
+  }
+
+  /** Only its time of creation tells the link from a copy of it. */
+  private boolean hasNewOwner() throws IOException {
+    return Origin.hasTimeOfCreation(folder) && wasTouched(folder.resolveSibling(OWNER_LINK));
+  }
+
+  /** For a file that the node replaces, but never changes. */
+  private boolean wasTouched(Path mark) throws IOException {
+    return FileTimes.of(mark)
+        .flatMap(times -> noted(lineOf(mark, times)).filter(time -> times.touched() > time))
+        .isPresent();
+  }
+
+  private static String lineOf(Path mark, FileTimes times) {
+    return TOUCHED + mark.getFileName() + "-" + times.createdMillis();
+  }
+
+  private Optional<Long> noted(String line) {
+    return Optional.ofNullable(noted.get(line));
+  }
+
+  private Map<String, FileTimes> storeFiles(Predicate<String> wanted) throws IOException {
+    Map<String, FileTimes> found = new HashMap<>();
     try (var files = Files.newDirectoryStream(folder)) {
       for (Path file : files) {
         String name = String.valueOf(file.getFileName());
-        // A running store reuses no name, but it makes a manifest anew if that is deleted.
-        if ((!noted.containsKey(name) || name.startsWith("manifest")) && name.matches(STORE_FILE)) {
-          creationOf(file).ifPresent(created -> found.put(name, created));
+        if (wanted.test(name) && name.matches(STORE_FILE)) {
+          FileTimes.of(file).ifPresent(times -> found.put(name, times));
         }
       }
     }
-    found.entrySet().removeAll(noted.entrySet());
-    if (!found.isEmpty()) {
-      StringBuilder lines = new StringBuilder();
-      found.forEach((name, created) -> lines.append(name).append(' ').append(created).append('\n'));
-      var mode = noted.isEmpty() ? TRUNCATE_EXISTING : APPEND;
-      Files.writeString(folder.resolve(FILE), lines, ISO_8859_1, CREATE, mode);
-      noted.putAll(found);
-    }
-    folderChanged = changed;
-  }
-
-  private static Optional<String> creationOf(Path file) throws IOException {
-    try {
-      FileTime created = Files.readAttributes(file, BasicFileAttributes.class).creationTime();
-      return Optional.of(String.valueOf(created.toMillis()));
-    } catch (NoSuchFileException _) {
-      return Optional.empty();
-    }
+    return found;
   }
 }

@@ -89,12 +89,13 @@ public final class FolderMove {
                 + " may be left from an earlier move. Add the ticket that 'steadytail node"
                 + " hand-over' prints for the original");
       }
+      boolean isKnownCurrent = ticket != null || (isMarked && !isCopy(folder));
       for (Path shard : shardsOf(folder)) {
         FileLedger.discard(shard);
-        if (isMarked) {
+        if (isKnownCurrent) {
           Origin.mark(shard);
         } else {
-          Origin.vouchFor(shard);
+          Origin.markAsForced(shard);
         }
       }
       Files.deleteIfExists(folder.resolve(MARK));
@@ -133,7 +134,7 @@ public final class FolderMove {
 
   private static boolean isCopy(Path folder) throws IOException {
     for (Path shard : shardsOf(folder)) {
-      if (Origin.isCopy(shard) || Origin.isRestored(shard)) {
+      if (Origin.isCopy(shard) || Origin.isRestored(shard) || Origin.isForced(shard)) {
         return true;
       }
     }

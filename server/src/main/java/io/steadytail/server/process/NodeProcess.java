@@ -32,6 +32,7 @@ import io.steadytail.transport.NettyNetwork;
 import io.steadytail.transport.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -168,8 +169,23 @@ public final class NodeProcess {
     observer.close();
     listener.close();
     node.stop(stopped::countDown);
-    LOG.info(
-        stopped.await(13, TimeUnit.SECONDS) ? "stopped" : "stopped without closing the stores");
+    if (!stopped.await(13, TimeUnit.SECONDS)) {
+      LOG.info("stopped without closing the stores");
+      return;
+    }
+    if (started) {
+      // A disk that hangs must not hold the exit up.
+      Thread.ofPlatform().daemon().start(this::markFolderAsClosed).join(Duration.ofSeconds(2));
+    }
+    LOG.info("stopped");
+  }
+
+  private void markFolderAsClosed() {
+    try {
+      folder.markAsClosed();
+    } catch (IOException cause) {
+      LOG.warn("The next start will check the folder as after a crash: {}", cause.toString());
+    }
   }
 
   private Instance.@Nullable Stored stored(int shard) {

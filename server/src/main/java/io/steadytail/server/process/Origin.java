@@ -16,6 +16,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a folder from a copy of its files, by a file that holds its own time of creation. No tool
@@ -30,6 +31,12 @@ final class Origin {
   private static final int FIRST_FORMAT_WITH_LEDGER = 5;
   private static final String UPGRADED = "format " + FIRST_FORMAT_WITH_LEDGER + " or later\n";
 
+  private static final int FIRST_FORMAT_WITH_ORIGIN = 4;
+  private static final String FORCED = "adopted by force\n";
+
+  /** With no room for its text, the file's time of change is its time of creation less this. */
+  private static final long TEXTLESS_OFFSET_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private Origin() {}
 
   /** Without the file, a folder is from an older release, or an operator vouches for it. */
@@ -38,20 +45,35 @@ final class Origin {
     if (!Files.exists(file)) {
       return false;
     }
+    if (Files.size(file) == 0) {
+      return !Files.getLastModifiedTime(file).equals(textlessTimeOf(file));
+    }
     // If only one of the two is unknown, the file has come from another file system.
     return !textOf(file).startsWith(creationOf(file));
   }
 
-  /** Whether files were put back around it. An operator who vouches for them has deleted it. */
+  /** Whether files were put back around it, or without it. */
   static boolean isRestored(Path folder) throws IOException {
-    Path file = folder.resolve(FILE);
-    if (!Files.exists(file)) {
-      return false;
-    }
     // A backup of an older release may have taken the ledger with it.
     int format = formatOf(folder);
     return FileLedger.showsRestore(folder)
-        || (textOf(file).endsWith(UPGRADED) && format > 0 && format < FIRST_FORMAT_WITH_LEDGER);
+        || (says(folder, UPGRADED) && format > 0 && format < FIRST_FORMAT_WITH_LEDGER);
+  }
+
+  /**
+   * Whether the folder is a copy that only an operator's word makes current. Earlier releases took
+   * that word by deleting the file.
+   */
+  static boolean isForced(Path folder) throws IOException {
+    return Files.exists(folder.resolve(FILE))
+        ? says(folder, FORCED) && !isCopy(folder) && !isRestored(folder)
+        : formatOf(folder) >= FIRST_FORMAT_WITH_ORIGIN && isRestored(folder);
+  }
+
+  /** Zero if it is not marked. */
+  static long markedAtNanos(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    return Files.exists(file) ? timeOfCreation(file).to(TimeUnit.NANOSECONDS) : 0;
   }
 
   /** The folder must be marked, which sets a time of change that differs from that of creation. */
@@ -66,6 +88,10 @@ final class Origin {
    * before now has to replace it. It blocks.
    */
   static void mark(Path folder) throws IOException {
+    mark(folder, "");
+  }
+
+  private static void mark(Path folder, String note) throws IOException {
     Path file = folder.resolve(FILE);
     Instant changed = Instant.now();
     if (Files.exists(file)) {
@@ -77,24 +103,35 @@ final class Origin {
     // Java gives the time of change where there is none of creation, so that is held still.
     FileTime fixed = FileTime.from(changed.truncatedTo(ChronoUnit.SECONDS));
     Files.setLastModifiedTime(Files.createFile(draft), fixed);
-    String text =
-        creationOf(draft) + (formatOf(folder) >= FIRST_FORMAT_WITH_LEDGER ? UPGRADED : "");
-    Files.setLastModifiedTime(Files.writeString(draft, text), fixed);
+    String upgraded = formatOf(folder) >= FIRST_FORMAT_WITH_LEDGER ? UPGRADED : "";
+    try {
+      Files.setLastModifiedTime(
+          Files.writeString(draft, creationOf(draft) + note + upgraded), fixed);
+    } catch (IOException noRoom) {
+      if (!note.isEmpty() || !markWithoutText(draft)) {
+        throw noRoom;
+      }
+    }
     sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
     sync(folder);
   }
 
-  /** An empty file matches no time of creation, and takes no block of a full disk. It blocks. */
+  /** A full disk still takes deletes, so its mark must stay fresh. Returns whether this worked. */
+  static boolean markWithoutText(Path file) throws IOException {
+    Files.setLastModifiedTime(file, textlessTimeOf(file));
+    return Files.size(file) == 0 && Files.getLastModifiedTime(file).equals(textlessTimeOf(file));
+  }
+
+  /** Emptying the file takes no block of a full disk. It blocks. */
   static void markAsCopy(Path folder) throws IOException {
     sync(Files.write(folder.resolve(FILE), new byte[0]));
     sync(folder);
   }
 
   /** It blocks. */
-  static void vouchFor(Path folder) throws IOException {
-    Files.deleteIfExists(folder.resolve(FILE));
-    sync(folder);
+  static void markAsForced(Path folder) throws IOException {
+    mark(folder, FORCED);
   }
 
   /** The highest that a manifest starts with, or zero. */
@@ -120,12 +157,25 @@ final class Origin {
     return highest;
   }
 
+  private static boolean says(Path folder, String line) throws IOException {
+    Path file = folder.resolve(FILE);
+    return Files.exists(file) && textOf(file).contains(line);
+  }
+
+  private static FileTime textlessTimeOf(Path file) throws IOException {
+    return FileTime.fromMillis(timeOfCreation(file).toMillis() - TEXTLESS_OFFSET_MILLIS);
+  }
+
   private static String textOf(Path file) throws IOException {
     return new String(Files.readAllBytes(file), US_ASCII);
   }
 
   private static String creationOf(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis() + "\n";
+    return timeOfCreation(file).toMillis() + "\n";
+  }
+
+  private static FileTime timeOfCreation(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
   }
 
   static void sync(Path path) throws IOException {

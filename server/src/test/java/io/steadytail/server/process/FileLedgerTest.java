@@ -1,5 +1,6 @@
 package io.steadytail.server.process;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -97,7 +97,7 @@ class FileLedgerTest {
     putBack(backUp("log-1"));
 
     Files.delete(shard.resolve(Origin.FILE));
-    assertThat(folder.provenance()).isEqualTo(Provenance.VOUCHED_FOR);
+    assertThat(folder.provenance()).isEqualTo(Provenance.FORCED);
 
     mark();
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
@@ -115,17 +115,59 @@ class FileLedgerTest {
     assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
   }
 
-  /** The last writes seem older than a file's creation, as if the file had been put back. */
+  /** The last write seems older than the file's creation, as if the file had been put back. */
   @Test
-  void aClockThatWasSetBackMakesNoCopy() throws Exception {
+  void aClockThatWasSetBackMakesNoCopy() {
+    var written = new FileTimes(100, 40, 40);
+
+    assertThat(written.wasPutBackAfter(0)).isFalse();
+    assertThat(written.wasAlteredAfter(0)).isFalse();
+  }
+
+  @Test
+  void aFileThatACrashKeptOutOfTheLedgerIsCheckedToo() throws Exception {
     run();
-    FileLedger ledger = mark();
+    mark();
     write("log-2");
-    ledger.update();
+    assertThat(Origin.isRestored(shard)).isFalse();
+
+    putBack(backUp("log-2"));
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void soAreThoseOfAReleaseThatKeptNoLedgerOrOrigin() throws Exception {
+    Files.write(shard.resolve("manifest-a"), new byte[] {3, 0, 0, 0});
+    assertThat(Origin.isRestored(shard)).isFalse();
+
+    putBack(backUp("manifest-a"));
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void theEmptyFileThatAScrubLeavesMakesNoCopy() throws Exception {
     write("run-3");
-    for (String name : List.of("manifest-a", "log-1", "log-2", "run-3")) {
-      Files.setLastModifiedTime(shard.resolve(name), FileTime.from(Instant.now().minusSeconds(60)));
-    }
+    mark();
+    Files.delete(shard.resolve("run-3"));
+    letTheClockTick();
+
+    Files.createFile(shard.resolve("run-3"));
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void norDoLogFilesThatWereRenamedJustBeforeACrash() throws Exception {
+    run();
+    write("log-2");
+    FileLedger ledger = mark();
+    letTheClockTick();
+
+    Files.move(shard.resolve("log-1"), shard.resolve("log-3"));
+    ledger.update();
+    Files.move(shard.resolve("log-2"), shard.resolve("log-4"));
 
     assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
   }
@@ -184,19 +226,86 @@ class FileLedgerTest {
     assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
   }
 
-  /** A limit: no file is new, just as if the node had stopped at the time of the backup. */
   @Test
-  void aBackupFromSinceTheLastMarkThatIsWrittenIntoTheExistingFiles() throws Exception {
+  void soIsOneFromSinceTheLastMark() throws Exception {
+    run();
+    mark();
+    Path backup = backUp("log-1");
+    write("log-1");
+    letTheClockTick();
+
+    writeInPlace(backup);
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  @Test
+  void andAWholeFolderThatIsWrittenBackWithoutItsTimes() throws Exception {
+    run();
+    mark();
+    List<Path> backups = List.of(backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE));
+    write("log-1");
+
+    for (Path backup : backups) {
+      Files.write(shard.resolve(backup.getFileName()), Files.readAllBytes(backup));
+    }
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.COPIED);
+  }
+
+  /** Kubernetes does this whenever it mounts a volume. */
+  @Test
+  void aChangeOfOwnerAfterACrashMakesNoCopy() throws Exception {
+    folder.provenance();
+    run();
+    mark();
+
+    changeOwner();
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
+  void afterAnOrderlyStopFilesMayBeTouchedButNoEarlierBackupPasses() throws Exception {
+    run();
+    mark();
+    List<Path> backups = List.of(backUp("log-1"), backUp(Origin.FILE), backUp(FileLedger.FILE));
+    write("log-1");
+    folder.markAsClosed();
+    changeOwner();
+    assertThat(Origin.isRestored(shard)).isFalse();
+
+    for (Path backup : backups) {
+      writeInPlace(backup);
+    }
+
+    assertThat(Origin.isCopy(shard)).isTrue();
+  }
+
+  /** The folder is just as if the node had crashed at the time of the backup. */
+  @Test
+  void aChangeOfOwnerAfterABackupFromSinceTheLastMarkWasWrittenInPlace() throws Exception {
+    folder.provenance();
     run();
     mark();
     Path backup = backUp("log-1");
     write("log-1");
 
     writeInPlace(backup);
+    changeOwner();
 
     Provenance found = folder.provenance();
     KnownBug.expectFailure(
         "noticed", () -> assertThat(found).as("noticed").isEqualTo(Provenance.COPIED));
+  }
+
+  private void changeOwner() throws Exception {
+    letTheClockTick();
+    try (var files = Files.walk(dir.resolve("node"))) {
+      for (Path file : files.toList()) {
+        Files.setAttribute(file, "unix:gid", Files.getAttribute(dir, "unix:gid"), NOFOLLOW_LINKS);
+      }
+    }
   }
 
   private void run() throws Exception {

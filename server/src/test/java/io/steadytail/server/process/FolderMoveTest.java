@@ -96,7 +96,16 @@ class FolderMoveTest {
     assertThatThrownBy(() -> FolderMove.handOver(copy)).hasMessageContaining("itself a copy");
     assertThat(start(copy)).isEqualTo(Provenance.COPIED);
     FolderMove.adopt(copy, null, true);
-    assertThat(start(copy)).isEqualTo(Provenance.VOUCHED_FOR);
+    assertThat(start(copy)).isEqualTo(Provenance.FORCED);
+  }
+
+  @Test
+  void soDoesOneWithoutItsTicket() throws Exception {
+    Path stale = callAMoveOffAndWrite();
+
+    FolderMove.adopt(stale, null, true);
+
+    assertThat(start(stale)).isEqualTo(Provenance.FORCED);
   }
 
   @Test

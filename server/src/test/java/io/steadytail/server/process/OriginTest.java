@@ -76,6 +76,22 @@ class OriginTest {
   }
 
   @Test
+  void aMarkThatTakesNoBlockOfAFullDiskTellsCopiesToo() throws Exception {
+    assumeTimesOfCreation();
+    Path full = Files.createDirectory(dir.resolve("full"));
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+
+    assertThat(Origin.markWithoutText(Files.createFile(full.resolve(Origin.FILE)))).isTrue();
+    Thread.sleep(50);
+    Files.copy(full.resolve(Origin.FILE), copy.resolve(Origin.FILE), COPY_ATTRIBUTES);
+
+    assertThat(Origin.isCopy(full)).isFalse();
+    assertThat(Origin.isCopy(copy)).isTrue();
+    Origin.markAsCopy(full);
+    assertThat(Origin.isCopy(full)).isTrue();
+  }
+
+  @Test
   void aMarkThatFailsIsTriedAgain() throws Exception {
     try (DataFolder folder = DataFolder.lock(dir)) {
       Path shard = folder.subfolder("shard-0");

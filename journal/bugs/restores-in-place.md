@@ -1,0 +1,33 @@
+# A backup that was written into the existing files passed for the original
+
+**Found by** the developers, as limits of [the ledger](../old-copies.md#restores-without-a-clock). A reviewer (a model) pointed out that 0.3.0 had noticed some of them.
+
+**How it showed.** On three real nodes of 0.4.0, the folders were backed up, 100 keys were overwritten, and the backups were put back within the minute. `status` was healthy, and 20 of 20 reads gave the old value.
+That was so with `cp -a` after an orderly stop, with `cp -a` after `kill -9`, and with a script that writes only the changed files, as `rsync --inplace` does.
+
+**Cause.** Only times of creation were checked, and such a restore creates no file.
+
+**Fix.**
+
+| What passed | What shows it now |
+|---|---|
+| A backup from the last minute before an orderly stop | `origin` is renewed once the stores have closed |
+| One from the last minute before a crash | The ledger notes when each file was last touched. A write leaves that time equal to the time of modification, and a tool that sets the latter back does not |
+| Any backup, on a file system without times of creation | The same lines, which are kept there through an orderly stop too |
+| A file that the ledger lacks, or a folder from before ledgers, with or without `origin` | It was created after the store's last write, and then given an older time. That is 0.3.0's rule, but a file whose last change was a write is never suspected, so a clock that is set back does no harm |
+| A backup from while the disk was full, when `origin` could not be renewed | `origin` is then an empty file, whose time of modification follows from its time of creation |
+
+A change of owner touches every file too, and Kubernetes makes one at each mount. Taking that for a restore would have made every power cut there need an operator.
+So the data folder has a symbolic link, `owner`. A change of owner touches it, while `cp` replaces it and `rsync` leaves it alone.
+
+The ledger also had a false alarm. A scrub that opens a run just after a merge has deleted it leaves an empty file of that name for a moment. After a crash just then, the folder counted as a copy. Empty files are now passed over.
+
+**Tests.** `FileLedgerTest` and `OriginTest`. On real processes, the three restores above, `cp -r`, and `cp -a` followed by `chown -R` now refuse all 20 reads. A crash followed by `chown -R` alone serves them.
+
+**Cost.** A sync for each shard each minute, and three at a stop. After a crash, `chmod -R`, a relabelling of single files or a hard link makes the folder a copy. Without times of creation, so does `chown -R`, also after an orderly stop.
+0.4.0 takes the empty `origin` of a full disk for a copy.
+
+**What is left.** A backup from the last minute before a crash passes if it is written in place, leaves the link alone, and either is followed by `chown -R`, or skips `origin` and gives the other files new times.
+Every byte and every time is then as if the node had crashed at the backup, or had made its last write late. `aChangeOfOwnerAfterABackupFromSinceTheLastMarkWasWrittenInPlace` is expected to fail.
+Renewing `origin` more often would shorten the minute. Only a new file in every commit would close it, which was not tried.
+A folder without `origin` whose files all have new times passes too, as does a new file with a new time that the ledger lacks.

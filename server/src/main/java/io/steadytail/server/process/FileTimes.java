@@ -1,0 +1,60 @@
+package io.steadytail.server.process;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What a file's times, in nanoseconds, say of who last changed it.
+ *
+ * <p>A write sets the last two from one reading of the clock. So no clock can make a file that only
+ * the store has written look restored.
+ *
+ * @param created no tool can set it
+ * @param modified tools that restore a file set it back
+ * @param touched the time of its last change of any kind, which no tool can set
+ */
+record FileTimes(long created, long modified, long touched) {
+  /** Empty for an empty file too: a scrub leaves one if it opens a run that was just deleted. */
+  static Optional<FileTimes> of(Path file) throws IOException {
+    try {
+      Map<String, Object> found =
+          Files.readAttributes(
+              file, "unix:size,creationTime,lastModifiedTime,ctime", NOFOLLOW_LINKS);
+      var times =
+          new FileTimes(
+              nanos(found, "creationTime"),
+              nanos(found, "lastModifiedTime"),
+              nanos(found, "ctime"));
+      return (long) requireNonNull(found.get("size")) > 0 ? Optional.of(times) : Optional.empty();
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  long createdMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(created);
+  }
+
+  /** Whether its last change came after then, and was no write. */
+  boolean wasAlteredAfter(long time) {
+    return touched != modified && touched > time;
+  }
+
+  /** Whether it was made after then, and given an older time. */
+  boolean wasPutBackAfter(long time) {
+    return touched != modified && created > Math.max(time, modified);
+  }
+
+  private static long nanos(Map<String, Object> attributes, String name) {
+    return ((FileTime) requireNonNull(attributes.get(name))).to(TimeUnit.NANOSECONDS);
+  }
+}
