@@ -14,4 +14,12 @@
 
 **Cost.** A partition's state can be some 170 bytes larger. A node of 0.4.0 keeps only eight places, so beside it a partition that uses more is pulled in every round.
 
-**What remains.** The state is bounded. If all eight are in use and over three are replaced during one absence, a forgotten one can return until its `--keep` ends, or it is forgotten again. `itBringsBackNoneOfFourEither` is expected to fail. With over six, the hold that is furthest behind is cut.
+## With over three replaced
+
+Their marks made room, and a returning member still brought those names back.
+
+**Fix.** When all eleven places are taken, the oldest mark's date is a *horizon*. A name that the state lacks, and whose hold is no later, counts as forgotten. A new consumer with an older cursor is dated just after the horizon, with its end unchanged. The format is the same.
+
+**Tests.** `ConsumersTest.itBringsBackNoneWhoseMarksHaveMadeRoom`, and `HoldScenariosTest.aNewNameWithAnOldCursorIsHeldThoughEveryPlaceIsTaken`.
+
+**Cost.** That consumer's lag shows too short until it passes the horizon. The horizon goes when one of the eleven ends, so a member that is away beyond that can still bring back a name with a longer `--keep`.

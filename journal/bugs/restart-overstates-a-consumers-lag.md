@@ -6,6 +6,8 @@
 
 **Cause.** `Holds` keeps the last reported time in memory, and the saved one may be ten minutes older. A restarted node has only that, until the consumer next reports.
 
-**Still open.** No fix has been tried. Nodes could save the time once a consumer falls silent, but that save must not outrank a peer's newer report, or bring back a consumer that was forgotten.
+**Fix.** A shard saves the last reported time once a consumer has been silent for two rounds of repair, some 6 s. The hold keeps its serial and its end, so it outranks no newer report and no mark of forgetting. A node that restarted sooner learns it from its peers.
 
-**Test.** `HoldScenariosTest.aRestartedNodeCountsTheLagFromTheLastReport`, which is expected to fail.
+**Test.** `HoldScenariosTest.aRestartedNodeCountsTheLagFromTheLastReport`.
+
+**Cost.** One save of each partition's state whenever a named consumer stops. If all three nodes crash within those seconds, the lag is still overstated.

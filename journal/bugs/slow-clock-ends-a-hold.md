@@ -1,9 +1,13 @@
-# A slow clock and a restart end a named consumer's hold (open)
+# A slow clock ended a named consumer's hold
 
-**Found by** an independent tester (a model) of the fixes to the standby, on real processes. It was run once, with no control.
+**Found by** an independent tester (a model) of [the fix to the feed's time](feed-time-in-the-future.md), which had caused it. No release has it.
 
-One clock was two hours slow, and a consumer with `--keep 1h` reported while another node was stopped. It then missed 500 deletes, and was told to list every partition again.
+**How it showed.** One clock was two hours slow, and another node was down. A consumer with `--keep 1h` reported. Once the node was back, deletes were purged, and the consumer had to list everything.
 
-By reading, [the fix for the feed's time](feed-time-in-the-future.md) brought this. A hold is now dated by the earliest time that the clocks allow, so it has already ended when the third clock returns. That fix stays, since without it a promotion claims writes that it lacks.
+**Cause.** The hold's end was counted from the earliest that the time might be.
 
-No fix has been tried, and it has no test yet.
+**Fix.** While the clocks disagree, the hold is longer by their difference, up to 30 days. And a report that is older than its `--keep` leaves a hold as it is, since a slow clock may have dated it.
+
+**Test.** `HoldScenariosTest.aHoldOutlastsASlowClockThatWasOneOfTwo`.
+
+**Cost.** With a fast clock, a dead consumer's hold lasts that much longer. It still gives way when room is short.

@@ -56,6 +56,11 @@ public record Consumers(List<Hold> holds, long endedMillis) {
       return new Hold(name, serial + 1, FORGOTTEN, markedMillis, endMillis() - markedMillis);
     }
 
+    /** With the same end and serial, so that it outranks no later report, and no mark. */
+    public Hold datedAt(long laterMillis) {
+      return new Hold(name, serial, era, laterMillis, endMillis() - laterMillis);
+    }
+
     private boolean isForgotten() {
       return era == FORGOTTEN;
     }
@@ -85,13 +90,31 @@ public record Consumers(List<Hold> holds, long endedMillis) {
         holds.stream().mapToLong(Hold::endMillis).filter(end -> end <= nowMillis).max().orElse(0));
   }
 
+  /**
+   * If every place is taken, marks up to this date may have made room. A name that it lacks then
+   * counts as forgotten, unless its hold is later.
+   */
+  public long horizonMillis() {
+    return holds.size() < MOST_HOLDS
+        ? -1
+        : holds.stream().filter(Hold::isForgotten).mapToLong(Hold::asOfMillis).min().orElse(-1);
+  }
+
+  /** Once one of the other's holds has ended, a new name may have come in below its horizon. */
+  private Stream<Hold> notForgottenBy(Consumers other, long ended) {
+    boolean stillFull = other.holds.stream().allMatch(hold -> hold.endMillis() > ended);
+    long horizonMillis = stillFull ? other.horizonMillis() : -1;
+    return holds.stream()
+        .filter(hold -> hold.asOfMillis > horizonMillis || other.named(hold.name) != null);
+  }
+
   Consumers inheriting(Consumers peer) {
     if (peer.equals(NONE) || peer.equals(this)) {
       return this;
     }
     long ended = Math.max(endedMillis, peer.endedMillis);
     Map<String, Hold> newest = new TreeMap<>();
-    Stream.concat(holds.stream(), peer.holds.stream())
+    Stream.concat(notForgottenBy(peer, ended), peer.notForgottenBy(this, ended))
         .forEach(hold -> newest.merge(hold.name, hold, BinaryOperator.maxBy(Hold.BY_AGE)));
     return new Consumers(
         newest.values().stream()

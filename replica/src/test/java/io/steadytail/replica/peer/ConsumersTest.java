@@ -4,7 +4,6 @@ import static io.steadytail.protocol.feed.FeedMessage.Hold.MAX_CONSUMERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.peer.Consumers.Hold;
-import io.steadytail.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Every name is in use, and some are replaced while one member is away. */
@@ -52,10 +51,14 @@ final class ConsumersTest {
   }
 
   @Test
-  void itBringsBackNoneOfFourEither() throws Exception {
-    Consumers merged = afterReplacing(4).inheriting(ofAbsentMember);
+  void itBringsBackNoneWhoseMarksHaveMadeRoom() {
+    for (int replaced : new int[] {4, 8, 100}) {
+      Consumers ofOthers = afterReplacing(replaced);
 
-    KnownBug.expectFailure("feed-0", () -> assertThat(merged.lastingAt(0)).doesNotContain(hold(0)));
+      assertThat(ofOthers.lastingAt(0)).hasSize(MAX_CONSUMERS);
+      assertThat(ofOthers.inheriting(ofAbsentMember)).isEqualTo(ofOthers);
+      assertThat(ofAbsentMember.inheriting(ofOthers)).isEqualTo(ofOthers);
+    }
   }
 
   private static Consumers afterReplacing(int count) {

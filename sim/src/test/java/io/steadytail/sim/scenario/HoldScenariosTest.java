@@ -2,10 +2,13 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.net.Network;
 import io.steadytail.sim.cluster.SimConsumer;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Nodes save only some of a named consumer's reports, and that must not show. */
@@ -21,17 +24,56 @@ class HoldScenariosTest extends Scene {
   }
 
   @Scenario
-  void aRestartedNodeCountsTheLagFromTheLastReport() throws Exception {
+  void aRestartedNodeCountsTheLagFromTheLastReport() {
     followAndStop(Duration.ofSeconds(80), 8000);
     restart(a);
     awaitWhole(a);
     pass(1000);
+
+    assertThat(lags().get("search")).as("shown lag").isLessThan(7000);
+  }
+
+  @Scenario
+  void aHoldOutlastsASlowClockThatWasOneOfTwo() {
+    put(KEY);
+    b.setClockErrorMillis(-7_200_000);
+    c.crash();
+    pass(5000);
+    followAndStop(Duration.ofHours(1), 500);
+    c.start();
+    awaitWhole(c);
+
+    delete(KEY);
+    pass(5000);
+
+    assertThat(entryOn(a, KEY)).isNotNull();
+    SimConsumer next =
+        cluster.newConsumer(FeedScenariosTest.QUICK.named("search", Duration.ofHours(1)));
+    next.catchUp();
+    next.forget();
+  }
+
+  @Scenario
+  void aNewNameWithAnOldCursorIsHeldThoughEveryPlaceIsTaken() {
+    Network network = cluster.network().attach(cluster.world().newLoop(), "reporter");
+    Link link = network.connect(cluster.map().named(a.name()).endpointOf(0), (_, _) -> {});
+    await(link::isUp);
+    var old = List.of(new FeedMessage.Reached(0, 0, cluster.world().wallMillis() - 1000));
+    for (int i = 0; i < 12; i++) {
+      link.send(new FeedMessage.Hold(1, "feed" + (i - 8), 0, old));
+      pass(50);
+      link.send(new FeedMessage.Hold(2, "feed" + i, 5000, old));
+      pass(50);
+    }
+
+    assertThat(lags()).hasSize(8).containsKey("feed11");
+  }
+
+  private Map<String, Long> lags() {
     Map<String, Long> lags = new HashMap<>();
     a.tellReplicas(replicas -> lags.putAll(replicas.status().feedLagMillis()));
-    await(() -> lags.containsKey("search"));
-
-    KnownBug.expectFailure(
-        "shown lag", () -> assertThat(lags.get("search")).as("shown lag").isLessThan(7000));
+    await(() -> !lags.isEmpty());
+    return lags;
   }
 
   private void followAndStop(Duration keep, int millis) {
