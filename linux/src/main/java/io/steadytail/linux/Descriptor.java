@@ -37,7 +37,7 @@ public final class Descriptor implements Closeable {
   private final Path path;
   private int number;
 
-  private interface Downcall {
+  interface Downcall {
     int make() throws Throwable;
   }
 
@@ -71,7 +71,7 @@ public final class Descriptor implements Closeable {
     number = -1;
   }
 
-  private static int call(Downcall downcall) {
+  static int call(Downcall downcall) {
     try {
       return downcall.make();
     } catch (Throwable cause) {

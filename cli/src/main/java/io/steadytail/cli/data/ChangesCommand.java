@@ -8,6 +8,7 @@ import io.steadytail.cli.Subcommand;
 import io.steadytail.client.ChangeFeed;
 import io.steadytail.client.SteadytailException;
 import io.steadytail.client.feed.FeedOptions;
+import io.steadytail.linux.StandardOutput;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -108,6 +109,7 @@ public final class ChangesCommand implements Subcommand {
         var _ = stalls.note(feed);
         boolean due = feed.hasEnded() || System.nanoTime() - savedNanos >= SAVE_EVERY.toNanos();
         if (cursorFile != null && due) {
+          StandardOutput.awaitDelivery();
           CursorFile.save(cursorFile, batch.cursor());
           feed.acknowledge(batch.cursor());
           savedNanos = System.nanoTime();

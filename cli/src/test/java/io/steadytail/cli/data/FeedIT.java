@@ -130,6 +130,22 @@ class FeedIT {
   }
 
   @Test
+  void aCursorPassesNoLineThatWasLeftInAPipe() {
+    client.put(bytes("p:1"), bytes("1"));
+    String follow = "changes --once --prefix=p: --cursor " + dir.resolve("pipe.cursor");
+    // The reader takes all up to the middle of the key's line.
+    String reader =
+        "{ until [[ $seen == *p:1 ]]; do read -rn1 c || break; seen+=$c; done; sleep 2; }";
+    Shell.run(
+        "bash",
+        "-c",
+        "%s %s --dir %s | %s".formatted(Shell.STEADYTAIL, follow, cluster.dir, reader));
+
+    assertThat(changesIn(cluster.run((Object[]) follow.split(" ", -1))))
+        .contains("{'event':'put','key':'p:1','type':'string','value':'1'}");
+  }
+
+  @Test
   void sharesHaveEachKeyOnceBetweenThem() {
     for (int i = 0; i < 30; i++) {
       client.put(bytes("s:" + i), bytes("1"));

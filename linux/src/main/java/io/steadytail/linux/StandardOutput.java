@@ -1,0 +1,70 @@
+package io.steadytail.linux;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Says when what was printed can no longer be lost in the kernel's buffers. */
+public final class StandardOutput {
+  private static final int NUMBER = 1;
+  private static final int KIND_BITS = 0xF000;
+  private static final int PIPE = 0x1000;
+  private static final int FILE = 0x8000;
+  private static final long FIONREAD = 0x541B;
+  private static final int POLLFD_BYTES = 8;
+  private static final int WAIT_MILLIS = 5;
+
+  private static final MethodHandle IOCTL =
+      Libc.function(
+          "ioctl",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+          Linker.Option.firstVariadicArg(2));
+  private static final MethodHandle POLL =
+      Libc.function("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+
+  private StandardOutput() {}
+
+  /** Syncs a file, or waits until a pipe is empty. It fails if the pipe's reader has gone. */
+  public static void awaitDelivery() throws IOException {
+    int kind =
+        (int) Files.getAttribute(Path.of("/proc/self/fd/" + NUMBER), "unix:mode") & KIND_BITS;
+    if (kind == FILE) {
+      FileDescriptor.out.sync();
+    } else if (kind == PIPE) {
+      awaitEmptyPipe();
+    }
+  }
+
+  private static void awaitEmptyPipe() throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment count = arena.allocate(JAVA_INT);
+      // It asks for no event, so only an error is reported.
+      MemorySegment request = arena.allocate(POLLFD_BYTES, Integer.BYTES);
+      request.set(JAVA_INT, 0, NUMBER);
+      while (hasUnread(count)) {
+        boolean broken =
+            Descriptor.call(() -> (int) POLL.invokeExact(request, 1L, WAIT_MILLIS)) > 0;
+        if (broken && hasUnread(count)) {
+          throw new IOException("can't write the output: its reader has left lines unread");
+        }
+      }
+    }
+  }
+
+  private static boolean hasUnread(MemorySegment count) throws IOException {
+    if (Descriptor.call(() -> (int) IOCTL.invokeExact(NUMBER, FIONREAD, count)) != 0) {
+      throw new IOException("can't tell how much of the output has been read");
+    }
+    return count.get(JAVA_INT, 0) > 0;
+  }
+}
