@@ -37,7 +37,7 @@ A closed replica reserves no version, but takes the stores of those that were re
 
 - Two quiet replicas are not enough. One may be alone with a write that the third is about to acknowledge, and the feed may read the other two.
 - A round that has only its promises leaves no trace, and its proposer may have missed the change of gate. But each vote carries a standing, so the proposer checks again after every step before the commit.
-  A round that is given up after its proposal may still be closed later, on the old cluster alone. That is why the way back begins with a whole copy.
+  A round that was given up after its proposal [could still be closed later](bugs/write-lands-on-the-old-cluster-after-a-switch.md), on the old cluster alone. That is why the way back begins with a whole copy.
 - A standby must check stores too. Otherwise a replica that missed a promotion could hold an application's write, and promise it as the base of an old mirror's round.
 - A cursor shows an accepted loss only once it is saved. So the gate holds the last loss that the standby may follow.
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -77,7 +78,10 @@ public final class Gates {
                         .filter(
                             vote -> vote.quiet() && vote.gate().generation() == closed.generation())
                         .toList());
-    return new Canvass(WriteGate.FIRST, partitions(), partitions(), isEnough).start();
+    Supplier<CompletableFuture<Survey>> canvass =
+        () -> new Canvass(WriteGate.FIRST, partitions(), partitions(), isEnough).start();
+    // A replica that closes its last record may open one on another, which had been quiet.
+    return canvass.get().thenCompose(once -> canvass.get());
   }
 
   private static boolean isQuorum(List<GateState> votes) {

@@ -371,6 +371,10 @@ final class Proposer {
       Body.Step step,
       Predicate<Poll.Quorum> wantsThird,
       Consumer<Poll.Quorum> carried) {
+    if (step instanceof Body.Accept && dismissThoseShutOut()) {
+      next(); // The gate rose while the round waited for a coordinator or a script.
+      return;
+    }
     Lane lane = Objects.requireNonNull(turn).lane();
     poll =
         new Poll(

@@ -16,6 +16,7 @@ import io.steadytail.replica.peer.PeerMessage.Exchange;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -95,13 +96,17 @@ public final class Rounds {
 
   /** Takes a step of a peer's round. */
   public void serve(Link link, Partition partition, Exchange call, Body.Step step) {
-    chamberOf(partition)
-        .acceptor
-        .serve(
-            step,
-            answer ->
-                partition.whenSaved(
-                    () -> link.send(partition.exchange(call.from(), call.call(), answer))));
+    Consumer<Body.Answer> reply =
+        answer ->
+            partition.whenSaved(
+                () -> link.send(partition.exchange(call.from(), call.call(), answer)));
+    if (step instanceof Body.Accept
+        && call.standing().watermarks().gate().generation() < partition.gate().generation()) {
+      // This replica may since have said that it is quiet (R16).
+      reply.accept(new Body.Noted());
+    } else {
+      chamberOf(partition).acceptor.serve(step, reply);
+    }
   }
 
   /** Finishes whatever round has left a key's record open, for a read that waits. */
