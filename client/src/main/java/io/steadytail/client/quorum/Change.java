@@ -124,7 +124,7 @@ public final class Change {
         context,
         key,
         Commands.readValue(commands),
-        commands.stream().anyMatch(Command::mayGrow) ? Want.TO_WRITE : Want.TO_DELETE,
+        wantOf(commands),
         Commands.countFromNow(commands),
         background,
         deadlineNanos,
@@ -135,6 +135,15 @@ public final class Change {
             decide(Objects.requireNonNull(read));
           }
         });
+  }
+
+  /** A watch that guards only reads asks for no more than a read does. */
+  private static Want wantOf(List<Command> commands) {
+    if (commands.stream()
+        .allMatch(each -> each.onlyLooks() || each instanceof Command.IfUnchanged)) {
+      return Want.VERSION;
+    }
+    return commands.stream().anyMatch(Command::mayGrow) ? Want.TO_WRITE : Want.TO_DELETE;
   }
 
   private void decide(Held mark) {
@@ -218,6 +227,11 @@ public final class Change {
         time = soFar;
         era = tally.votes().lowestEra();
       }
+    }
+
+    @Override
+    public boolean replacesTheValue() {
+      return onlyRestores(batch.commands());
     }
 
     /** Whether a command finds the key must not rest on one clock, if one before it sets a time. */

@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class Read extends Operation<@Nullable Found> {
   /** Sees each reply, and what all of them say so far. */
   interface Listener {
+    /** If so, it need not know whether the value has expired. */
+    default boolean replacesTheValue() {
+      return false;
+    }
+
     void hear(Held reply, ReadTally tally, Time time);
 
     /** Whether the votes' times are too far apart for it. If so, the read starts over. */
@@ -256,7 +261,7 @@ public final class Read extends Operation<@Nullable Found> {
     } else if (time.settled() || !(needsTime || answer.expires())) {
       end(seats, found(answer, time), now);
     } else if (!awaitsThird(seats, now)) {
-      if (!needsTime && !mayHaveExpired) {
+      if (!needsTime && (!mayHaveExpired || (onReply != null && onReply.replacesTheValue()))) {
         end(seats, found(answer, time), now);
       } else if (hasWaitedForClocks(now)) {
         fail(Failure.REFUSED, Time.DISPUTED);
