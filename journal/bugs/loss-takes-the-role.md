@@ -13,4 +13,17 @@ A mirror that sees a loss at its standby also raises its own gate again before i
 
 **Cost.** One more save for each such partition, in a cluster whose role was ever changed.
 
-**What remains.** If every other partition on its three shards is lost too, as when all of a cluster's data is, the role is still lost until a running mirror looks, which it does every 3 s. `aClusterThatLostEveryCopyKeepsItsRole` is expected to fail. A cure needs the role in the map as well, and was not tried.
+## When every partition was lost
+
+The role was still lost if the shards had no other partition, as with three nodes.
+
+**Fix.** Each node notes its shards' highest gate in the control file `role` (`HeldRole`), and passes it on with the order.
+That does not help if the only node that is left missed a switch. It can't know that, so after a loss of every partition it closes a primary that has ever had a mirror or another role. It uses the lowest gate above its own, which any real change outranks.
+
+**Dropped,** on paper: the role in the map. Two lost nodes of three take the map's newest state with them too, and role commands would need a leader.
+
+**Tests.** `aClusterThatLostEveryCopyKeepsItsRole`, which now gives the nodes 3 s to note the gate, and `theOnlyNodeThatIsLeftOpensNoSecondPrimaryThoughItMissedASwitch`.
+
+**Cost.** After such a loss, the primary needs `standby open`, even if its role was right.
+
+**What remains.** A change of role leaves no trace if every node that heard of it loses its whole folder, or its data within seconds. If it was the cluster's first, and no mirror has read the cluster, the disks are those of an ordinary primary.

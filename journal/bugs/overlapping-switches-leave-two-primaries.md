@@ -21,4 +21,4 @@ A switch opens the new primary only after two replicas of every partition have s
 
 **Cost.** The overtaken switch leaves the old source closed, and it needs `rejoin`. The cure needs the command and the source's nodes at this release.
 
-**What remains.** By reading, a command that stalls just before it opens a cluster, while a second finishes its work and a third switches back, may still open it. So the runbook still says to run one at a time.
+A command that stalled just before it opened a cluster [could still do so](stalled-command-opens-a-second-primary.md).

@@ -48,6 +48,7 @@ final class Condition {
   private final LeaseKeeper lease;
   private final SeatHolder seats;
   private final HeldVersion heldVersion;
+  private final HeldRole role;
   private final long admittedNanos;
   private final SortedMap<Integer, Integer> done = new TreeMap<>();
   private Trouble sickness = Trouble.NONE;
@@ -59,7 +60,14 @@ final class Condition {
   private @Nullable Long untoldGraceMillis;
   private long ledAtNanos;
 
-  Condition(Site site, HeldMap maps, LeaseKeeper lease, SeatHolder seats, HeldVersion heldVersion) {
+  Condition(
+      Site site,
+      HeldMap maps,
+      LeaseKeeper lease,
+      SeatHolder seats,
+      HeldVersion heldVersion,
+      HeldRole role) {
+    this.role = role;
     this.heldVersion = heldVersion;
     this.site = site;
     this.maps = maps;
@@ -176,6 +184,7 @@ final class Condition {
   }
 
   private Note note(List<ShardStatus> shards, boolean wasStarted, boolean lacksMap) {
+    role.note(shards);
     logSickness(ShardStatus.sickness(shards));
     int self = maps.identity().id();
     List<Placement> placements = maps.current().placements();

@@ -45,6 +45,7 @@ final class Participant {
   private final SavedFile<Identity> file;
   private final HeldMap maps;
   private final HeldVersion version;
+  private final HeldRole role;
   private final OwnDisk disk;
   private final LeaseKeeper lease;
   private final Condition condition;
@@ -75,7 +76,8 @@ final class Participant {
     lease =
         new LeaseKeeper(
             site.loop(), site.settings().lease(), self.id(), maps.current(), new LeaseHost());
-    condition = new Condition(site, maps, lease, seats, version);
+    role = new HeldRole(site);
+    condition = new Condition(site, maps, lease, seats, version, role);
     rollCall = new RollCall(site.loop(), self.id(), this::send, condition::note);
   }
 
@@ -220,13 +222,20 @@ final class Participant {
         }
         condition.report(false, link::send);
       }
-      case Control.AcceptLoss loss -> {
-        site.node()
-            .acceptLoss(new LossOrder(loss.number(), loss.nodes(), loss.keepers(), loss.earlier()));
-        condition.report(false, link::send);
-      }
+      case Control.AcceptLoss loss -> acceptLoss(link, loss);
       default -> {}
     }
+  }
+
+  private void acceptLoss(Link link, Control.AcceptLoss loss) {
+    role.afterLoss(
+        loss.keepers().size() == maps.current().placements().size(),
+        gate -> {
+          site.node()
+              .acceptLoss(
+                  new LossOrder(loss.number(), loss.nodes(), loss.keepers(), loss.earlier(), gate));
+          condition.report(false, link::send);
+        });
   }
 
   private void onRoll(Roll roll, Consumer<Present> up) {

@@ -133,7 +133,7 @@ final class Holdings implements Holding.Register, Desk.Partitions {
         Watermarks.of(
             all.stream()
                 .map(each -> each.partition.gate())
-                .reduce(gateAtLoss.gate(), WriteGate::orLater));
+                .reduce(gateAtLoss.gate().orLater(order.gate()), WriteGate::orLater));
     boolean namesSelf = order.nodes().contains(shard.self());
     order
         .keepers()

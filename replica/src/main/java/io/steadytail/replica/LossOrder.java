@@ -1,5 +1,6 @@
 package io.steadytail.replica;
 
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.replica.peer.AcceptedLoss;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +14,21 @@ import java.util.Set;
  * @param keepers for each partition in the cost that the operator saw, the nodes whose copies must
  *     be used, members or not. No other partition is covered
  * @param earlier the last loss of each of those partitions that has had one
+ * @param gate the node's own record of the cluster's role (R16)
  */
 public record LossOrder(
     int number,
     Set<Integer> nodes,
     Map<Integer, List<Integer>> keepers,
-    Map<Integer, AcceptedLoss> earlier) {
+    Map<Integer, AcceptedLoss> earlier,
+    WriteGate gate) {
+  public LossOrder(
+      int number,
+      Set<Integer> nodes,
+      Map<Integer, List<Integer>> keepers,
+      Map<Integer, AcceptedLoss> earlier) {
+    this(number, nodes, keepers, earlier, WriteGate.FIRST);
+  }
 
   public LossOrder(int number, Set<Integer> nodes, Map<Integer, List<Integer>> keepers) {
     this(number, nodes, keepers, Map.of());

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,11 @@ public final class FeedReader {
   public interface Sink {
     /** Whether more may be read. After a no, the reader waits for {@link #resume}. */
     boolean hasRoom();
+
+    /** Whether to pass over this partition for now. */
+    default boolean holdsUp(int partition) {
+      return false;
+    }
 
     void take(FeedStep step);
 
@@ -65,6 +71,10 @@ public final class FeedReader {
   private final Sink sink;
   private final ShardLinks links;
   private final LargeReads largeReads;
+
+  /** A value that nobody can read would keep a place of the others until each timeout. */
+  private final LargeReads largeReadsOfFailing;
+
   private final long intervalNanos;
   private final Map<Kind, Group> groups = new LinkedHashMap<>();
 
@@ -106,7 +116,9 @@ public final class FeedReader {
     this.sink = sink;
     intervalNanos = options.interval().toNanos();
     links = new ShardLinks(loop, network, INTERVALS_PER_CALL * intervalNanos);
-    largeReads = new LargeReads(loop, reads, links.timeouts, () -> !closed && sink.hasRoom());
+    BooleanSupplier hasRoom = () -> !closed && sink.hasRoom();
+    largeReads = new LargeReads(loop, reads, links.timeouts, hasRoom);
+    largeReadsOfFailing = new LargeReads(loop, reads, links.timeouts, hasRoom);
     holds = new HoldSender(loop, links, maps, options, from);
     all = from.partitions().stream().map(each -> new Track(each, from.of(each))).toList();
     stalled.tracks.addAll(all);
@@ -142,6 +154,7 @@ public final class FeedReader {
   /** Call it when the sink has room again. */
   public void resume() {
     largeReads.resume();
+    largeReadsOfFailing.resume();
     while (!closed && rounds < mostRounds && !due.isEmpty() && sink.hasRoom()) {
       due.remove().begin();
     }
@@ -229,7 +242,10 @@ public final class FeedReader {
       tracks = new ArrayList<>();
       int listings = (int) waiting.stream().filter(Track::isBeingListed).count();
       for (Track track : waiting) {
-        if (track.awaitsListing() && listings >= width) {
+        if (sink.holdsUp(track.partition)) {
+          stalled.add(track, intervalNanos);
+          continue;
+        } else if (track.awaitsListing() && listings >= width) {
           tracks.add(track);
           continue;
         }
@@ -263,7 +279,7 @@ public final class FeedReader {
       new Round(
               loop,
               reads,
-              largeReads,
+              kind.failing ? largeReadsOfFailing : largeReads,
               options.prefix(),
               passes,
               stride,

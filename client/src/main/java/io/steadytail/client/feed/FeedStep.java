@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** Some events, and how far they take a {@link FeedCursor}. */
 public final class FeedStep {
@@ -29,6 +30,16 @@ public final class FeedStep {
   /** Those in which it gives the last of the writes that were acknowledged before it was read. */
   public List<Integer> caughtUp() {
     return caughtUp;
+  }
+
+  /** Its events and progress, as a step for each partition. */
+  public Map<Integer, FeedStep> byPartition() {
+    Map<Integer, FeedStep> parts = new HashMap<>();
+    IntFunction<FeedStep> partOf = each -> parts.computeIfAbsent(each, absent -> new FeedStep());
+    events.forEach(event -> partOf.apply(event.partition()).events.add(event));
+    progress.forEach((each, reached) -> partOf.apply(each).progress.put(each, reached));
+    caughtUp.forEach(each -> partOf.apply(each).caughtUp.add(each));
+    return parts;
   }
 
   /** The mark of the last accepted loss in any of its partitions, or zero. */

@@ -14,10 +14,9 @@ import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.WriteGate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * version that this one's writes outrank (R1, C3).
  */
 public final class Mirror {
-  private static final long MOST_BYTES_AHEAD = 24 << 20;
+  private static final int MOVES_PER_INTERVAL = 20;
   private static final int INTERVALS_PER_SAVE = 10;
   private static final int INTERVALS_PER_LOOK = 30;
 
@@ -65,7 +64,7 @@ public final class Mirror {
 
   /** Under which a standby's mirrors read the feed. */
   public static String nameFor(UUID standby) {
-    return "standby-" + standby.toString().substring(0, 8);
+    return FeedMessage.Hold.nameOfMirror(standby);
   }
 
   /** Takes over from any other mirror. The future only ever fails, with the reason for stopping. */
@@ -91,9 +90,11 @@ public final class Mirror {
   }
 
   private void checkFollows(WriteGate gate) {
-    Roles.require(
-        gate.follows(source.id()),
-        Roles.describe(standby, gate) + ", not a standby of " + source.id());
+    Roles.require(gate.follows(source.id()), describeStranger(gate));
+  }
+
+  private String describeStranger(WriteGate gate) {
+    return Roles.describe(standby, gate) + ", not a standby of " + source.id();
   }
 
   private void checkHolds(WriteGate own, WriteGate found) {
@@ -133,21 +134,6 @@ public final class Mirror {
         });
   }
 
-  /** A step of the feed, while the standby lacks some of it or of an earlier one. */
-  private static final class Unapplied {
-    final FeedStep step;
-    final long bytes;
-    int writesLeft = 1;
-
-    /** What a checkpoint may say once this is applied. */
-    long drained;
-
-    Unapplied(FeedStep step) {
-      this.step = step;
-      bytes = step.bytes();
-    }
-  }
-
   /** The work under one term. */
   private final class Run implements FeedReader.Sink {
     final FeedReader reader;
@@ -158,13 +144,17 @@ public final class Mirror {
     private final Writes writes;
     private final Sweeps sweeps;
     private final Drain drain;
+    private final SourceRole sourceRole = new SourceRole(source, standby);
     private final Predicate<byte[]> isData = Checkpoint.isData(source.id(), standby.id());
-    private final Queue<Unapplied> steps = new ArrayDeque<>();
+    private final Backlog backlog = new Backlog(this::onApplied);
+
+    /** Applied, but not yet in the cursor, which is copied whenever it moves. */
+    private final List<FeedStep> passed = new ArrayList<>();
 
     private FeedCursor applied;
     private long asOfMillis;
     private long drained;
-    private long bytesAhead;
+    private long drainedOnceApplied;
     private long changes;
 
     Run(WriteGate gate, long losses, Checkpoint saved) {
@@ -177,6 +167,7 @@ public final class Mirror {
       applied = FeedCursor.start(source.map(), options);
       asOfMillis = saved.asOfMillis();
       drained = saved.drained();
+      drainedOnceApplied = drained;
       drain = new Drain(source, drained);
       reader =
           new FeedReader(
@@ -200,7 +191,12 @@ public final class Mirror {
 
     @Override
     public boolean hasRoom() {
-      return bytesAhead < MOST_BYTES_AHEAD;
+      return backlog.hasRoom();
+    }
+
+    @Override
+    public boolean holdsUp(int partition) {
+      return backlog.isStuck(partition);
     }
 
     @Override
@@ -211,19 +207,29 @@ public final class Mirror {
                 "a loss was accepted at the source, so the standby may hold the last copies: promote it, or back it up and run 'steadytail standby resync'"));
         return;
       }
-      var unapplied = new Unapplied(step);
-      steps.add(unapplied);
-      bytesAhead += unapplied.bytes;
+      step.byPartition().forEach(this::apply);
+      sweeps.onPasses(step.partitions());
+      long generation = drain.after(step);
+      if (generation != drainedOnceApplied) {
+        drainedOnceApplied = generation;
+        backlog.whenApplied(
+            () -> {
+              drained = generation;
+              watch(save()); // Applications wait for this.
+            });
+      }
+    }
+
+    private void apply(int partition, FeedStep step) {
+      Backlog.Unapplied unapplied = backlog.add(partition, step);
       for (FeedEvent event : step.events()) {
         if (event instanceof FeedEvent.Put put) {
-          write(unapplied, put.partition(), put.key(), put);
+          write(unapplied, partition, put.key(), put);
         } else if (event instanceof FeedEvent.Delete delete) {
-          write(unapplied, delete.partition(), delete.key(), null);
+          write(unapplied, partition, delete.key(), null);
         }
       }
-      sweeps.onPasses(step.partitions());
-      unapplied.drained = drain.after(step);
-      onWritten(unapplied);
+      unapplied.onWritten();
     }
 
     @Override
@@ -235,37 +241,36 @@ public final class Mirror {
       return event instanceof FeedEvent.Relist relist && relist.cause() == FeedEvent.Cause.LOSS;
     }
 
-    private void write(Unapplied step, int partition, byte[] key, FeedEvent.@Nullable Put put) {
+    private void write(
+        Backlog.Unapplied step, int partition, byte[] key, FeedEvent.@Nullable Put put) {
       if (isData.test(key)) {
-        step.writesLeft++;
+        step.expectWrite();
         changes++;
         sweeps.onEvent(partition, key);
-        writes.add(key, put, () -> onWritten(step));
+        writes.add(key, put, step);
       }
     }
 
-    private void onWritten(Unapplied step) {
-      if (--step.writesLeft > 0) {
-        return;
+    private void onApplied(FeedStep step) {
+      if (passed.isEmpty()) {
+        standby.loop.schedule(
+            standby.interval.toNanos() / MOVES_PER_INTERVAL,
+            () -> {
+              moveCursor();
+              reader.resume();
+            });
       }
-      while (!steps.isEmpty() && steps.element().writesLeft == 0) {
-        pass(steps.remove());
-      }
-      standby.loop.execute(reader::resume);
-    }
-
-    private void pass(Unapplied done) {
-      bytesAhead -= done.bytes;
-      applied = applied.after(List.of(done.step));
-      for (FeedEvent event : done.step.events()) {
+      passed.add(step);
+      for (FeedEvent event : step.events()) {
         if (event instanceof FeedEvent.Relist) {
           sweeps.add(event.partition());
         }
       }
-      if (done.drained != drained) {
-        drained = done.drained;
-        watch(save()); // Applications wait for this.
-      }
+    }
+
+    private void moveCursor() {
+      applied = applied.after(passed);
+      passed.clear();
     }
 
     private long asOfMillis() {
@@ -276,6 +281,7 @@ public final class Mirror {
     }
 
     private CompletableFuture<?> save() {
+      moveCursor();
       FeedCursor cursor = applied;
       List<Integer> unswept = sweeps.unfinished();
       byte[] key = Checkpoint.keyIn(standby.id());
@@ -302,11 +308,19 @@ public final class Mirror {
       } else {
         reader.holds.keep(); // A mirror for the way back may have started during the switch.
       }
+      sourceRole.onGate(ofSource);
       return drain.onGate(ofSource);
     }
 
     private CompletableFuture<Survey> checkStandby(Survey now) {
-      if (now.losses() == losses) {
+      if (now.losses() == losses && now.gate().role() == WriteGate.Role.PRIMARY) {
+        return sourceRole
+            .closeIfLost(now.gate())
+            .thenApply(
+                outcome -> {
+                  throw new RefusedException(describeStranger(now.gate()) + outcome);
+                });
+      } else if (now.losses() == losses) {
         checkHolds(gate, now.gate());
         return CompletableFuture.completedFuture(now);
       }

@@ -68,8 +68,7 @@ public final class Roles {
                           require(
                               force || saved.isComplete() || found.gate().role() != Role.STANDBY,
                               "no mirror has finished a copy into this standby, so keys may be missing: --force promotes it all the same");
-                          return open(standby, found.gate(), Role.CLOSED)
-                              .thenApply(opened -> saved);
+                          return openStandby(standby, found.gate()).thenApply(opened -> saved);
                         }));
   }
 
@@ -79,24 +78,48 @@ public final class Roles {
         .thenCompose(claim -> set(site, claim.gate.closed()));
   }
 
-  /** Undoes {@link #close}. */
+  /** Undoes {@link #close}. A primary that was claimed may have a closing on its way. */
   public static CompletableFuture<?> open(Site site) {
-    return site.gates.look().thenCompose(found -> open(site, found.gate(), Role.STANDBY));
-  }
-
-  static CompletableFuture<Survey> open(Site site, WriteGate seen, Role refused) {
-    unless(site, refused).accept(seen);
-    return claimAbove(site, seen).thenCompose(claim -> set(site, claim.gate.opened()));
+    return site.gates
+        .look()
+        .thenApply(Survey::gate)
+        .thenCompose(
+            seen -> {
+              unless(site, Role.STANDBY).accept(seen);
+              return seen.role() == Role.PRIMARY && seen.term() == seen.generation()
+                  ? set(site, seen)
+                  : reopen(site, seen.generation());
+            });
   }
 
   /**
-   * Gives a cluster back the role that it had under a claim, after the closing that followed it.
+   * It first closes the cluster anew, which stops a stalled switch or shows that it went through.
+   */
+  static CompletableFuture<Survey> reopen(Site site, long generation) {
+    return claim(site, onlyIn(site, generation))
+        .thenCompose(
+            claim -> {
+              WriteGate closed = claim.gate.closedFor(claim.gate.limitMillis());
+              return undoClosing(site, claim.gate, closed, true);
+            });
+  }
+
+  /** If that has begun, it spreads the same gate. A new one could undo a switch back. */
+  static CompletableFuture<Survey> openStandby(Site site, WriteGate seen) {
+    unless(site, Role.CLOSED).accept(seen);
+    return seen.role() == Role.PRIMARY
+        ? set(site, seen)
+        : claimAbove(site, seen).thenCompose(claim -> set(site, claim.gate.opened()));
+  }
+
+  /**
+   * Ends the closing that followed a claim, and opens the cluster or leaves it closed.
    *
    * <p>Between the two, another command may have made it a standby, and opened a new primary. That
    * command has then been through every partition, so any one of them can tell.
    */
-  static CompletableFuture<Survey> undoClosing(Site site, WriteGate claimed) {
-    WriteGate closed = claimed.closed();
+  static CompletableFuture<Survey> undoClosing(
+      Site site, WriteGate claimed, WriteGate closed, boolean opens) {
     return site.gates
         .raiseAnywhere(closed)
         .thenCompose(
@@ -106,7 +129,7 @@ public final class Roles {
                   "another command came between, and may have opened another primary, so "
                       + describe(site, found.gate())
                       + ": see 'steadytail standby status' on both sides");
-              return set(site, claimed.role() == Role.PRIMARY ? closed.opened() : closed);
+              return set(site, opens ? closed.opened() : closed);
             });
   }
 
@@ -207,6 +230,13 @@ public final class Roles {
     return gate -> require(gate.role() != refused, describe(site, gate));
   }
 
+  private static Consumer<WriteGate> onlyIn(Site site, long generation) {
+    return gate ->
+        require(
+            gate.generation() == generation,
+            "another command came between: " + describe(site, gate));
+  }
+
   /** The first scan disturbs nobody. The second is behind the gate, and so misses no write. */
   private static CompletableFuture<Survey> markIfEmpty(
       Site source, Survey ofSource, Site standby, Consumer<WriteGate> check) {
@@ -222,7 +252,10 @@ public final class Roles {
               return set(standby, closed)
                   .thenCompose(survey -> isEmpty(standby, standby.holderOf(closed), true))
                   .thenCompose(
-                      empty -> empty ? set(standby, marked) : undoClosing(standby, claim.gate));
+                      empty ->
+                          empty
+                              ? set(standby, marked)
+                              : undoClosing(standby, claim.gate, closed, claim.gate.wantsWrites()));
             })
         .thenApply(
             survey -> {
@@ -241,11 +274,7 @@ public final class Roles {
     require(
         closed.role() == Role.CLOSED,
         describe(old, closed) + ", and only a closed cluster can rejoin");
-    Consumer<WriteGate> check =
-        gate ->
-            require(
-                gate.generation() == closed.generation(),
-                "another command came between: " + describe(old, gate));
+    Consumer<WriteGate> check = onlyIn(old, closed.generation());
     return set(old, closed) // The closing may have been interrupted.
         .thenCompose(all -> old.gates.awaitQuiet(closed))
         .thenAccept(quiet -> check.accept(quiet.gate()))

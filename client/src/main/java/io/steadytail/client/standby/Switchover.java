@@ -58,7 +58,7 @@ public final class Switchover {
   }
 
   private CompletableFuture<Survey> closeAndSwap(WriteGate before, Survey ofNext) {
-    WriteGate closed = before.closed();
+    WriteGate closed = before.closedFor(before.wantsWrites() ? timeout.toMillis() : 0);
     closedNanos = old.loop.nowNanos();
     long deadlineNanos = deadline();
     CompletableFuture<Survey> ready =
@@ -78,7 +78,7 @@ public final class Switchover {
     return within(ready)
         .exceptionallyCompose(
             failure ->
-                Roles.undoClosing(old, before)
+                Roles.undoClosing(old, before, closed, before.wantsWrites())
                     .thenCompose(undone -> CompletableFuture.failedFuture(failure)))
         .thenCompose(now -> swap(closed.following(next.id(), now.lastLoss()), now));
   }
@@ -97,7 +97,7 @@ public final class Switchover {
   }
 
   private CompletableFuture<Survey> swap(WriteGate demoted, Survey ofNext) {
-    return Roles.set(old, demoted).thenCompose(all -> Roles.open(next, ofNext.gate(), Role.CLOSED));
+    return Roles.set(old, demoted).thenCompose(all -> Roles.openStandby(next, ofNext.gate()));
   }
 
   private void checkFollows(WriteGate gate) {

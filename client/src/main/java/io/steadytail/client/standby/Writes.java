@@ -18,19 +18,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A mirror's writes. Each key has one at a time, which is repeated until it is acknowledged. Of the
  * states that wait behind it, only the last is written.
+ *
+ * <p>A partition whose writes keep failing is <i>stuck</i>. It has just one under way, and the
+ * others wait for that, so that they take no places from the rest.
  */
 final class Writes {
   /** They may all wait at one shard that paces them, and with 512 it would take itself for full. */
   private static final int MOST_AT_ONCE = 448;
 
+  private static final int INTERVALS_UNTIL_STUCK = 20;
+
+  /** Hears of one state that was added. */
+  interface Waiter {
+    /** The standby has that state, or one that was added later. */
+    void onWritten();
+
+    /** That may take long. */
+    default void onStuck() {}
+  }
+
   /** A key's next state, null for absent, and who waits for it. */
   private static final class Next {
-    final List<Runnable> waiters = new ArrayList<>(1);
+    final List<Waiter> waiters = new ArrayList<>(1);
     final byte[] key;
     FeedEvent.@Nullable Put put;
 
@@ -47,66 +62,127 @@ final class Writes {
   /** The keys that wait, and are not under way. */
   private final Queue<ByteBuffer> ready = new ArrayDeque<>();
 
+  /** By the standby's partition. The first of each is the one that keeps trying. */
+  private final Map<Integer, List<Flight>> stuck = new HashMap<>();
+
+  private int stuckWrites;
+
+  /** Those whose partition is no longer stuck. */
+  private final Queue<Flight> freed = new ArrayDeque<>();
+
   Writes(Site standby, Coordinator writer) {
     this.standby = standby;
     this.writer = writer;
   }
 
-  /** {@code done} runs once the standby has that state, or one that was added later. */
-  void add(byte[] key, FeedEvent.@Nullable Put put, Runnable done) {
+  void add(byte[] key, FeedEvent.@Nullable Put put, Waiter waiter) {
     ByteBuffer name = ByteBuffer.wrap(key);
     Next next = waiting.computeIfAbsent(name, absent -> new Next(key));
     if (next.waiters.isEmpty() && !underWay.contains(name)) {
       ready.add(name);
     }
     next.put = put;
-    next.waiters.add(done);
+    next.waiters.add(waiter);
     startMore();
   }
 
   private void startMore() {
-    while (underWay.size() < MOST_AT_ONCE && !ready.isEmpty()) {
-      ByteBuffer name = ready.remove();
-      Next next = requireNonNull(waiting.remove(name));
-      underWay.add(name);
-      write(next.key, next.put, () -> end(name, next));
+    while (underWay.size() - stuckWrites < MOST_AT_ONCE && !(ready.isEmpty() && freed.isEmpty())) {
+      if (freed.isEmpty()) {
+        ByteBuffer name = ready.remove();
+        underWay.add(name);
+        new Flight(requireNonNull(waiting.remove(name))).start();
+      } else {
+        stuckWrites--;
+        freed.remove().start();
+      }
     }
   }
 
-  private void end(ByteBuffer name, Next written) {
-    underWay.remove(name);
-    if (waiting.containsKey(name)) {
-      ready.add(name);
-    }
-    written.waiters.forEach(Runnable::run);
-    startMore();
-  }
+  /** One state, from its first attempt until it is acknowledged. */
+  private final class Flight {
+    private final Next state;
+    private final byte[] key;
+    private final int partition;
+    private long startNanos;
+    private boolean probes;
 
-  private void write(byte[] key, FeedEvent.@Nullable Put put, Runnable done) {
-    if (put == null) {
-      standby.<Boolean>insist(
-          (deadline, outcome) -> writer.delete(key, deadline, outcome), existed -> done.run());
-      return;
+    Flight(Next state) {
+      this.state = state;
+      key = state.key;
+      partition = standby.map().partitionOf(key);
     }
-    Expiry expiry =
-        put.expiresAtMillis() == Item.NEVER ? Expiry.NEVER : new Expiry.At(put.expiresAtMillis());
-    if (put.type() == ValueType.STRING) {
-      standby.<Boolean>insist(
-          (deadline, outcome) -> writer.put(key, put.value(), expiry, deadline, outcome),
-          existed -> done.run());
-      return;
+
+    void start() {
+      startNanos = standby.loop.nowNanos();
+      write(state.put, this::end);
     }
-    List<Command> restore =
-        List.of(new Command.Restore(put.type(), put.value(), Expiry.lifeOf(expiry)));
-    standby.<List<Answer>>insist(
-        (deadline, outcome) -> writer.change(key, restore, deadline, outcome),
-        answers -> {
-          if (answers.getFirst().status() == Answer.Status.TOO_LARGE) {
-            // A conditional write can't replace a large string. The source deleted it first, too.
-            write(key, null, () -> write(key, put, done));
-          } else {
-            done.run();
-          }
-        });
+
+    private void end() {
+      if (probes) {
+        stuckWrites--;
+        requireNonNull(stuck.remove(partition)).stream().skip(1).forEach(freed::add);
+      }
+      ByteBuffer name = ByteBuffer.wrap(key);
+      underWay.remove(name);
+      if (waiting.containsKey(name)) {
+        ready.add(name);
+      }
+      state.waiters.forEach(Waiter::onWritten);
+      startMore();
+    }
+
+    /** It makes no more attempts once it has stood back. It is started again when it is freed. */
+    private <T> void insist(Site.Attempt<T> attempt, Consumer<T> done) {
+      standby.<T>insist(
+          (deadline, outcome) -> {
+            if (!standsBack()) {
+              attempt.make(deadline, outcome);
+            }
+          },
+          done);
+    }
+
+    private boolean standsBack() {
+      long triedNanos = standby.loop.nowNanos() - startNanos;
+      boolean overdue = triedNanos >= INTERVALS_UNTIL_STUCK * standby.interval.toNanos();
+      if (probes || !(overdue || stuck.containsKey(partition))) {
+        return false;
+      }
+      probes = !stuck.containsKey(partition);
+      stuck.computeIfAbsent(partition, absent -> new ArrayList<>()).add(this);
+      stuckWrites++;
+      state.waiters.forEach(Waiter::onStuck);
+      standby.loop.execute(Writes.this::startMore);
+      return !probes;
+    }
+
+    private void write(FeedEvent.@Nullable Put put, Runnable done) {
+      if (put == null) {
+        this.<Boolean>insist(
+            (deadline, outcome) -> writer.delete(key, deadline, outcome), existed -> done.run());
+        return;
+      }
+      Expiry expiry =
+          put.expiresAtMillis() == Item.NEVER ? Expiry.NEVER : new Expiry.At(put.expiresAtMillis());
+      if (put.type() == ValueType.STRING) {
+        this.<Boolean>insist(
+            (deadline, outcome) -> writer.put(key, put.value(), expiry, deadline, outcome),
+            existed -> done.run());
+        return;
+      }
+      List<Command> restore =
+          List.of(new Command.Restore(put.type(), put.value(), Expiry.lifeOf(expiry)));
+      this.<List<Answer>>insist(
+          (deadline, outcome) -> writer.change(key, restore, deadline, outcome),
+          answers -> {
+            if (answers.getFirst().status() == Answer.Status.TOO_LARGE) {
+              // A conditional write can't replace a large string. The source deleted it first, too.
+              write(null, () -> write(put, done));
+            } else {
+              done.run();
+            }
+          });
+    }
   }
 }

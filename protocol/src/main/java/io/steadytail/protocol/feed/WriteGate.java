@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
  * every claim that a mirror may yet make under the old role.
  *
  * @param term its holder's requests are admitted, unless the role is primary
- * @param source the cluster that a standby follows
+ * @param source the cluster that a standby follows. A closed gate keeps its {@link #limitMillis}
+ *     here
  * @param sourcesLoss the mark of the last accepted loss there that it may follow
  * @param lastStandby the last generation in which the cluster was a standby, or zero if none is
  *     known
@@ -29,6 +30,11 @@ public record WriteGate(
 
   private static final int MOST_CHANGES_PER_CLAIM = 2;
 
+  private static final long CLAIM_SPAN = 1L << 28;
+
+  /** Room for 65,536 claims while one command stalls, and for 262,144 generations. */
+  private static final long GENERATION_SPAN = 1L << 44;
+
   private static final Comparator<WriteGate> BY_AGE =
       Comparator.comparingLong(WriteGate::generation)
           .thenComparingLong(WriteGate::term)
@@ -43,9 +49,13 @@ public record WriteGate(
     STANDBY
   }
 
-  /** The random part keeps apart two claims that start from one gate. */
+  /**
+   * The random part keeps apart two claims that start from one gate. A change of role hides any
+   * higher claim of the generation before, so the first claim after it leaps over those.
+   */
   public WriteGate claimed(RandomGenerator random) {
-    long next = term + MOST_CHANGES_PER_CLAIM + 1 + random.nextLong(1L << 36);
+    long least = Math.max(term, generation + GENERATION_SPAN) + MOST_CHANGES_PER_CLAIM + 1;
+    long next = least + random.nextLong(CLAIM_SPAN);
     return new WriteGate(generation, next, role, source, sourcesLoss, lastStandby);
   }
 
@@ -54,7 +64,21 @@ public record WriteGate(
   }
 
   public WriteGate closed() {
-    return new WriteGate(term + 1, term + 1, Role.CLOSED, NO_SOURCE, 0, lastStandby);
+    return closedFor(0);
+  }
+
+  public WriteGate closedFor(long limitMillis) {
+    return new WriteGate(term + 1, term + 1, Role.CLOSED, new UUID(0, limitMillis), 0, lastStandby);
+  }
+
+  /** For how long a switch meant to close a primary at most. Any other gate has zero. */
+  public long limitMillis() {
+    return role == Role.CLOSED ? source.getLeastSignificantBits() : 0;
+  }
+
+  /** Whether it is a primary's, or was closed only for a switch. */
+  public boolean wantsWrites() {
+    return role == Role.PRIMARY || limitMillis() > 0;
   }
 
   public WriteGate following(UUID cluster, long itsLoss) {

@@ -9,6 +9,7 @@ import io.steadytail.client.Expiry;
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.client.Operations.Watched;
 import io.steadytail.client.SteadytailException;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Mirror;
@@ -144,6 +145,15 @@ public final class Regions {
               new Command.Delete(null, false),
               new Command.Typed(Verb.HSET, List.of(bytes("f"), bytes("<" + number + ">")), 0));
       return call((deadline, outcome) -> client.change(bytes(key), commands, deadline, outcome));
+    }
+
+    public CompletableFuture<Watched> watch(String key) {
+      return call((deadline, outcome) -> client.watch(bytes(key), true, deadline, outcome));
+    }
+
+    public CompletableFuture<List<Answer>> change(String key, Command... commands) {
+      return call(
+          (deadline, outcome) -> client.change(bytes(key), List.of(commands), deadline, outcome));
     }
 
     public CompletableFuture<Boolean> delete(String key) {

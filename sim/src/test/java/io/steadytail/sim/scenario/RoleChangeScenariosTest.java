@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.client.standby.Roles;
 import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
 import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
@@ -17,6 +19,7 @@ import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Commands that change roles, while they stall, overlap or meet a restart. */
 class RoleChangeScenariosTest extends StandbyScene {
@@ -163,18 +166,37 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aClusterThatLostEveryCopyKeepsItsRole() throws Exception {
+  void aClusterThatLostEveryCopyKeepsItsRole() {
+    regions.start(east, west, Roles::mark).await();
     regions.start(east, Roles::close).await();
+    pass(3000); // The nodes note their gates.
 
     lose(east, east.members());
+    lose(west, west.members());
 
-    KnownBug.expectFailure(
-        "PRIMARY", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED));
+    assertThat(survey(east).gate().role()).isEqualTo(Role.CLOSED);
+    assertThat(survey(west).gate().role()).isEqualTo(Role.STANDBY);
   }
 
   @Scenario
-  void theSourceOfASwitchThatWasKilledTakesWritesAgain() throws Exception {
+  void theOnlyNodeThatIsLeftOpensNoSecondPrimaryThoughItMissedASwitch() {
     markAndMirror();
+    pass(3000);
+    SimNode unaware = east.withId(3);
+    List<SimNode> others = List.of(east.withId(1), east.withId(2));
+    unaware.crash();
+    swap(east, west).await();
+    others.forEach(SimNode::crash); // Before they have noted the gate.
+    unaware.start();
+
+    lose(east, others);
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void theSourceOfASwitchThatWasKilledTakesWritesAgain() {
+    Job mirror = markAndMirror();
     Job swap = swap(east, west);
     Gate closing = stopRaising(Role.CLOSED).awaitCatch();
     stop(west, Message.class).from(swap);
@@ -183,8 +205,127 @@ class RoleChangeScenariosTest extends StandbyScene {
     swap.kill();
     pass(3000);
 
+    assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY);
+    assertThat(mirror.result).isNotDone();
+  }
+
+  @Scenario
+  void aSwitchThatIsKilledAfterTheDemotionLeavesAPrimary() throws Exception {
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate opening = stopOpening(west).awaitCatch();
+    swap.kill();
+    opening.lift();
+    pass(3000);
+
     KnownBug.expectFailure(
-        "CLOSED", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY));
+        "STANDBY", () -> assertThat(survey(west).gate().role()).isEqualTo(Role.PRIMARY));
+  }
+
+  @Scenario
+  void aMirrorOpensNoSourceThatAnOperatorHadClosed() {
+    markAndMirror();
+    regions.start(east, Roles::close).await();
+    Job swap = swap(east, west);
+    stopRaising(Role.STANDBY).awaitCatch();
+    swap.kill();
+    pass(4000);
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aSwitchThatWakesWhileItsSourceIsBeingOpenedLeavesOnePrimary() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate demotion = stopRaising(Role.STANDBY).awaitCatch();
+    Job open = regions.start(east, Roles::open);
+    Gate opening = stopOpening(east).awaitCatch();
+
+    demotion.deliver();
+    regions.world.await(swap.result::isDone);
+    opening.deliver();
+    open.await();
+
+    done(inEast.put(KEY, 1));
+    assertRefusesWrites(inWest);
+  }
+
+  @Scenario
+  void commandsThatStallThroughASwitchAndBackOpenNoSecondPrimary() {
+    markAndMirror();
+    Job first = swap(east, west);
+    Gate opening = stopOpening(west).from(first).awaitCatch();
+    List<Gate> stalled = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      // Each takes the switch up, and claims a term above all the others.
+      stalled.add(stopOpening(west).from(swap(east, west)).awaitCatch());
+    }
+    opening.deliver();
+    first.await();
+    regions.mirror(west, east);
+    swap(west, east).await();
+
+    stalled.forEach(Gate::deliver);
+    pass(500);
+
+    done(inEast.put(KEY, 1));
+    assertRefusesWrites(inWest);
+  }
+
+  @Scenario
+  void aMirrorClosesALostSourceThatReturns() {
+    Job mirror = promoteWithoutTheSource();
+
+    east.members().forEach(SimNode::start);
+
+    assertThat(mirror.refusal()).contains("is a primary", "closed");
+    assertRefusesWrites(inEast);
+    rejoin(new ArrayList<>()).await();
+  }
+
+  @Scenario
+  void aMirrorSparesALostSourceOnceThePromotionIsTakenBack() {
+    Job mirror = promoteWithoutTheSource();
+
+    regions.start(west, Roles::close).await();
+    mirror.refusal();
+    east.members().forEach(SimNode::start);
+
+    assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY);
+  }
+
+  @Scenario
+  void aTermIsOfNoUseWithoutAnAdminsRights() {
+    Job mirror = markAndMirror();
+    west.network().setRights(mirror.toString(), Rights.WRITE);
+    west.network().reset(mirror.toString());
+
+    done(inEast.put(KEY, 1));
+    done(inEast.putHash("hash", 1));
+    pass(1000);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
+    assertThat(done(inWest.get("hash"))).isEqualTo(Regions.ABSENT);
+    assertThat(mirror.refusal()).contains("may not");
+  }
+
+  private Job promoteWithoutTheSource() {
+    Job mirror = markAndMirror();
+    east.members().forEach(SimNode::cutPower);
+    promote().await();
+    pass(3000);
+    return mirror;
+  }
+
+  private static Gate stopOpening(SimCluster cluster) {
+    return new Gate(
+        cluster,
+        message ->
+            message instanceof FeedMessage.RaiseGates(_, WriteGate gate, _)
+                && gate.role() == Role.PRIMARY
+                && gate.term() > 0
+                && gate.term() == gate.generation());
   }
 
   /** Both claim east. The one with the higher term stalls, and closes it once the other is done. */

@@ -9,6 +9,11 @@ import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Roles;
 import io.steadytail.client.standby.Verification;
+import io.steadytail.core.Version;
+import io.steadytail.engine.Records;
+import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.feed.FeedMessage;
 import io.steadytail.protocol.feed.Mirrored;
 import io.steadytail.protocol.feed.WriteGate;
@@ -20,11 +25,9 @@ import io.steadytail.protocol.net.Rights;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
-import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,18 +55,77 @@ class StandbyScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aKeyWhoseLifeIsExtendedStaysInTheStandby() throws Exception {
+  void aLifeThatWasExtendedReachesTheStandbyEvenAfterTheOldOneHasEndedThere() {
     Job mirror = markAndMirror();
+    extendALifeBehind(mirror);
+
+    mirror.loop.resume();
+    regions.awaitCaughtUp(west);
+    promote().await();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aPromotionCountsAnExtensionThatItLacksAsAnUnmirroredWrite() {
+    long extendedMillis = extendALifeBehind(markAndMirror());
+
+    assertThat(((Checkpoint) promote().await()).asOfMillis()).isLessThan(extendedMillis);
+    regions.start(east, Roles::close).await();
+    List<FeedEvent> saved = new ArrayList<>();
+    rejoin(saved).await();
+
+    assertThat(saved).last().isInstanceOf(FeedEvent.Put.class);
+  }
+
+  /** Returns when the extension was acknowledged. */
+  private long extendALifeBehind(Job mirror) {
     done(inEast.put(KEY, 1, 0, new Expiry.After(1500)));
     regions.awaitCaughtUp(west);
     mirror.loop.pause();
-    done(inEast.put(KEY, 1));
+    giveHalfAnHour();
+    long extendedMillis = regions.world.wallMillis();
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
-    pass(2000);
+    awaitPurge(west);
+    return extendedMillis;
+  }
 
-    KnownBug.expectFailure(
-        "never expired",
-        () -> assertThat(done(inWest.get(KEY))).as("never expired at the source").isEqualTo(1));
+  private void giveHalfAnHour() {
+    done(inEast.change(KEY, new Command.Expire(Life.after(1_800_000), 0, false)));
+  }
+
+  @Scenario
+  void aHashWhoseExpiryLiesBetweenTheStandbysClocksIsReplaced() {
+    markAndMirror();
+    done(inEast.putHash(KEY, 1));
+    giveHalfAnHour();
+    regions.awaitCaughtUp(west);
+    west.withId(1).crash();
+    west.withId(2).setClockErrorMillis(3_600_000);
+    pass(3000);
+
+    done(inEast.putHash(KEY, 2));
+    regions.awaitCaughtUp(west);
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
+  }
+
+  @Scenario
+  void aStandbyAnswersReadsUnderAWatch() {
+    done(inEast.put(KEY, 1));
+    markAndMirror();
+    Command[] reading = {
+      new Command.IfUnchanged(done(inWest.watch(KEY)).watch(), 1), new Command.Look(true)
+    };
+
+    assertThat(done(inWest.change(KEY, reading)).getLast().before().value())
+        .asString(UTF_8)
+        .isEqualTo("<1>");
+
+    done(inEast.put(KEY, 2));
+    regions.awaitCaughtUp(west);
+    assertThat(done(inWest.change(KEY, reading)).getFirst().status())
+        .isEqualTo(Answer.Status.ABORTED);
   }
 
   @Scenario
@@ -348,6 +410,40 @@ class StandbyScenariosTest extends StandbyScene {
     confirmations.deliver();
 
     assertThatThrownBy(() -> done(late)).hasMessageContaining("read-only");
+    pass(500);
+    assertThat(done(inEast.get(KEY))).as("on the old cluster").isEqualTo(1);
+  }
+
+  @Scenario
+  void aProposalThatArrivesAfterTheClosingGetsNoVote() {
+    pass(200);
+    Gate proposals = new Gate(east, Gate.body(Body.Accept.class));
+    var _ = inEast.putHash(KEY, 2);
+    proposals.awaitCatch();
+    SimNode proposer = east.members().stream().filter(this::hasProposal).findAny().orElseThrow();
+    proposer.pause();
+    regions.start(east, Roles::close).await();
+
+    proposals.deliver();
+    pass(10);
+
+    assertThat(east.members()).filteredOn(this::hasProposal).containsOnly(proposer);
+  }
+
+  @Scenario
+  void aSwitchWaitsForAWriteThatTheMirrorHasOnlyRead() {
+    markAndMirror();
+    Job swap = swap(east, west);
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    Gate copying = new Gate(west, mirrored(Request.Change.class));
+    done(inEast.putHash(KEY, 1));
+    closing.deliver();
+    pass(600);
+
+    copying.awaitCatch().lift();
+    swap.await();
+
+    assertThat(done(inWest.get(KEY))).isEqualTo(1);
   }
 
   @Scenario
@@ -421,10 +517,7 @@ class StandbyScenariosTest extends StandbyScene {
 
   @Scenario
   void anInterruptedClosingShowsAndARejoinFinishesIt() {
-    Blueprint one = Blueprint.onePartition();
-    regions = new Regions(regions.world, one.withCluster(one.cluster().withPartitions(2)), one);
-    east = regions.east;
-    west = regions.west;
+    foundWithPartitions(regions.world, 2, 1);
     var closing = new FeedMessage.RaiseGates(1, WriteGate.FIRST.closed(), List.of(0));
     Network network = east.network().attach(regions.world.newLoop(), "closer");
     for (Member member : east.map().present()) {
@@ -477,6 +570,7 @@ class StandbyScenariosTest extends StandbyScene {
     assertThat(regions.mirror(east, west).refusal()).contains("a loss was accepted at the source");
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
 
+    regions.start(east, Roles::open).await();
     regions.start(east, west, Roles::resync).await();
     mirror();
     assertThat(done(inWest.get(KEY))).isEqualTo(Regions.ABSENT);
@@ -494,6 +588,70 @@ class StandbyScenariosTest extends StandbyScene {
     mirror();
     promote().await();
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aPartitionOfTheStandbyThatCannotBeWrittenHoldsUpNoOther() {
+    foundWithPartitions(regions.world, 2, 2);
+    Job first = markAndMirror();
+    int stuck = 1 - west.map().partitionOf(Checkpoint.keyIn(west.map().clusterId()));
+    Gate writes =
+        new Gate(
+            west,
+            message ->
+                message instanceof Mirrored(_, Request.Read read)
+                    && west.map().partitionOf(read.key()) == stuck);
+    List<String> late = keysIn(stuck).limit(500).toList();
+    first.loop.pause();
+    late.forEach(key -> done(inEast.put(key, 1)));
+    first.loop.resume();
+    pass(1000);
+    writes.awaitCatch();
+
+    String other = keysIn(1 - stuck).findFirst().orElseThrow();
+    done(inEast.put(other, 2));
+    pass(500);
+
+    assertThat(done(inWest.get(other))).isEqualTo(2);
+    if (regions.world.newRandom().nextBoolean()) {
+      first.kill();
+      regions.mirror(east, west);
+    }
+    writes.lift();
+    regions.awaitCaughtUp(west);
+    assertThat(late).allMatch(key -> done(inWest.get(key)) == 1);
+  }
+
+  @Scenario
+  void aLargeValueThatCannotBeReadHoldsUpNoOtherPartitions() {
+    foundWithPartitions(regions.world, 2, 1);
+    markAndMirror();
+    new Gate(
+        east,
+        message ->
+            message instanceof Request.Read read
+                && read.background()
+                && east.map().partitionOf(read.key()) == 0);
+    done(inEast.put(keysIn(0).findFirst().orElseThrow(), 1, 300 << 10, Expiry.NEVER));
+    pass(8000);
+
+    for (String key : keysIn(1).limit(3).toList()) {
+      done(inEast.put(key, 2, 300 << 10, Expiry.NEVER));
+      pass(500);
+      assertThat(done(inWest.get(key))).isEqualTo(2);
+    }
+  }
+
+  private boolean hasProposal(SimNode node) {
+    return !node.storeOf(0)
+        .newestAccepted(Records.of(0), KEY.getBytes(UTF_8))
+        .equals(Version.ABSENT);
+  }
+
+  private Stream<String> keysIn(int partition) {
+    return Stream.iterate(0, i -> i + 1)
+        .map(i -> KEY + i)
+        .filter(key -> east.map().partitionOf(key.getBytes(UTF_8)) == partition);
   }
 
   @Scenario

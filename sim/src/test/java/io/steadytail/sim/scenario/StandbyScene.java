@@ -40,8 +40,16 @@ abstract class StandbyScene {
 
   @BeforeEach
   void found(RepetitionInfo repetition) {
-    var world = new SimWorld(repetition.getCurrentRepetition());
-    regions = new Regions(world, Blueprint.onePartition(), Blueprint.onePartition());
+    foundWithPartitions(new SimWorld(repetition.getCurrentRepetition()), 1, 1);
+  }
+
+  void foundWithPartitions(SimWorld world, int ofEast, int ofWest) {
+    Blueprint one = Blueprint.onePartition();
+    regions =
+        new Regions(
+            world,
+            one.withCluster(one.cluster().withPartitions(ofEast)),
+            one.withCluster(one.cluster().withPartitions(ofWest)));
     east = regions.east;
     west = regions.west;
     inEast = regions.app(east);

@@ -1,0 +1,87 @@
+package io.steadytail.cluster;
+
+import io.steadytail.cluster.wire.SavedFile;
+import io.steadytail.protocol.feed.FeedMessage;
+import io.steadytail.protocol.feed.WriteGate;
+import io.steadytail.replica.ShardStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The highest write gate that a node's shards have shown, in a control file of its own. So the
+ * cluster's role outlasts the loss of all its data (R16).
+ */
+final class HeldRole {
+  /**
+   * @param mirrored whether a mirror has ever read the cluster
+   */
+  record Saved(WriteGate gate, boolean mirrored) {
+    static final Saved NONE = new Saved(WriteGate.FIRST, false);
+
+    Saved with(Saved other) {
+      return new Saved(gate.orLater(other.gate), mirrored || other.mirrored);
+    }
+  }
+
+  private final SavedFile<Saved> file;
+
+  private final List<Runnable> waiting = new ArrayList<>();
+  private boolean loaded;
+  private Saved newest = Saved.NONE;
+
+  HeldRole(Site site) {
+    file = new SavedFile<>(site.loop(), site.disk(), "role", Saved.class);
+  }
+
+  void note(List<ShardStatus> shards) {
+    WriteGate gate =
+        shards.stream()
+            .flatMap(shard -> shard.gates().stream())
+            .reduce(WriteGate.FIRST, WriteGate::orLater);
+    boolean mirrored =
+        shards.stream()
+            .flatMap(shard -> shard.feedLagMillis().keySet().stream())
+            .anyMatch(FeedMessage.Hold::isOfMirror);
+    Saved next = newest.with(new Saved(gate, mirrored));
+    if (!next.equals(newest)) {
+      newest = next;
+      whenLoaded(() -> file.save(newest));
+    }
+  }
+
+  /**
+   * The gate for the partitions of an accepted loss. If that is all of them, the nodes that are
+   * left may have missed a switch. So a primary that has had a standby or another role is closed,
+   * by a gate that any real change of role outranks.
+   */
+  void afterLoss(boolean ofEveryPartition, Consumer<WriteGate> done) {
+    whenLoaded(() -> done.accept(gateAfterLoss(ofEveryPartition)));
+  }
+
+  /** Most clusters never need the file. */
+  private void whenLoaded(Runnable task) {
+    if (loaded) {
+      task.run();
+      return;
+    }
+    waiting.add(task);
+    if (waiting.size() == 1) {
+      file.load(
+          saved -> {
+            newest = saved == null ? newest : newest.with(saved);
+            loaded = true;
+            waiting.forEach(Runnable::run);
+            waiting.clear();
+          });
+    }
+  }
+
+  private WriteGate gateAfterLoss(boolean ofEveryPartition) {
+    boolean inDoubt =
+        ofEveryPartition
+            && !newest.equals(Saved.NONE)
+            && newest.gate.role() == WriteGate.Role.PRIMARY;
+    return inDoubt ? newest.gate.closed() : newest.gate;
+  }
+}
