@@ -187,7 +187,6 @@ final class Condition {
     role.note(shards);
     logSickness(ShardStatus.sickness(shards));
     int self = maps.identity().id();
-    List<Placement> placements = maps.current().placements();
     List<Dispute> disputes = shards.stream().flatMap(shard -> shard.disputes().stream()).toList();
     NavigableSet<Integer> behind = new TreeSet<>();
     disputes.forEach(dispute -> behind.add(dispute.partition()));
@@ -195,8 +194,7 @@ final class Condition {
     for (Behind each : shards.stream().flatMap(shard -> shard.behind().stream()).toList()) {
       if (each.stage() == ShardStatus.Stage.SHORT_OF_ROOM) {
         starved.add(each.partition());
-      } else if (!each.stage().takesNoVote()
-          || placements.get(each.partition()).voters().contains(self)) {
+      } else if (holdsUpMoves(each)) {
         behind.add(each.partition());
       }
     }
@@ -244,6 +242,15 @@ final class Condition {
       return own.version();
     }
     return own.digest() == outlook.mapDigest() && !maps.isRivalled() ? null : own.version() + 1;
+  }
+
+  private boolean holdsUpMoves(Behind copy) {
+    Placement placement = maps.current().placements().get(copy.partition());
+    if (copy.stage() == ShardStatus.Stage.SET_ASIDE
+        && placement.members().stream().anyMatch(maps.current()::isRemoved)) {
+      return false; // It never catches up, so only a newcomer can make a quorum.
+    }
+    return !copy.stage().takesNoVote() || placement.voters().contains(maps.identity().id());
   }
 
   /** It is not safe to stop until a removed peer is replaced, so a drain must not pause that. */

@@ -342,7 +342,8 @@ final class Holding {
       succeed(rivals.founded());
     } else if (isPromotionDecided(rules)) {
       succeed(own.promoted());
-    } else if (rules.mayPledge(replica.catchUp.isDone(), replica.catchUp.hasFenced())) {
+    } else if (rules.mayPledge(
+        replica.catchUp.isDone(), replica.catchUp.hasFenced(), state.isSetAside())) {
       become(own.withPledge(true));
       tellOthers();
     } else {

@@ -45,14 +45,32 @@ record Succession(
   /**
    * @param whole whether this replica holds every value
    * @param fenced whether it has fenced since it started. If not, it may forget having gone on
+   * @param setAside whether its copy is, so that it never fences
    */
-  boolean mayPledge(boolean whole, boolean fenced) {
+  boolean mayPledge(boolean whole, boolean fenced, boolean setAside) {
     if (placement().phase() != Phase.SWAPPED || !own.isRatified() || own.pledged()) {
       return false;
+    }
+    if (setAside && isLastToPledge()) {
+      return true;
     }
     return self == placement().newcomer()
         ? whole && isPromotedByMap()
         : fenced && placement().holders().stream().anyMatch(this::hasPledged);
+  }
+
+  /**
+   * Whether one other member is removed, and the third and the newcomer have pledged. Whatever this
+   * one has forgotten, nobody can have gone on with it.
+   */
+  private boolean isLastToPledge() {
+    List<Integer> left =
+        placement().holders().stream()
+            .filter(node -> node != self && !isRemoved.test(node))
+            .toList();
+    return left.size() == 2
+        && left.contains(placement().newcomer())
+        && left.stream().allMatch(this::hasPledged);
   }
 
   /** Whether the map makes this node a member, and the others remember nothing against it. */

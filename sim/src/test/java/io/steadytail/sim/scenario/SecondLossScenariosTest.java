@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.admin.LossCost;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,26 @@ class SecondLossScenariosTest extends Scene {
   }
 
   @Scenario
+  void aSpareTakesTheRemovedMembersPlaceBesideACopyThatIsSetAside() {
+    leaveOnlyAnUnsealedGivenUpDiskAndRemovedC();
+    n = cluster.addNode();
+    pass(3000);
+
+    cluster.operator().acceptLoss(List.of(b, c));
+
+    awaitWhole(b, n);
+    pass(5000);
+    assertThat(cluster.map().placements())
+        .as("after a single move")
+        .containsExactly(Placement.stable(4, List.of(a.id(), b.id(), n.id())));
+    assertThat(read(b, n, KEY)).isEqualTo(since);
+    String later = put("later");
+    assertBGoesOnWithoutA();
+    awaitWhole(a, b, n);
+    assertEveryPairReads("later", later);
+  }
+
+  @Scenario
   void norIsOneThatRemembersAStillEarlierLoss() {
     goThroughAnEarlierLoss();
     leaveOnlyAnUnsealedGivenUpDiskAndRemovedC();
@@ -156,6 +178,26 @@ class SecondLossScenariosTest extends Scene {
 
     awaitWhole(n, c);
     assertThat(get()).isEqualTo(since);
+  }
+
+  @Scenario
+  void disksThatWereGivenUpByForceNeedItOnlyOnce() {
+    List.of(b, c).forEach(SimNode::crash);
+    List.of(b, c).forEach(node -> node.disks().forEach(SimDisk::wipe));
+    List.of(b, c).forEach(SimNode::start);
+    await(() -> isAt(b, Stage.WAITING_FOR_OPERATOR) && isAt(c, Stage.WAITING_FOR_OPERATOR));
+    assertThat(needsForce()).isTrue();
+
+    cluster.operator().acceptLoss(List.of(b, c));
+    awaitWhole(a, b, c);
+
+    assertThat(needsForce()).isFalse();
+  }
+
+  private boolean needsForce() {
+    var forecast = cluster.operator().admin().forecastLeases();
+    await(forecast::isDone);
+    return forecast.join().needsForce();
   }
 
   private void goThroughAnEarlierLoss() {
