@@ -70,6 +70,9 @@ final class Fencing {
         partition.adopt(fence);
         succeed(new Plan(List.of(source), fence.rank(), true, List.of(), Map.of()));
       }
+      case Decision.NewTerm term when partition.incarnation.mayDieSoon() && areBothWell(term) ->
+          // Each fence would end their seal, and with it their purge (R7).
+          waitFor(List.of());
       case Decision.NewTerm term -> {
         partition.incarnation.establish();
         open(term, List.copyOf(answered.keySet()), fenceForThoseSetAside(answered));
@@ -83,6 +86,14 @@ final class Fencing {
       }
       case Wait wait -> done.accept(new Waiting(wait));
     }
+  }
+
+  private boolean areBothWell(Decision.NewTerm term) {
+    return term.trustees().keySet().stream()
+            .map(partition::peer)
+            .filter(peer -> peer != null && peer.isWell())
+            .count()
+        == 2;
   }
 
   private void succeed(Plan plan) {

@@ -26,6 +26,7 @@ import java.util.List;
 public final class OwnIncarnation {
   private static final int NEVER = -1;
   private static final long FOUNDERS_BID = 0;
+  private static final int STARTS_OF_A_CRASH_LOOP = 3;
 
   private final Partition partition;
   private int fencedAttempt = NEVER;
@@ -34,6 +35,7 @@ public final class OwnIncarnation {
   private boolean established;
 
   private boolean stalled;
+  private long bidNanos;
 
   OwnIncarnation(Partition partition) {
     this.partition = partition;
@@ -47,6 +49,7 @@ public final class OwnIncarnation {
     }
     PartitionState state = partition.state;
     Incarnation last = state.incarnations().of(self());
+    bidNanos = partition.shard.now();
     long number;
     if (last == null && state.isFounded()) {
       number = FOUNDERS_BID;
@@ -98,11 +101,25 @@ public final class OwnIncarnation {
 
   /** Its sources save the new count before they list anything, and so before it votes. */
   public void noteFenced() {
-    fencedAttempt = partition.attempt();
     PartitionState state = partition.state;
+    if (fencedAttempt == NEVER) {
+      state.countStart();
+    }
+    fencedAttempt = partition.attempt();
     Incarnation own = requireNonNull(state.incarnations().of(self()));
     state.record(self(), own.afterFence());
     partition.save();
+  }
+
+  /**
+   * Whether the last processes each died between a fence and the end of their catch-up, and this
+   * one has yet to outlast two hurried eras.
+   */
+  public boolean mayDieSoon() {
+    return fencedAttempt == NEVER
+        && partition.state.fruitlessStarts() >= STARTS_OF_A_CRASH_LOOP
+        && partition.shard.now() - bidNanos
+            < partition.shard.settings().eraInterval().toNanos() / 4;
   }
 
   /** One that has its fence, but waits for a silent peer to vote, is left out as one with none. */

@@ -52,6 +52,9 @@ public final class PartitionState {
   private boolean mayHaveLostState;
   private Eras eras = Eras.FIRST;
   private @Nullable PurgeMark purgeMark;
+  private int agedEra;
+  private int eraAgeTenths;
+  private int fruitlessStarts;
   private long completeUpTo = Stability.COMPLETE;
   private Watermarks watermarks = Watermarks.FIRST;
   private Incarnations incarnations = Incarnations.NONE;
@@ -254,6 +257,7 @@ public final class PartitionState {
     caughtUpRank = fenceRank;
     noteWhole();
     forcedMark = 0;
+    fruitlessStarts = 0;
     unconfirmed = null;
     mayHaveLostState = false;
     foundedUnder = null;
@@ -434,6 +438,25 @@ public final class PartitionState {
     purgeMark = null;
   }
 
+  /** For how many tenths of its usual length this node has run in the present era. */
+  public int eraAgeTenths() {
+    return agedEra == eras.admission() ? eraAgeTenths : 0;
+  }
+
+  public void noteEraAge(int tenths) {
+    agedEra = eras.admission();
+    eraAgeTenths = tenths;
+  }
+
+  /** How many processes have taken a fence since the replica last caught up. */
+  int fruitlessStarts() {
+    return fruitlessStarts;
+  }
+
+  void countStart() {
+    fruitlessStarts++;
+  }
+
   public void beginEra() {
     eras = eras.next();
   }
@@ -559,6 +582,8 @@ public final class PartitionState {
             .setWatermarks(Protos.write(watermarks))
             .addAllIncarnations(Protos.write(incarnations))
             .setCaughtUpRank(caughtUpRank)
+            .setEraAgeTenths(eraAgeTenths())
+            .setFruitlessStarts(fruitlessStarts)
             .setMayHaveLostState(mayHaveLostState)
             .setLastWholeRank(lastWholeRank)
             .setCeilingGained(ceilingGained)
@@ -606,6 +631,8 @@ public final class PartitionState {
     state.ceilingGained = in.getCeilingGained();
     state.forcedMark = in.getForcedMark();
     state.caughtUpRank = in.getCaughtUpRank();
+    state.noteEraAge(in.getEraAgeTenths());
+    state.fruitlessStarts = in.getFruitlessStarts();
     for (SavedState.PeerCursor each : in.getCursorsList()) {
       state.cursors.put(each.getPeer(), Protos.read(each.getCursor()));
     }

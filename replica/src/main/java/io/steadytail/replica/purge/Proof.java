@@ -67,7 +67,7 @@ final class Proof {
     this.barrier = partition.barrier;
     this.lastShown = lastShown;
     this.era = state.eras().admission();
-    this.eraSinceNanos = shard.now();
+    this.eraSinceNanos = shard.now() - state.eraAgeTenths() * tenthNanos();
   }
 
   void cancel() {
@@ -214,10 +214,26 @@ final class Proof {
       era = state.eras().admission();
       eraSinceNanos = shard.now();
     }
+    noteEraAge();
     if (state.isSealed() && sealedTerm != state.fence().term()) {
       sealedTerm = state.fence().term();
       eraOfPair = era + 2;
     }
+  }
+
+  /** Or no era would end while every member restarts within each. A calm replica adds no saves. */
+  private void noteEraAge() {
+    int tenths = (int) Math.min(10, (shard.now() - eraSinceNanos) / tenthNanos());
+    if (tenths > state.eraAgeTenths()) {
+      state.noteEraAge(tenths);
+      if (state.purgeMark() != null && barrier.ageNanos() < 10 * tenthNanos()) {
+        partition.saveCursors();
+      }
+    }
+  }
+
+  private long tenthNanos() {
+    return shard.settings().eraInterval().toNanos() / 10;
   }
 
   /** A short era is as safe as a long one, but a store that outlasts it may be refused (R7). */

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.Blueprint;
-import io.steadytail.testkit.KnownBug;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** An open bug: a node that keeps fencing and dying ends each seal, and confirms no tombstone. */
+/** A node that keeps fencing and dying ends each seal, and confirms no tombstone. */
 class CrashLoopScenariosTest extends Scene {
   private static final String PROMISE = "a tombstone after seven minutes of a crash loop";
 
@@ -17,7 +16,7 @@ class CrashLoopScenariosTest extends Scene {
   }
 
   @RepeatedTest(2)
-  void aPairPurgesThoughTheThirdDiesJustAfterEveryStart() throws Exception {
+  void aPairPurgesThoughTheThirdDiesJustAfterEveryStart() {
     put(KEY);
     c.crash();
     awaitSeal(a, b);
@@ -31,8 +30,27 @@ class CrashLoopScenariosTest extends Scene {
       pass(7000);
     }
 
-    KnownBug.expectFailure(PROMISE, () -> assertThat(entryOn(a, KEY)).as(PROMISE).isNull());
-    pass(300_000);
-    assertThat(entryOn(a, KEY)).as("the tombstone once the node stays dead").isNull();
+    assertThat(entryOn(a, KEY)).as(PROMISE).isNull();
+    c.start();
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, null);
+  }
+
+  @RepeatedTest(2)
+  void onceItHasCaughtUpItStartsWithoutDelay() {
+    for (int round = 0; round < 3; round++) {
+      c.crash();
+      awaitSeal(a, b);
+      c.start();
+      awaitWhole(c);
+      pass(100);
+    }
+    c.crash();
+    awaitSeal(a, b);
+
+    c.start();
+    pass(5000);
+
+    assertThat(c.isWhole()).isTrue();
   }
 }

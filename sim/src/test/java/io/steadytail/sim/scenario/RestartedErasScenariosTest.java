@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.replica.ReplicaSettings;
 import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimNode;
-import io.steadytail.testkit.KnownBug;
 import java.util.List;
 
-/** Open bug: an era's age is not saved, so none ends unless some member runs for a whole one. */
+/** An era's age outlasts a restart (R7). */
 class RestartedErasScenariosTest extends Scene {
   private static final String PROMISE = "a tombstone after seven minutes of service";
 
@@ -30,7 +29,7 @@ class RestartedErasScenariosTest extends Scene {
   }
 
   @Scenario
-  void purgingGoesOnThoughAllMembersRestartWithinEachEra() throws Exception {
+  void purgingGoesOnThoughAllMembersRestartWithinEachEra() {
     put(KEY);
     delete(KEY);
     List<SimNode> members = List.of(a, b, c);
@@ -40,8 +39,6 @@ class RestartedErasScenariosTest extends Scene {
       pass(55_000);
       assertThat(members).allMatch(SimNode::isWhole);
     }
-    KnownBug.expectFailure(PROMISE, () -> assertThat(entryOn(a, KEY)).as(PROMISE).isNull());
-    pass(180_000);
-    assertThat(entryOn(a, KEY)).isNull();
+    assertThat(entryOn(a, KEY)).as(PROMISE).isNull();
   }
 }
