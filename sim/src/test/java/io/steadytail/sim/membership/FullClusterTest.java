@@ -13,6 +13,7 @@ import io.steadytail.cluster.admin.ClusterStatus;
 import io.steadytail.cluster.admin.ClusterStatus.Problem;
 import io.steadytail.engine.EngineSettings;
 import io.steadytail.protocol.map.LocalMap;
+import io.steadytail.protocol.map.MapHeader;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
@@ -154,6 +155,25 @@ class FullClusterTest {
 
     assertThat(added.started).as("has joined").isTrue();
     assertThat(centre.awaitBalanced().node(added.name).partitions()).isPositive();
+  }
+
+  /** An open bug: only a seat's copy of the map has a reserve. */
+  @Test
+  void aRemovalIsSettledThoughNobodyHasRoomForTheMap() throws Exception {
+    centre.grow(1);
+    Machine dead = centre.node(3);
+    centre.awaitBalanced();
+    for (Machine node : centre.machines) {
+      node.controlDisk.capacity(0);
+      node.shardDisk.capacity(0);
+    }
+    dead.kill();
+    centre.remove(dead);
+    centre.runFor(30);
+
+    int margin = centre.node(0).node.map().header().margin();
+    KnownBug.expectFailure(
+        "settled", () -> assertThat(margin).as("settled").isEqualTo(MapHeader.SETTLED));
   }
 
   @Test
