@@ -113,11 +113,13 @@ public final class Scrub {
             whole -> {
               judge(run, whole);
               if (!whole && !catalog.runs.contains(run)) {
-                // A merge deleted it just before we opened it, which made an empty file.
+                // If a merge deleted it just before we opened it, that made an empty file.
                 catalog.save(() -> device.delete(run.name()));
               }
               pass(run);
             })
+        // Its descriptor may have been closed, and a file without its name can't be reopened.
+        .onlyWhile(() -> catalog.runs.contains(run))
         .start(1, _ -> pass(run));
   }
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class RunReader {
   /** By sector, the blocks that wait for an earlier one. */
   private final Map<Integer, Block> arrived = new HashMap<>();
 
+  private BooleanSupplier wanted = () -> true;
   private int nextToRead = Label.SECTORS;
   private int nextToTake = Label.SECTORS;
 
@@ -67,6 +69,15 @@ public final class RunReader {
   }
 
   /**
+   * Has it end early, as at a short file, if this is false when a read's turn comes. Read one block
+   * at a time.
+   */
+  public RunReader onlyWhile(BooleanSupplier condition) {
+    wanted = condition;
+    return this;
+  }
+
+  /**
    * @param inFlight how many blocks it reads at once
    */
   public void start(int inFlight, Consumer<IOException> failed) {
@@ -79,12 +90,32 @@ public final class RunReader {
       int sector = nextToRead;
       nextToRead += run.blockSectors();
       int length = Math.min(run.blockSectors(), run.endSector() - sector) * Sectors.PAYLOAD;
-      file.from(sector).read(0, length, pace, span -> take(file, sector, new Block(span, length)));
+      file.from(sector)
+          .read(0, length, paceFor(file), span -> take(file, sector, new Block(span, length)));
     }
     if (nextToTake == nextToRead) {
-      device.close(file.file());
-      device.soon(() -> done.accept(nextToRead >= run.endSector()));
+      end(file, nextToRead >= run.endSector());
     }
+  }
+
+  private Pace paceFor(SectorFile file) {
+    return new Pace(
+        pace.work(),
+        (cost, step) ->
+            pace.step(
+                cost,
+                () -> {
+                  if (wanted.getAsBoolean()) {
+                    step.run();
+                  } else {
+                    end(file, false);
+                  }
+                }));
+  }
+
+  private void end(SectorFile file, boolean whole) {
+    device.close(file.file());
+    device.soon(() -> done.accept(whole));
   }
 
   /** A read leaves for the disk only once its task has ended, so a block gets a later one. */
