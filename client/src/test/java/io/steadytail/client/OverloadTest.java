@@ -36,6 +36,27 @@ class OverloadTest {
   }
 
   @Test
+  void aClientThatSeldomGetsToRunDoesNotBlameOnlyTheReplicas() {
+    read(1_000, 1);
+    List<Rig.Heard<Boolean>> puts = new ArrayList<>();
+    for (int turn = 0; turn < 20; turn++) {
+      for (int i = 0; i < 2_000; i++) {
+        puts.add(rig.new Heard<>());
+        rig.coordinator.put(nextKey(), new byte[1], Expiry.NEVER, rig.deadline(), puts.getLast());
+      }
+      rig.clientLoop.pause();
+      rig.world.runFor(Duration.ofMillis(400));
+      rig.clientLoop.resume();
+      rig.world.runFor(Duration.ofNanos(20_000));
+    }
+
+    assertThat(puts.stream().filter(put -> put.failure != null).map(put -> put.reason).distinct())
+        .filteredOn(reason -> reason.contains("overloaded"))
+        .isNotEmpty()
+        .allMatch(reason -> reason.contains("this client"));
+  }
+
+  @Test
   void oneSlowReplicaAmongOverloadedOnesTimesNothingOut() {
     rig.voters().forEach(node -> node.nanosPerRequest = 50_000);
     rig.node(1).nanosPerRequest = 200_000;

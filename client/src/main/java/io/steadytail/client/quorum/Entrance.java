@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class Entrance {
   static final String OVERLOADED =
-      "the replicas are overloaded: their queues are too long for the deadline";
+      "the replicas are overloaded, or this client is short of CPU: answers take too long for the deadline";
 
   private final Loop loop;
   private final Lines lines;
