@@ -82,5 +82,5 @@ Each step takes a round or two of routine pulls. For one era after a change of f
 
 - A sift still stops a partition's purging, and starts again if a purge passes it. It moves only keys, and waits in the listings' line, not behind values.
 - Purging stops between a move's swap and its promotion, and while two members are behind.
-- A node that keeps taking a fence, and dying within a few seconds of it, ends each seal and confirms nothing.
+- A node that keeps taking a fence, and dying within a few seconds of it, ends each seal and confirms nothing. That was [cured later](bugs/crash-loop-stops-purging.md).
 - No purge is instant: a burst that fills the last fifth of a pair's index still gets new keys refused until it ends. Eras of no length would only turn those refusals into uncertain writes. `aBurstOfDeletesLeavesAPairRoomForNewKeys` is still expected to fail.

@@ -1,4 +1,4 @@
-# Deleted files fill a disk that is slow to free space (open)
+# Deleted files fill a disk that is slow to free space
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `Reclaimer` pauses after each MiB for twenty times as long as it took, however much is waiting.
 
-**Fix.** None yet. The pauses could end when the backlog is large or the disk is nearly full.
+**Fix.** A shard's deleted files may hold a 32nd of the free space. Beyond that they are freed at once. So are those beyond a sixteenth of the process's descriptors: a shard could hold 1,024, whatever the limit.
 
-**Test.** `ReclaimerTest` is expected to fail. It has no slow disk, so it counts the pauses under a backlog of 16 GiB.
+A fixed bound in bytes would be too large for a small disk, and would give up the pauses after every large move on a roomy one.
+
+**Test.** `ReclaimerTest`. It has no slow disk, so it deletes sparse files of 8 TiB.
+
+**Cost.** Where freeing can't keep up, a whole file is discarded in one step, which can hold up reads on a virtual disk. `disk_bytes` still leaves that 32nd out.

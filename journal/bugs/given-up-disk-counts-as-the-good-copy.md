@@ -14,4 +14,4 @@ Hearing the others only if the member has no record at all would miss a disk tha
 
 **Cost.** No format or message changes. By reading: if the map has forgotten its count of losses, a running removed node has a higher mark from before, and the one good member has restarted, that member's copy is wrongly set aside. It is not erased, and the partition waits until the member is named. Before, the two copies were merged.
 
-**Still open.** A first draft of the scenario showed an outage. A given-up disk and an emptied one can each know a higher bid than the other node makes. Each ignores the other, so neither learns which bid to beat. `aGivenUpDiskAndAnEmptyOneComeToHearEachOther` shows it, and is expected to fail.
+A first draft of the scenario also showed [an outage](outbid-peers-ignore-each-other.md).

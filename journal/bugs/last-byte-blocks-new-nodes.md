@@ -22,3 +22,4 @@ The file `node` has no reserve. It may lag, and every node has one.
 The larger buffers of ended seeds also took all of a machine's memory in a long sweep, so the simulator now has a limit on memory off the heap.
 
 **What remains.** A seat has its reserve from the first save with this release that finds about 1 MiB free. Rebuilding a map whose seats are lost needs free space too, as does any save on a file system that never overwrites in place.
+The file `node` and the spare map have no reserve, so a removal is not settled while most disks have no free byte. `FullClusterTest.aRemovalIsSettledThoughNobodyHasRoomForTheMap` is expected to fail.

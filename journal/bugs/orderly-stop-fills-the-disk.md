@@ -1,4 +1,4 @@
-# Saving the caches at an orderly stop can fill the disk (open)
+# Saving the caches at an orderly stop can fill the disk
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each shard's `SavedCache` may take all that the disk can spare, and they save at the same time.
 
-**Fix.** None yet. The shards could divide the allowance.
+**Fix.** Each shard gets an equal part of the free space, less its own reserves.
 
-**Test.** `SavedCachesTest` is expected to fail.
+**Test.** `SavedCachesTest`.
+
+**Cost.** On such a disk less of the cache is saved, and the rest is read from the log after the start.

@@ -1,4 +1,4 @@
-# `node remove` fails late and vaguely if the node returns meanwhile (open)
+# `node remove` fails late and vaguely if the node returns meanwhile
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -9,6 +9,9 @@
 **What is not at risk.** That first view does not give up a node that is back. The leader gives up only one that it misses itself. It has any other hand its data over, or keeps it if fewer than three would remain.
 With no leader, the command looks again before each rebuild of the map, and stops if the node answers.
 
-**Fix.** None yet. Each retry should repeat the check that three nodes remain. Repeating the command gives that reason at once.
+**Fix.** Each retry counts a node that answers again as one that hands over, and repeats the check. By reading, that also ends a second false failure: with enough nodes left, the command timed out if the drain outlasted its minute.
+Nodes are never sorted the other way, since a moment's silence must not give one up.
 
-**Tests.** In `LateRemovalTest`, `theCommandThenSaysWhyTheNodeStays` is expected to fail, and `aNodeThatReturnsWhileTheCommandRetriesIsNotGivenUp` passes.
+**Tests.** `LateRemovalTest`.
+
+**Cost.** None.

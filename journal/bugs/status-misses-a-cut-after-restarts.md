@@ -1,4 +1,4 @@
-# After restarts in a network cut, `status` says that the wait ends by itself (open)
+# After restarts in a network cut, `status` says that the wait ends by itself
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -7,6 +7,12 @@ In simulation, one node cut off or one broken link does the same. The warning th
 
 **Cause.** `Diagnosis` blames the network for a long wait only if the awaited peers are whole, and only whole replicas report whom they can't reach. After a crash of all three, none is whole.
 
-**Fix.** None yet. Replicas that wait should report whom they can't reach, or `Diagnosis` should tell this wait from one for a peer that is busy catching up. Until then, check the network if nodes that are up wait for each other for over 20 s.
+**Fix.** Replicas that wait report whom they can't reach. A map that has had no leader for 30 s while all nodes run now points at the network and the disks, and a node that alone hears no leader is named.
 
-**Test.** `StatusInACutTest` is expected to fail.
+Some ten other waits had the same remedy, such as a move's handover, a lost copy and an old map. Each is a wait for other nodes, so one rule covers them: `status` promises that a wait ends by itself only if it lists nothing that needs an operator. Working out what each wait depends on would have repeated the replicas' rules in the tool.
+
+**Test.** `StatusInACutTest`.
+
+**Cost.** Beside unrelated trouble, a wait that will end is said only to be one that may last.
+
+**What is left.** A node whose disk hangs while it opens its stores still shows as opening them, since its report has no time for that.

@@ -1,4 +1,4 @@
-# A partition that `accept-loss` prints as waiting takes the order too (open)
+# A partition that `accept-loss` prints as waiting takes the order too
 
 **Found by** an independent tester (a model) of the fixes to `accept-loss`, by reading.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `Loss.order` covers every partition that has lost two disks.
 
-**Tried.** Leaving those that still wait out of the order cures it. But `theOrderDoesNotPutTheSnapshotsSealInForce` in `AcceptedSnapshotScenariosTest` then never becomes whole, so the change was taken back. The other scenarios of losses passed with it.
+**Fix.** The order covers only the partitions that the printed cost showed as going on, even if a silent member starts during the wait for leases.
 
-**Test.** `StillWaitingScenariosTest`, which is expected to fail.
+**A first try was taken back,** because `theOrderDoesNotPutTheSnapshotsSealInForce` then never became whole. That scenario relied on this bug to get an order to two replicas while the third was down. That can still happen, if the third stops just after the cost was worked out. So the scenario now hands them that order itself, and checks the same things.
+
+**Test.** `StillWaitingScenariosTest`, with a break in `sim/teeth/accept-loss.txt`.
+
+**Cost.** The operator repeats the command for such partitions.
