@@ -65,6 +65,9 @@ public final class Write extends Operation<Boolean> {
   /** Whether it asked others before it started over. */
   private boolean askedOthers;
 
+  /** It takes the higher of two, so any further one may be above its version. */
+  private int proposalsAsked;
+
   private @Nullable Item item;
   private int era;
   private boolean existed;
@@ -213,6 +216,7 @@ public final class Write extends Operation<Boolean> {
     }
     askedOthers |= asked != null && asked != seats;
     asked = seats;
+    proposalsAsked += item == null ? 1 : 0;
     return super.askToVote(seats, seat, why, now);
   }
 
@@ -221,16 +225,26 @@ public final class Write extends Operation<Boolean> {
     return askToVote(seats, seat, Count.WRITE_HEDGES, now);
   }
 
-  /** A reservation that is left to lapse holds up the key's conditional writes for seconds. */
   @Override
   void onFailure() {
-    if (asked == null || sent) {
-      return;
+    if (asked != null && !sent && mayHaveReserved(asked)) {
+      release(asked);
     }
-    for (Seat seat : asked.all) {
-      if (item != null || seat.asks > (seat.declined == null ? 0 : 1) || askedOthers) {
-        seat.peer.release(key, writer);
-      }
+  }
+
+  private boolean mayHaveReserved(Seats seats) {
+    return item != null
+        || askedOthers
+        || seats.where(seat -> seat.asks > (seat.declined == null ? 0 : 1)) != 0;
+  }
+
+  /**
+   * A reservation that is left holds up the key's conditional writes until it lapses, which it
+   * can't if a seal has stranded it. All three hear, since a seal also copies it.
+   */
+  private void release(Seats seats) {
+    for (Seat seat : seats.all) {
+      seat.peer.release(key, writer);
     }
   }
 
@@ -285,6 +299,9 @@ public final class Write extends Operation<Boolean> {
   private void acknowledge(Seat seat, Stamped vote, long now) {
     acknowledgements.put(seat.index, vote);
     if (acknowledgements.quorum() != 0) {
+      if (proposalsAsked > 2 && asked != null) {
+        release(asked);
+      }
       succeed(existed);
     } else {
       countReservation(seat.index, vote, now);

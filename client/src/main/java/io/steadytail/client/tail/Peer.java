@@ -32,6 +32,7 @@ public final class Peer {
   private final Counters counters;
   private final OpenCalls calls;
   private final LatencyReport report;
+  private final Releases releases = new Releases();
   private final Link link;
 
   private long probedNanos;
@@ -146,7 +147,8 @@ public final class Peer {
 
   /** See {@link Request.Release}. */
   public void release(byte[] key, long writer) {
-    link.send(new Request.Release(key, writer));
+    releases.add(new Request.Release(key, writer));
+    releases.send(link, nextId());
   }
 
   /** Writes, and the few other requests that wait for a sync. */
@@ -183,6 +185,8 @@ public final class Peer {
 
   private void hear(Reply reply, long now) {
     condition.heard(now);
+    releases.onReply(reply.id());
+    releases.send(link, nextId());
     if (reply instanceof Reply.Pending note) {
       hearPending(note, now);
       return;
@@ -277,11 +281,13 @@ public final class Peer {
     @Override
     public void onUp(Link up) {
       down = false;
+      releases.send(up, nextId());
     }
 
     @Override
     public void onDown(Link lost) {
       down = true;
+      releases.onLinkLost();
       dropCalls();
     }
   }

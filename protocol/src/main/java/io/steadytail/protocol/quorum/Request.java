@@ -79,7 +79,7 @@ public sealed interface Request extends Message {
    */
   record Reserve(long id, byte[] key, Version version, int budgetMicros) implements Request {}
 
-  /** "This write has been refused, and its value was never sent." Not answered. */
+  /** "This write's value was never sent and never will be, or two replicas have it." Not answered. */
   record Release(byte[] key, long writer) implements Request {}
 
   /**

@@ -1,5 +1,6 @@
 package io.steadytail.replica.partition;
 
+import java.util.List;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
@@ -34,9 +35,14 @@ public final class Reservations {
   /** After this long with no write, those that stored nothing here have probably failed. */
   private static final long LULL_NANOS = 100_000_000;
 
+  /** They come in bursts, and each save lists all that are stranded. */
+  private static final long RELEASES_SAVED_AFTER_NANOS = 100_000_000;
+
   private final Partition partition;
   private final ReservedVersions open;
   private final ReservedVersions stranded;
+  private final EndedWrites ended;
+  private boolean savesSoon;
   private long highest;
 
   /**
@@ -56,6 +62,8 @@ public final class Reservations {
 
     /** Apart, since these last until a member is back, and must not keep plain writes out. */
     private final ReservedVersions.Heap stranded = new ReservedVersions.Heap();
+
+    private final EndedWrites ended = new EndedWrites();
   }
 
   Reservations(Partition partition) {
@@ -64,6 +72,7 @@ public final class Reservations {
     int mostBytes = partition.shard.settings().reservationBytes();
     this.open = new ReservedVersions(budget.open, mostBytes);
     this.stranded = new ReservedVersions(budget.stranded, mostBytes);
+    this.ended = budget.ended;
     stranded.addAll(partition.state.stranded(), partition.shard.now());
   }
 
@@ -95,9 +104,27 @@ public final class Reservations {
     return reserve(key, next, dueNanos) ? next : Version.ABSENT;
   }
 
-  /** On its coordinator's word that no value was sent. One that has been merged must lapse. */
+  /**
+   * On its coordinator's word that no member has the value, or two do. One that has been merged
+   * must lapse.
+   */
   public void release(byte[] key, long writer) {
+    ended.add(key, writer);
     open.removeOf(key, writer);
+    if (stranded.removeOf(key, writer) && !savesSoon) {
+      savesSoon = true;
+      partition.shard.loop().schedule(RELEASES_SAVED_AFTER_NANOS, this::saveReleases);
+    }
+  }
+
+  private void saveReleases() {
+    savesSoon = false;
+    partition.saveCursors();
+  }
+
+  /** Whether a request that has waited is of a write that has ended meanwhile. */
+  public boolean wasReleased(byte[] key, long writer) {
+    return ended.contains(key, writer);
   }
 
   /** Hears of a coordinator's store as soon as it is taken. */
@@ -237,7 +264,7 @@ public final class Reservations {
   public void inherit(Stranded ofPeer) {
     // One that holds every write knows them all, and a partner may overstate them.
     if (!partition.holdsEveryWrite()) {
-      stranded.addAll(ofPeer, partition.shard.now());
+      strandUnlessEnded(ofPeer);
     }
   }
 
@@ -252,7 +279,7 @@ public final class Reservations {
         && peer.fence().out() == own.out()
         && stranded.isVaguerThan(ofPeer)) {
       stranded.forgetRest();
-      stranded.addAll(ofPeer, partition.shard.now());
+      strandUnlessEnded(ofPeer);
       partition.saveCursors();
     }
   }
@@ -295,6 +322,15 @@ public final class Reservations {
   void close() {
     open.clear();
     stranded.clear();
+  }
+
+  private void strandUnlessEnded(Stranded listed) {
+    List<Stranded.Write> left =
+        listed.writes().stream()
+            .filter(
+                each -> !(each.soleWriter() && ended.contains(each.key(), each.version().writer())))
+            .toList();
+    stranded.addAll(new Stranded(left, listed.rest(), listed.restKeys()), partition.shard.now());
   }
 
   private Stranded stranded(int mostBytes) {

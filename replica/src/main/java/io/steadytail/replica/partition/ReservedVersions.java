@@ -185,10 +185,13 @@ final class ReservedVersions {
     }
   }
 
-  void removeOf(byte[] key, long writer) {
+  /** Returns whether it had one. */
+  boolean removeOf(byte[] key, long writer) {
+    int before = size;
     if (size > 0) {
       unlink(bucketOf(key), each -> each.isOnlyOf(writer) && Arrays.equals(each.key, key));
     }
+    return size < before;
   }
 
   void removeIf(Predicate<Reserved> test) {
@@ -213,11 +216,10 @@ final class ReservedVersions {
     List<byte[]> unnamed = new ArrayList<>();
 
     long bytes = namesAll() && encodedBytes <= listBytes ? 0 : KeyFilter.BYTES;
-    for (Reserved each : highestOfEachKey().toList()) {
+    for (Reserved each : named()) {
       bytes += ENCODED_BYTES_EACH + each.key.length;
       if (bytes <= listBytes) {
-        writes.add(
-            new Stranded.Write(each.key, each.version, hasNoOtherWriter(each.key, each.version)));
+        writes.add(new Stranded.Write(each.key, each.version, !each.merged));
       } else {
         others = others.orNewer(each.version);
         unnamed.add(each.key);
@@ -226,16 +228,11 @@ final class ReservedVersions {
     return new Stranded(writes, others, withRestKeys(KeyFilter.of(unnamed)));
   }
 
-  /** A list may be stale, so it never lowers a version. A key's several writers are merged. */
+  /** A list may be stale, so it never lowers a version. */
   private boolean tryAddListed(Stranded.Write write, long dueNanos) {
-    Reserved known = highestNamed(write.key(), _ -> true);
+    Reserved known = highestNamed(write.key(), each -> each.isOnlyOf(write.version().writer()));
     Version version = known == null ? write.version() : write.version().orNewer(known.version);
-    boolean sole = write.soleWriter() && hasNoOtherWriter(write.key(), write.version());
-    return tryAdd(write.key(), version, dueNanos, !sole);
-  }
-
-  private boolean hasNoOtherWriter(byte[] key, Version version) {
-    return highestNamed(key, each -> !each.isOnlyOf(version.writer())) == null;
+    return tryAdd(write.key(), version, dueNanos, !write.soleWriter());
   }
 
   private boolean tryAdd(byte[] key, Version version, long dueNanos, boolean merged) {

@@ -23,7 +23,7 @@ public record Stranded(List<Write> writes, Version rest, KeyFilter restKeys) {
   }
 
   /**
-   * The highest such version of one key.
+   * One write's version, or the highest of several that share a key.
    *
    * @param soleWriter it stands for no other write, so any stored version of its writer ends it
    */

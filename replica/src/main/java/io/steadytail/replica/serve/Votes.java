@@ -304,7 +304,11 @@ final class Votes {
       Link link, Partition partition, Request.Read read, long arrivedNanos) {
     return () -> {
       voice.readClock();
-      lookUp(link, partition, read, arrivedNanos);
+      if (isToWrite(read) && partition.reservations.wasReleased(read.key(), read.writer())) {
+        Holdups.decline(link, read.id(), Reason.ABSTAINS);
+      } else {
+        lookUp(link, partition, read, arrivedNanos);
+      }
     };
   }
 

@@ -1,12 +1,12 @@
 package io.steadytail.sim.scenario;
 
+import io.steadytail.replica.peer.Body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.sim.history.Operation;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 
@@ -22,16 +22,75 @@ class LateReleaseScenariosTest extends Scene {
     saved(take());
   }
 
-  /** An open bug: the seal strands the reservation, and a release ends only open ones. */
   @Scenario
-  void norDoesOneThatBeganBeforeIt() throws Exception {
+  void norDoesOneThatBeganBeforeIt() {
     refuseAPut(this::sealOutA);
 
-    KnownBug.expectFailure("an earlier write of the key may yet take effect", () -> saved(take()));
+    saved(take());
+  }
 
-    a.start();
-    awaitWhole(a, b, c);
-    pass(5000);
+  @Scenario
+  void norDoTwoOfOneKey() {
+    refuseAPut(
+        () -> {
+          newClient().put(KEY, 21, Expiry.NEVER, TIMEOUT, NOTHING);
+          stop(Gate.RESERVATIONS).to(b).awaitCatch().deliver();
+          pass(5);
+          sealOutA();
+        });
+
+    saved(take());
+  }
+
+  @Scenario
+  void aRestartDoesNotBringItsReservationBack() {
+    refuseAPut(this::sealOutA);
+
+    restart(b);
+    restart(c);
+    awaitWhole(b, c);
+
+    saved(take());
+  }
+
+  @Scenario
+  void norDoesAListThatWasOnItsWayToThePartner() {
+    Gate list =
+        stop(Gate.exchange(
+                sent ->
+                    sent.body() instanceof Body.Listing listing
+                        && !listing.stranded().writes().isEmpty()))
+            .from(b);
+    put(KEY);
+    Gate late = stop(Gate.RESERVATIONS).to(a, c);
+    Operation put = reserveOnB(Duration.ofMillis(700));
+    a.crash();
+    list.awaitCatch();
+    assertThat(put.hasEnded()).isFalse();
+    assertRefused(finish(put));
+    pass(5);
+
+    late.lift();
+    list.deliver();
+    awaitSeal(b, c);
+
+    saved(take());
+  }
+
+  /** The partition's first reservation raises its ceiling, and later ones wait for that save. */
+  @Scenario
+  void norDoesARequestThatItsReleaseOvertook() {
+    Gate late = stop(Gate.RESERVATIONS).to(a, c);
+    dataOf(b).hang(true);
+    reserveOnB(Duration.ofMillis(80));
+    assertRefused(finish(reserveOnB(Duration.ofMillis(80))));
+    pass(5);
+
+    a.crash();
+    dataOf(b).hang(false);
+    late.lift();
+    awaitSeal(b, c);
+
     saved(take());
   }
 
@@ -45,15 +104,20 @@ class LateReleaseScenariosTest extends Scene {
     pass(200);
     Gate late = stop(Request.class).to(a, c);
     Gate release = stop(Request.Release.class).to(b);
-    Operation put = client.put(KEY, 20, Expiry.NEVER, TIMEOUT, NOTHING);
-    stop(Gate.RESERVATIONS).to(b).awaitCatch().deliver();
-    pass(5);
+    Operation put = reserveOnB(TIMEOUT);
     meanwhile.run();
     assertThat(put.hasEnded()).isFalse();
     assertRefused(finish(put));
     release.awaitCatch().deliver();
     late.deliver();
     pass(10_000);
+  }
+
+  private Operation reserveOnB(Duration timeout) {
+    Operation put = client.put(KEY, 20, Expiry.NEVER, timeout, NOTHING);
+    stop(Gate.RESERVATIONS).to(b).awaitCatch().deliver();
+    pass(5);
+    return put;
   }
 
   private Operation take() {

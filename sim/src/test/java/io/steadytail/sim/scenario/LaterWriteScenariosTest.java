@@ -10,7 +10,6 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -197,26 +196,31 @@ class LaterWriteScenariosTest extends Scene {
   }
 
   @Scenario
-  void norDoesOneWhoseValueIsOverwrittenBeforeItComes() throws Exception {
+  void norDoesOneWhoseValueIsOverwrittenBeforeItComes() {
     Gate stores = raiseCAndKeepValuesFromIt();
     putBelowTheProposalOfC();
     saved(startPut(blindTo(c, Duration.ZERO)));
     sealOutA();
     stores.lift();
 
-    KnownBug.expectFailure(TAKE, this::assertTakeIsSaved);
+    assertTakeIsSaved();
   }
 
   @Scenario
-  void norDoesARefusedPutWhoseReleaseIsLostBeforeASeal() throws Exception {
+  void norDoesARefusedPutWhoseReleaseIsLostBeforeASeal() {
     SimClient refused = blindTo(a, Duration.ZERO);
-    stop(Request.class).from(refused).to(c);
+    Gate toC = stop(Request.class).from(refused).to(c);
     Gate releases = stop(Request.Release.class).to(b);
     assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING)));
     releases.awaitCatch();
     sealOutA();
 
-    KnownBug.expectFailure(TAKE, this::assertTakeIsSaved);
+    releases.lift();
+    toC.lift();
+    cluster.network().reset(refused.toString());
+    pass(2000);
+
+    assertTakeIsSaved();
   }
 
   @Scenario
