@@ -41,7 +41,7 @@ A seal at first marked every reservation as merged. So a late proposal that was 
 Now a stranded reservation keeps a *sole writer* bit, in saved states and listings. It is set only while the replica knows of no other writer of the key, and merging two writers clears it.
 Ending such a reservation is safe: a write stores one version, no writer is used twice, and the replica now holds that version. A state with no bit reads as merged.
 
-Two cases still wait, as [known outages](../docs/known-issues.md#outages): a lost release, and a late proposal whose key was written again before the replica got the value. Neither survivor can tell these from a write that only the absent node has stored.
+Two cases still waited, [until releases were made to last](bugs/release-after-a-seal.md): a lost release, and a late proposal whose key was written again before the replica got the value. Neither survivor can tell these from a write that only the absent node has stored.
 
 ## Tests
 

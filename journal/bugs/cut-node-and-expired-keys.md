@@ -1,4 +1,4 @@
-# With one node cut from its peers, deletes of expired keys are refused (open)
+# With one node cut from its peers, deletes of expired keys were refused
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The cut node can't prove that the time has come. Each retry may pick it again, and never the third node.
 
-**Fix.** None yet. A request that finds its key expiring could ask the third.
+**Fix.** A delete that finds its key expiring keeps its votes and asks the third replica, as it already did when clocks disagree. `Basis` takes any two votes that settle it.
+Avoiding the replica that lags was not tried: at an ordinary expiry, that is a sound one.
 
-**Test.** `ExpiringKeysTest` is expected to fail.
+**Test.** `ExpiringKeysTest`, and a break in `sim/teeth/clocks.txt`.
+
+**Cost.** A delete at the moment of an expiry asks three replicas instead of two.

@@ -1,11 +1,35 @@
-# A write that is refused during a seal holds up its key's conditional writes (open)
+# A reservation outlived its write, and held up its key's conditional writes
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes. Two other forms were [known from the design](../two-round-write.md), and a reviewer (a model) read a fourth in the code.
 
-**How it showed.** One node was killed, and a second paused before the seal. Some keys whose `SET` had been refused then refused `INCR` until the dead node was back. No message was lost.
+**How it showed.** One node was killed, and a second paused before the seal. Some keys whose `SET` had been refused then refused `INCR` until the dead node was back.
 
-**Cause.** The seal strands the write's reservation, and `Reservations.release` ends only open ones.
+## Cause
 
-**Fix.** None yet. A release could end a stranded reservation too, but the partner may have copied it.
+A seal strands the reservations that are open, and none of those can lapse: the absent node may hold the value. Only the write's coordinator knows better, and its word went astray in five ways.
 
-**Test.** `LateReleaseScenariosTest` has a case that is expected to fail.
+| How | Fix |
+|---|---|
+| A release ended only open reservations | It ends stranded ones too, and that is saved |
+| The partner had copied the reservation, or a list or a waiting request brought it back | All three members are told. A shard remembers its last 16,384 releases (`EndedWrites`) |
+| A seal merged all of one key's reservations, and a merged one has no writer | A list names each write |
+| The link was down, full or about to break | The coordinator keeps a release until a later call is answered (`Releases`) |
+| A write was saved, but a third replica had proposed a higher version for it and missed its value | A write that asked for more than two proposals releases them once it is saved |
+
+No message has changed. A node of 0.4.0 merges the longer lists, and ignores the releases that it can't use.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| Drop what the sealed partner's list lacks | Each copies the other's list, so both could have it back before either was sealed |
+| Answer releases | A node of 0.4.0 never would |
+| Have the pair write the key again above the reservation | A large put counts any higher version as its acknowledgement, and could then vanish |
+
+**Tests.** `LateReleaseScenariosTest`, two cases of `LaterWriteScenariosTest`, and six breaks in `sim/teeth/later-writes.txt`.
+The case of a lost release used to keep the coordinator from every node for ever. Nobody can tell that from a write whose value reached the absent node, so the release is now lost with a connection.
+
+**Cost.** Three small messages for each write that was hedged or asked again, and up to two more for a refused one. Up to 1.5 MB a shard.
+A saved state falls back on [its filter](stranded-writes-hold-every-key.md) at about 40 stranded writes, where it took 40 keys.
+
+**What remains.** A coordinator that dies takes its word with it. Over 16 writes of one key at once are still merged.

@@ -254,9 +254,13 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     stampRetries = 0;
   }
 
+  final boolean hasTimeToAskAgain(long now) {
+    return leftNanos(now) >= 2 * idleNanos(now);
+  }
+
   /** Starts its step over at its next alarm, if there is time. */
   final void askAgainSoon(String whyNot, long now) {
-    if (leftNanos(now) >= 2 * idleNanos(now)) {
+    if (hasTimeToAskAgain(now)) {
       startOver();
       resting = true;
     } else {

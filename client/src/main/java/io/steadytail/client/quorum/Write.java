@@ -253,8 +253,8 @@ public final class Write extends Operation<Boolean> {
   }
 
   private void planProposals(Seats seats, long now) {
-    if (versions.quorum() != 0 && hasWaitedForClocks(now)) {
-      fail(Failure.REFUSED, Time.DISPUTED);
+    if (versions.quorum() != 0) {
+      awaitTheTime(seats, now);
     } else if (asked != null
         || !context.heldWrites.holds(seats, seats.storeMoreThan(STORES_IN_FLIGHT, now))) {
       gather(seats, now);
@@ -270,10 +270,18 @@ public final class Write extends Operation<Boolean> {
     }
     seats.avoidOutvoted(now);
     Basis basis = Basis.of(versions, elapsedNanos(now));
-    if (!awaitsTheTime(basis)) {
+    if (!lacksTheTime(basis)) {
       chooseVersion(seats, basis, now);
-    } else if (basis.time().settled()) {
-      askAgainSoon(EXPIRING, now);
+    }
+  }
+
+  /** Asks the third voter at once, and then all of them again. */
+  private void awaitTheTime(Seats seats, long now) {
+    boolean settled = Basis.of(versions, elapsedNanos(now)).time().settled();
+    if (settled ? !hasTimeToAskAgain(now) : hasWaitedForClocks(now)) {
+      fail(Failure.REFUSED, settled ? EXPIRING : Time.DISPUTED);
+    } else {
+      retryStamps(seats, now);
     }
   }
 
@@ -330,7 +338,7 @@ public final class Write extends Operation<Boolean> {
   }
 
   /** A life starts at the time, and a delete answers whether the key existed (R7). */
-  private boolean awaitsTheTime(Basis basis) {
+  private boolean lacksTheTime(Basis basis) {
     return value == null
         ? basis.expiring()
         : expiry instanceof Expiry.After && !basis.time().settled();

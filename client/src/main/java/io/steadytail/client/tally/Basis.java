@@ -2,6 +2,7 @@ package io.steadytail.client.tally;
 
 import io.steadytail.protocol.quorum.Reply.Held;
 import io.steadytail.protocol.quorum.Time;
+import java.util.Objects;
 
 /**
  * What a write's first step found (R1).
@@ -13,12 +14,21 @@ import io.steadytail.protocol.quorum.Time;
  * @param time when a life that is given as a duration starts
  */
 public record Basis(long counter, int era, boolean existed, boolean expiring, Time time) {
+  /** Any two of three votes will do, so one replica that can't prove the time holds up nothing. */
   public static Basis of(Votes<Held> votes, long spanNanos) {
-    Held one = votes.one();
-    Held other = votes.other();
+    Time time = Times.of(votes, Held::time, spanNanos);
+    Basis basis = of(votes.one(), votes.other(), time);
+    if (basis.expiring && votes.quorum() == Votes.ALL_THREE) {
+      Held middle = Objects.requireNonNull(votes.of(1));
+      basis = of(votes.one(), middle, time);
+      return basis.expiring ? of(middle, votes.other(), time) : basis;
+    }
+    return basis;
+  }
+
+  private static Basis of(Held one, Held other, Time time) {
     Held newer = one.version().isAtLeast(other.version()) ? one : other;
     long found = Math.max(newer.version().counter(), Math.max(one.floor(), other.floor()));
-    Time time = Times.of(votes, Held::time, spanNanos);
     boolean hasValue = newer.valueBytes() >= 0;
     boolean mayHaveExpired = ReadTally.mayHaveExpired(newer, time);
     Held older = one.version().isAtLeast(other.version()) ? other : one;

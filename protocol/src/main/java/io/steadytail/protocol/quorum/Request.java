@@ -79,7 +79,9 @@ public sealed interface Request extends Message {
    */
   record Reserve(long id, byte[] key, Version version, int budgetMicros) implements Request {}
 
-  /** "This write's value was never sent and never will be, or two replicas have it." Not answered. */
+  /**
+   * "This write's value was never sent and never will be, or two replicas have it." Not answered.
+   */
   record Release(byte[] key, long writer) implements Request {}
 
   /**

@@ -54,7 +54,7 @@ final class Acceptor {
    * @param leansOnOwnCopy whether the peers may leave out what this replica has
    */
   Body.Prepare prepare(byte[] key, Ballot ballot, boolean leansOnOwnCopy, boolean forUnread) {
-    return leansOnOwnCopy && isRecordDurable(key)
+    return leansOnOwnCopy && records.isDurable(key)
         ? new Body.Prepare(key, ballot, heldVersion(key), records.newestRank(key), forUnread)
         : new Body.Prepare(key, ballot, Version.ABSENT, Version.ABSENT, forUnread);
   }
@@ -114,7 +114,7 @@ final class Acceptor {
     promises.add(key, promise);
     Entry held = store.get(partition.id, key);
     boolean steady = heldVersion(key).equals(store.newestAccepted(partition.id, key));
-    if (isRecordDurable(key) && (steady || held == null || !held.hasExpiry())) {
+    if (records.isDurable(key) && (steady || held == null || !held.hasExpiry())) {
       promise.shown = steady ? heldVersion(key) : null;
       show(prepare, answer);
     } else {
@@ -175,11 +175,6 @@ final class Acceptor {
 
   private static @Nullable Item withoutValue(@Nullable Entry entry) {
     return entry == null ? null : Item.tombstone(entry.key(), entry.version());
-  }
-
-  private boolean isRecordDurable(byte[] key) {
-    Entry record = records.get(key);
-    return records.newestRank(key).equals(record == null ? Version.ABSENT : record.version());
   }
 
   private void accept(Item record, int era, long settled, Consumer<Body.Answer> answer) {

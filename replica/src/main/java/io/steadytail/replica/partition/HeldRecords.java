@@ -49,6 +49,12 @@ public final class HeldRecords {
     return store.newestAccepted(id, key);
   }
 
+  /** Whether no record of the key is on its way to the disk. */
+  public boolean isDurable(byte[] key) {
+    Entry record = get(key);
+    return newestRank(key).equals(record == null ? Version.ABSENT : record.version());
+  }
+
   public boolean isEmpty() {
     return store.size(id).values() == 0;
   }

@@ -1,6 +1,5 @@
 package io.steadytail.replica.partition;
 
-import java.util.List;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Entry;
 import io.steadytail.protocol.map.Placement;
@@ -10,6 +9,7 @@ import io.steadytail.replica.peer.KeyFilter;
 import io.steadytail.replica.peer.Standing;
 import io.steadytail.replica.peer.Stranded;
 import io.steadytail.replica.peer.Watermarks;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

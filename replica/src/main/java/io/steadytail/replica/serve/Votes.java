@@ -106,13 +106,13 @@ final class Votes {
     boolean expires = entry != null && entry.hasExpiry();
     // Another replica's value may expire, though this one doesn't.
     Time now = expires || isToWrite(read) ? partition.time.shown() : voice.timeOf(partition);
-    boolean due = entry != null && expires && isDue(partition, entry, now);
+    boolean due = entry != null && expires && Expiring.isDue(partition, entry, now);
     if (partition.lacks(read.key(), entry)) {
       abstain(link, read);
     } else if (entry != null && Pins.hides(partition, entry, due)) {
       awaitRound(link, partition, read, arrivedNanos);
     } else if (entry != null && due) {
-      expireAndLookUp(link, partition, read, entry, arrivedNanos);
+      expire(link, partition, stamp, read, entry, now, arrivedNanos);
     } else if (isToWrite(read)) {
       admitWrite(link, partition, read, entry, now, arrivedNanos);
     } else if (read.want() == Want.VALUE && entry != null && !entry.isTombstone()) {
@@ -138,15 +138,6 @@ final class Votes {
       store.hurry();
     }
     return stamp;
-  }
-
-  /** If the time may have come and is not yet proven, the coordinator asks again (R7). */
-  private static boolean isDue(Partition partition, Entry entry, Time now) {
-    boolean due = entry.hasExpiredBy(partition.time.agreedMillis());
-    if (!due && entry.hasExpiredBy(now.millis())) {
-      partition.time.askPeers();
-    }
-    return due;
   }
 
   private boolean mayVote(Link link, Partition partition, Request.Read read) {
@@ -281,13 +272,39 @@ final class Votes {
     Holdups.decline(link, read.id(), Reason.ABSTAINS);
   }
 
-  private void expireAndLookUp(
-      Link link, Partition partition, Request.Read read, Entry entry, long arrivedNanos) {
-    if (partition.expire(entry, Work.FOREGROUND)) {
-      lookUpAfter(holdups::commitAndThen, link, partition, read, arrivedNanos);
-    } else {
+  /**
+   * Each commit may bring a busy key's next value, which would have to be expired in turn. A reader
+   * is then told how the key stood now, as if the network had delayed that vote.
+   */
+  private void expire(
+      Link link,
+      Partition partition,
+      Stamp stamp,
+      Request.Read read,
+      Entry due,
+      Time now,
+      long arrivedNanos) {
+    if (!partition.expire(due, Work.FOREGROUND)) {
       pacer.reportFull();
       Holdups.decline(link, read.id(), Reason.BUSY);
+    } else if (isToWrite(read) || Expiring.mayBeRenewed(partition, due)) {
+      lookUpAfter(holdups::commitAndThen, link, partition, read, arrivedNanos);
+    } else {
+      Role role = partition.roleForReads(read.key());
+      Reply.Held absent = voice.held(read.id(), stamp, Expiring.tombstoneOf(due), null, role, now);
+      Runnable lookUp = lookUpLater(link, partition, read, arrivedNanos);
+      holdups.await(
+          link,
+          read.id(),
+          holdups::commitAndThen,
+          () -> {
+            if (Expiring.hasSuccessor(partition, due)) {
+              counters.add(Event.VERSION_READS, 1);
+              link.send(absent);
+            } else {
+              lookUp.run();
+            }
+          });
     }
   }
 

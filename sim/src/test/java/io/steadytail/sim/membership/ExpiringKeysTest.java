@@ -8,15 +8,11 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.cluster.ClusterSettings;
-import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs: requests at an expiry are refused, though two nodes hear each other's right clocks.
- */
+/** Requests at an expiry are served while two nodes hear each other's right clocks. */
 class ExpiringKeysTest {
-  private static final String EXPIRING = "the key is expiring";
   private static final byte[] HOT = "hot".getBytes(UTF_8);
   private static final Duration MANY_ROUND_TRIPS = Duration.ofMillis(250);
 
@@ -25,24 +21,19 @@ class ExpiringKeysTest {
   private final Caller caller = new Caller(centre);
   private Expiry life = new Expiry.After(60_000);
 
-  /**
-   * Each retry may ask the cut node again, and never the third, whose tombstone would settle it.
-   */
+  /** The cut node answers quickly, but can't prove that the time has come. */
   @Test
-  void anExpiredKeyIsDeletedWhileOneNodeIsCutFromItsPeers() throws Exception {
+  void anExpiredKeyIsDeletedWhileOneNodeIsCutFromItsPeers() {
     deleteExpiredKeys(() -> {});
 
     Machine cut = centre.node(2);
-    KnownBug.expectFailure(
-        EXPIRING,
-        () ->
-            deleteExpiredKeys(
-                () -> centre.allBut(cut).forEach(peer -> centre.network.cut(cut.host, peer.host))));
+    deleteExpiredKeys(
+        () -> centre.allBut(cut).forEach(peer -> centre.network.cut(cut.host, peer.host)));
   }
 
   /** By the time that one value's expiry is proven, the read finds the next value. */
   @Test
-  void aKeyIsReadWhileItIsOftenWrittenWithAVeryShortLife() throws Exception {
+  void aKeyIsReadWhileItIsOftenWrittenWithAVeryShortLife() {
     centre.machines.forEach(machine -> machine.shardDisk.latency(500_000, 1_000_000));
     for (int i = 0; i < 4; i++) {
       caller.loop.schedule(i * 1_000_000L, new Writer()::put);
@@ -51,7 +42,7 @@ class ExpiringKeysTest {
 
     life = new Expiry.After(1);
 
-    KnownBug.expectFailure(EXPIRING, this::readTheHotKey);
+    readTheHotKey();
   }
 
   /** The fault comes just before the first expiry. Each key is deleted 0.1 s after its own. */

@@ -1,11 +1,11 @@
 package io.steadytail.sim.scenario;
 
-import io.steadytail.replica.peer.Body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Expiry;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.history.Operation;
 import java.time.Duration;
 import java.util.List;

@@ -178,6 +178,7 @@ class LaterWriteScenariosTest extends Scene {
 
   @Scenario
   void norDoesAHigherProposalThatCameTooLateToCount() {
+    stop(Request.Release.class);
     reserveOnlyOn(c, FAILED_WRITES, "other");
     pass(200);
     putBelowTheProposalOfC();
@@ -187,6 +188,7 @@ class LaterWriteScenariosTest extends Scene {
 
   @Scenario
   void norDoesOneThatIsStrandedBeforeItsValueComes() {
+    stop(Request.Release.class);
     Gate stores = raiseCAndKeepValuesFromIt();
     putBelowTheProposalOfC();
     sealOutA();

@@ -39,6 +39,27 @@ class PinScenariosTest extends RoundScene {
   }
 
   @Scenario
+  void norDoesOneWhosePinAndNextValueWaitForOneSync() {
+    putShortLived();
+    stopRepair();
+    Write persist = hold(a, _ -> PERSIST);
+    pass((int) (deadlineMillis - cluster.world().wallMillis()) - 2 * LEFT_MILLIS);
+    cluster.members().forEach(node -> dataOf(node).hang(true));
+    startPut(client, "other");
+    justInTime(persist);
+    pass(LEFT_MILLIS / 3);
+    newClient().put(KEY, 21, new Expiry.After(60_000), PATIENT, NOTHING);
+    passDeadline();
+    Operation read = newClient().get(KEY, true, PATIENT, NOTHING);
+    pass(5);
+
+    cluster.members().forEach(node -> dataOf(node).hang(false));
+
+    assertThat(saved(persist.operation()).found().exists()).isTrue();
+    assertThat(saved(read).value()).isNotNull();
+  }
+
+  @Scenario
   void aDeleteCountsAKeyThatIsRenewedAsTheFasterClockPassesItsTime() {
     putShortLived();
     c.crash();
