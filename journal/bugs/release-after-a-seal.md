@@ -14,7 +14,7 @@ A seal strands the reservations that are open, and none of those can lapse: the 
 | The partner had copied the reservation, or a list or a waiting request brought it back | All three members are told. A shard remembers its last 16,384 releases (`EndedWrites`) |
 | A seal merged all of one key's reservations, and a merged one has no writer | A list names each write |
 | The link was down, full or about to break | The coordinator keeps a release until a later call is answered (`Releases`) |
-| A write was saved, but a third replica had proposed a higher version for it and missed its value | A write that asked for more than two proposals releases them once it is saved |
+| A write was saved, but a third replica had proposed a higher version for it and missed its value | A write that asked for more than two proposals releases them, unless the third stores its value |
 
 No message has changed. A node of 0.4.0 merges the longer lists, and ignores the releases that it can't use.
 
@@ -23,13 +23,14 @@ No message has changed. A node of 0.4.0 merges the longer lists, and ignores the
 | Option | Why not |
 |---|---|
 | Drop what the sealed partner's list lacks | Each copies the other's list, so both could have it back before either was sealed |
+| Release after every write that was hedged | Tried. No window counts those messages, and 120 writes of an overloaded crowd ended uncertain or late (`CrowdTest`) |
 | Answer releases | A node of 0.4.0 never would |
 | Have the pair write the key again above the reservation | A large put counts any higher version as its acknowledgement, and could then vanish |
 
 **Tests.** `LateReleaseScenariosTest`, two cases of `LaterWriteScenariosTest`, and six breaks in `sim/teeth/later-writes.txt`.
-The case of a lost release used to keep the coordinator from every node for ever. Nobody can tell that from a write whose value reached the absent node, so the release is now lost with a connection.
+The case of a lost release used to keep the coordinator from every node for ever. Nobody can tell that from a write whose value reached the absent node, so the release is now lost with a connection. So is the value in the other case, since a stream loses nothing otherwise.
 
-**Cost.** Three small messages for each write that was hedged or asked again, and up to two more for a refused one. Up to 1.5 MB a shard.
+**Cost.** Up to two more small messages for a refused write, and three for a hedged one that a replica misses. Up to 1.5 MB a shard.
 A saved state falls back on [its filter](stranded-writes-hold-every-key.md) at about 40 stranded writes, where it took 40 keys.
 
 **What remains.** A coordinator that dies takes its word with it. Over 16 writes of one key at once are still merged.

@@ -120,6 +120,11 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
     return false;
   }
 
+  /** Hears that what it has chosen so far is too old. Returns whether it has started over. */
+  boolean tryBeginAnew() {
+    return false;
+  }
+
   /** Runs before its caller hears of a failure. */
   void onFailure() {}
 
@@ -442,6 +447,9 @@ abstract class Operation<T extends @Nullable Object> extends Alarmed {
 
   private void declined(Seats seats, Seat seat, Reason reason, long now) {
     cause = Count.REDIRECTS;
+    if (reason == Reason.OLD_ERA && tryBeginAnew()) {
+      return;
+    }
     seat.declined = reason;
     // A replica drops a value only when its log is far behind, and sending it again is costly.
     int attempt = seat.asks + (reason == Reason.BUSY && mayHaveApplied() ? 4 : 0);

@@ -25,7 +25,8 @@ final class Seat implements Call.Caller {
   /** Requests since its last reply. Only silence makes the wait for the next one longer. */
   int unanswered;
 
-  private long askedNanos;
+  /** Its latest call, awaited or not. */
+  @Nullable Call last;
 
   /** Its slowest answer so far, and what that was to. */
   long longestNanos;
@@ -54,7 +55,7 @@ final class Seat implements Call.Caller {
     return call == null
         && now - restUntilNanos >= 0
         && peer.isUp()
-        && (unanswered == 0 || peer.condition.mayHaveLost(askedNanos, now));
+        && (unanswered == 0 || last == null || peer.condition.mayHaveLost(last.sentNanos(), now));
   }
 
   /** Whether asking again can't help within a deadline. */
@@ -72,7 +73,7 @@ final class Seat implements Call.Caller {
   void asked(Call made, Kind kind) {
     asks++;
     unanswered++;
-    askedNanos = made.sentNanos();
+    last = made;
     if (call == null) {
       call = made;
       forValue = kind == Kind.VALUE;

@@ -6,6 +6,7 @@ import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
 import io.steadytail.client.tail.Call;
 import io.steadytail.client.tail.Call.Kind;
+import io.steadytail.client.tail.Peer;
 import io.steadytail.client.tally.Basis;
 import io.steadytail.client.tally.Permit;
 import io.steadytail.client.tally.Votes;
@@ -20,13 +21,16 @@ import io.steadytail.protocol.quorum.Request;
 import io.steadytail.protocol.quorum.Request.Want;
 import io.steadytail.protocol.quorum.Stamped;
 import io.steadytail.protocol.quorum.Time;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A put or a delete (R1): have two voters reserve a version above all that they know of the key,
  * and then store it on two.
  *
- * <p>The item and its era are fixed once. Choosing again could make one value take effect twice.
+ * <p>The item and its era are fixed once it is sent. Choosing again could make one value take
+ * effect twice.
  *
  * <p>A write that failed may sit on the third replica, or still be in the network. Every later one
  * learns of its reservation, and outranks it. For that, a delete always stores a tombstone.
@@ -47,7 +51,6 @@ public final class Write extends Operation<Boolean> {
     STORING
   }
 
-  private final long writer;
   private final byte[] key;
   private final byte @Nullable [] value;
   private final Expiry expiry;
@@ -68,6 +71,7 @@ public final class Write extends Operation<Boolean> {
   /** It takes the higher of two, so any further one may be above its version. */
   private int proposalsAsked;
 
+  private long writer;
   private @Nullable Item item;
   private int era;
   private boolean existed;
@@ -152,10 +156,10 @@ public final class Write extends Operation<Boolean> {
     } else if (item != null && reply instanceof Reply.Reserved reserved) {
       countReservation(seat.index, reserved, now);
     } else if (item != null && reply instanceof Reply.Stored stored) {
-      acknowledge(seat, stored, now);
+      acknowledge(seats, seat, stored, now);
     } else if (item != null && copies != null && reply instanceof Held held) {
       if (standsForAStore(held, item.version())) {
-        acknowledge(seat, held, now);
+        acknowledge(seats, seat, held, now);
       } else {
         copies.lacks(seat);
       }
@@ -228,8 +232,23 @@ public final class Write extends Operation<Boolean> {
   @Override
   void onFailure() {
     if (asked != null && !sent && mayHaveReserved(asked)) {
-      release(asked);
+      releaseAt(asked).run();
     }
+  }
+
+  /** It goes on as a new writer, so that no late request of the old one lowers its reservation. */
+  @Override
+  boolean tryBeginAnew() {
+    if (asked == null || sent) {
+      return false;
+    }
+    releaseAt(asked).run();
+    writer = context.newWriter();
+    proposalsAsked = 0;
+    item = null;
+    copies = null;
+    startOver();
+    return true;
   }
 
   private boolean mayHaveReserved(Seats seats) {
@@ -242,9 +261,23 @@ public final class Write extends Operation<Boolean> {
    * A reservation that is left holds up the key's conditional writes until it lapses, which it
    * can't if a seal has stranded it. All three hear, since a seal also copies it.
    */
-  private void release(Seats seats) {
+  private Runnable releaseAt(Seats seats) {
+    List<Peer> voters = Arrays.stream(seats.all).map(seat -> seat.peer).toList();
+    var release = new Request.Release(key, writer);
+    return () -> voters.forEach(voter -> voter.release(release));
+  }
+
+  /** The value ends a reservation too, and in an overload each further message counts. */
+  private void releaseUnlessAllStore(Seats seats) {
     for (Seat seat : seats.all) {
-      seat.peer.release(key, writer);
+      if (acknowledgements.of(seat.index) != null) {
+        continue;
+      }
+      if (seat.last == null || !seat.last.isOpen()) {
+        releaseAt(seats).run();
+      } else {
+        seat.peer.unlessTaken(seat.last, releaseAt(seats));
+      }
     }
   }
 
@@ -304,11 +337,11 @@ public final class Write extends Operation<Boolean> {
         || (held.version().isAtLeast(own) && held.stamp().admits(era));
   }
 
-  private void acknowledge(Seat seat, Stamped vote, long now) {
+  private void acknowledge(Seats seats, Seat seat, Stamped vote, long now) {
     acknowledgements.put(seat.index, vote);
     if (acknowledgements.quorum() != 0) {
-      if (proposalsAsked > 2 && asked != null) {
-        release(asked);
+      if (proposalsAsked > 2) {
+        releaseUnlessAllStore(seats);
       }
       succeed(existed);
     } else {

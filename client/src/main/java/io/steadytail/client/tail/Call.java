@@ -34,6 +34,8 @@ public final class Call {
   /** The wait for a slow disk that the replica has told of, and so is not blamed for. */
   final long graceNanos;
 
+  long id;
+
   @Nullable Caller caller;
 
   long notedNanos;

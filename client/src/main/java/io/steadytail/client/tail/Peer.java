@@ -103,6 +103,7 @@ public final class Peer {
       return null;
     }
     Call call = new Call(kind, now, graceNanos(request, kind, now), caller);
+    call.id = nextId();
     call.hedge = request instanceof Request.Read read && read.hedge();
     call.store = request instanceof Request.Write;
     call.reserves = request instanceof Request.Read read && read.writer() != Request.Read.NO_WRITER;
@@ -145,10 +146,14 @@ public final class Peer {
     link.send(new Request.Confirm(ticket, question));
   }
 
-  /** See {@link Request.Release}. */
-  public void release(byte[] key, long writer) {
-    releases.add(new Request.Release(key, writer));
+  public void release(Request.Release release) {
+    releases.add(release);
     releases.send(link, nextId());
+  }
+
+  /** Runs a release if the call is declined, or lost with the link. */
+  public void unlessTaken(Call call, Runnable release) {
+    releases.unlessTaken(call.id, release);
   }
 
   /** Writes, and the few other requests that wait for a sync. */
@@ -185,7 +190,7 @@ public final class Peer {
 
   private void hear(Reply reply, long now) {
     condition.heard(now);
-    releases.onReply(reply.id());
+    releases.hear(reply);
     releases.send(link, nextId());
     if (reply instanceof Reply.Pending note) {
       hearPending(note, now);

@@ -1,8 +1,11 @@
 package io.steadytail.client.tail;
 
 import io.steadytail.protocol.net.Link;
+import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request.Release;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PriorityQueue;
 
 /**
  * Gets releases to one shard, though its link may be down, full or about to break. One that is lost
@@ -14,10 +17,11 @@ final class Releases {
   /** The oldest matter most: no reservation is made on a link that takes nothing. */
   private static final int MOST = 4096;
 
-  private record Sent(Release release, long nextCall) {}
+  private record Watch(long call, boolean mayBeDeclined, Runnable ifLost) {}
 
   private final ArrayDeque<Release> unsent = new ArrayDeque<>(0);
-  private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>(0);
+  private final PriorityQueue<Watch> watches =
+      new PriorityQueue<>(1, (one, other) -> Long.signum(one.call() - other.call()));
 
   void add(Release release) {
     if (unsent.size() < MOST) {
@@ -28,21 +32,32 @@ final class Releases {
   void send(Link link, long nextCall) {
     while (!unsent.isEmpty() && link.send(unsent.getFirst())) {
       Release release = unsent.removeFirst();
-      if (unconfirmed.size() < MOST) {
-        unconfirmed.addLast(new Sent(release, nextCall));
+      watch(new Watch(nextCall, false, () -> add(release)));
+    }
+  }
+
+  void unlessTaken(long call, Runnable release) {
+    watch(new Watch(call, true, release));
+  }
+
+  void hear(Reply reply) {
+    while (!watches.isEmpty() && reply.id() - watches.element().call() >= 0) {
+      Watch watch = watches.remove();
+      if (watch.mayBeDeclined() && watch.call() == reply.id() && reply instanceof Reply.Declined) {
+        watch.ifLost().run();
       }
     }
   }
 
-  void onReply(long call) {
-    while (!unconfirmed.isEmpty() && call - unconfirmed.getFirst().nextCall() >= 0) {
-      unconfirmed.removeFirst();
-    }
+  void onLinkLost() {
+    List<Watch> lost = List.copyOf(watches);
+    watches.clear();
+    lost.forEach(watch -> watch.ifLost().run());
   }
 
-  void onLinkLost() {
-    while (!unconfirmed.isEmpty()) {
-      unsent.addFirst(unconfirmed.removeLast().release());
+  private void watch(Watch watch) {
+    if (watches.size() < MOST) {
+      watches.add(watch);
     }
   }
 }

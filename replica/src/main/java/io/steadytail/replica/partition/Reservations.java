@@ -184,6 +184,7 @@ public final class Reservations {
 
   public void onDurable(byte[] key, Version version) {
     open.removeEndedBy(key, version);
+    stranded.removeEndedBy(key, version);
   }
 
   /** Forgets the versions that are durable here, and says whether any others are left. */

@@ -157,6 +157,28 @@ class LaterWriteScenariosTest extends Scene {
     assertStands(startPut(later));
   }
 
+  /** The first two proposals differ, and the third replica ends some later writes that failed. */
+  @Scenario
+  void aPutWhoseVersionLapsesBeforeItsValueIsSentTakesAnother() {
+    reserveOnlyOn(a, 1, KEY);
+    Gate slow = stop(Request.Reserve.class);
+    Operation put = startPut(blindTo(c, Duration.ZERO));
+    slow.awaitCatch();
+    SimClient dying = newClient();
+    stop(Request.class).from(dying).to(a, b);
+    for (int i = 0; i < FAILED_WRITES; i++) {
+      dying.put("other", 20, Expiry.NEVER, A_LITTLE, NOTHING);
+    }
+    pass(60);
+    dying.crash();
+    repair.lift();
+    pass(3000);
+
+    slow.deliver();
+
+    assertStands(put);
+  }
+
   @Scenario
   void aPutThatEndsUncertainKeepsItsReservations() {
     SimClient unlucky = blindTo(c, Duration.ZERO);
@@ -200,7 +222,8 @@ class LaterWriteScenariosTest extends Scene {
   @Scenario
   void norDoesOneWhoseValueIsOverwrittenBeforeItComes() {
     Gate stores = raiseCAndKeepValuesFromIt();
-    putBelowTheProposalOfC();
+    SimClient writer = putBelowTheProposalOfC();
+    cluster.network().reset(writer.toString(), c.toString());
     saved(startPut(blindTo(c, Duration.ZERO)));
     sealOutA();
     stores.lift();
@@ -265,7 +288,7 @@ class LaterWriteScenariosTest extends Scene {
     return stop(Request.Write.class).to(c);
   }
 
-  private void putBelowTheProposalOfC() {
+  private SimClient putBelowTheProposalOfC() {
     SimClient writer = newClient();
     Gate first = stop(Gate.RESERVATIONS).from(writer).to(a);
     stop(Reply.Held.class).from(c).to(writer);
@@ -274,6 +297,7 @@ class LaterWriteScenariosTest extends Scene {
     first.deliver();
     saved(put);
     pass(20);
+    return writer;
   }
 
   /** C strands its reservations before it can pull the values that it missed. */
