@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Where drivers are now, and which ride each has. A driver has at most one at a time. */
@@ -51,13 +53,9 @@ public final class Drivers {
     store.delete(key(driver));
   }
 
-  /** The working drivers within reach, free or not, the nearest first. */
+  /** Up to 50 of each cell's working drivers within reach, free or not, the nearest first. */
   public List<String> near(Place rider) {
-    return Cells.around(rider, REACH_METERS).stream()
-        .flatMap(cell -> workingIn(cell, rider).stream())
-        .sorted(Comparator.comparingDouble(Nearby::meters))
-        .map(Drivers::nameOf)
-        .toList();
+    return search(rider, CANDIDATES_PER_CELL).drivers();
   }
 
   /**
@@ -66,12 +64,19 @@ public final class Drivers {
    * @param ride an id that no other ride has
    */
   public Optional<String> assign(String ride, Place rider) {
-    for (String driver : Retry.run(() -> near(rider))) {
-      if (claim(driver, ride.getBytes(UTF_8))) {
-        return Optional.of(driver);
+    Set<String> tried = new HashSet<>();
+    for (int perCell = CANDIDATES_PER_CELL; ; perCell *= 2) {
+      int limit = perCell;
+      Candidates found = Retry.run(() -> search(rider, limit));
+      for (String driver : found.drivers()) {
+        if (tried.add(driver) && claim(driver, ride.getBytes(UTF_8))) {
+          return Optional.of(driver);
+        }
+      }
+      if (found.areAll()) {
+        return Optional.empty();
       }
     }
-    return Optional.empty();
   }
 
   /** Frees the driver, unless another ride has them by now. Repeating it is harmless. */
@@ -86,9 +91,22 @@ public final class Drivers {
         () -> store.putIfAbsent(key, ride, LONGEST_RIDE) || Arrays.equals(store.get(key), ride));
   }
 
+  private record Candidates(List<String> drivers, boolean areAll) {}
+
+  private Candidates search(Place rider, int perCell) {
+    List<Nearby> working = new ArrayList<>();
+    boolean areAll = true;
+    for (byte[] cell : Cells.around(rider, REACH_METERS)) {
+      List<Nearby> found = lookups.run(cell, Geo.nearest(rider, REACH_METERS, perCell));
+      areAll &= found.size() < perCell;
+      working.addAll(workingAmong(found, cell));
+    }
+    working.sort(Comparator.comparingDouble(Nearby::meters));
+    return new Candidates(working.stream().map(Drivers::nameOf).toList(), areAll);
+  }
+
   /** A cell's members don't expire. Each driver's own key does, and names the cell that counts. */
-  private List<Nearby> workingIn(byte[] cell, Place rider) {
-    List<Nearby> found = lookups.run(cell, Geo.nearest(rider, REACH_METERS, CANDIDATES_PER_CELL));
+  private List<Nearby> workingAmong(List<Nearby> found, byte[] cell) {
     List<byte[]> cells = lookups.getAll(found.stream().map(each -> key(nameOf(each))).toList());
     List<Nearby> working = new ArrayList<>();
     for (int i = 0; i < found.size(); i++) {

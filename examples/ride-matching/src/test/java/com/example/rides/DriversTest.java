@@ -1,6 +1,7 @@
 package com.example.rides;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.steadytail.client.ClientSettings;
 import io.steadytail.client.Geo.Place;
@@ -89,6 +90,18 @@ class DriversTest {
     assertEquals(Optional.empty(), drivers.assign("late", station));
     drivers.finish(first.getKey(), first.getValue());
     assertEquals(Optional.of(first.getValue()), drivers.assign("late", station));
+  }
+
+  @Test
+  void aFreeDriverIsFoundBehindManyBusyOnes() {
+    var airport = new Place(8.571, 50.037);
+    String fleet = UUID.randomUUID() + "/";
+    for (int i = 0; i < 50; i++) {
+      drivers.report(fleet + i, new Place(8.571, 50.037 + (50 - i) * 1e-5)).join();
+      assertTrue(drivers.assign("ride-" + i, airport).isPresent());
+    }
+    drivers.report(fleet + "far", new Place(8.571, 50.038)).join();
+    assertEquals(Optional.of(fleet + "far"), drivers.assign("last", airport));
   }
 
   @Test
