@@ -49,3 +49,9 @@ So any cure lets passwords be tried as fast as they can be sent, which is what t
 | Turns by connection | A connection has one attempt at a time already, and new ones are free |
 | That a client sends the same pair again | So can a guesser |
 | A puzzle, or a token from an earlier sign-in | Redis clients can't answer with either |
+
+## Why the delay still shows which names exist
+
+To hide that, a wrong password for a real name must wait like one for a made-up name. Until it is hashed, a chosen password that is right looks like a wrong one. So it too would wait like a made-up name,
+and a guesser at the client's address could keep it out without knowing any name. Today it must first find one. Neither order cures both, and this one keeps clients signed in against blind floods.
+`theOrderOfVerdictsDoesNotShowWhichNamesExist` is expected to fail.

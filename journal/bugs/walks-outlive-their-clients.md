@@ -19,3 +19,9 @@ On three real nodes with 20,000 keys, a second after 4,500 such clients had clos
 
 **Limits.** There is only one byte to send. A walk runs to its end if its client ends its output, reads that byte and closes only then, or if a proxy takes the byte and hides the reset.
 `KeyspaceTest.aWalkWhoseClientTakesTheFirstByteAndThenCloses` shows the former, and is expected to fail.
+
+## Since then (open)
+
+The early byte [gave wrong answers](../closed-connections.md#a-walk-for-a-client-that-has-gone), and is gone. Such walks now share one page at a time and end at the reset, about a minute later.
+A close and a half-close send the same FIN, and only data tells them apart. RESP2 has no byte that every client passes over. So ending the walk sooner would either refuse `nc -N` or risk that wrong answer.
+`KeyspaceTest.aWalkEndsAtAClose` is expected to fail.

@@ -4,6 +4,7 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,6 +64,22 @@ class KeyspaceTest {
 
     eventually(() -> assertThat(server.onLoop(server.front::workBytes)).isZero());
     assertThat(server.store.started).hasValue(8);
+  }
+
+  /** An open bug: until it is sent something, it looks like one that has only ended its output. */
+  @Test
+  void aWalkEndsAtAClose() throws Exception {
+    fill(3000);
+    holdScans();
+    client.send("DBSIZE\r\n");
+    eventually(() -> assertThat(server.store.started).hasValue(8));
+    client.socket.close();
+    server.awaitClose();
+    server.onLoop(() -> server.store.hold(false));
+    eventually(() -> assertThat(server.onLoop(server.front::connections)).isZero());
+
+    KnownBug.expectFailure(
+        "pages listed", () -> assertThat(server.store.started).as("pages listed").hasValue(8));
   }
 
   /** As when a client times out again and again, and closes each time. */

@@ -212,6 +212,19 @@ class SecurityTest {
         () -> expectWelcomeAmidGuesses(MATCHER, "fd00:%x::1", "matcher", false));
   }
 
+  /** An open bug: made-up names go last, so that they can't keep a chosen password out. */
+  @Test
+  void theOrderOfVerdictsDoesNotShowWhichNamesExist() throws Exception {
+    var hashes = new ArrayDeque<Runnable>();
+    var check = new PasswordCheck(matcher("write"), null, hashes::add);
+    var first = check.authenticate(new Credentials("nobody", "wrong"), HERE);
+    var _ = check.authenticate(new Credentials("matcher", "wrong"), HERE);
+    hashes.remove().run();
+
+    KnownBug.expectFailure(
+        "the earlier guess", () -> assertThat(first).as("the earlier guess").isDone());
+  }
+
   private static void expectWelcomeAmidGuesses(
       Credentials right, String address, String name, boolean hangsUp) {
     var hashes = new ArrayDeque<Runnable>();
