@@ -41,6 +41,8 @@ The client's node was stopped and started again, while one client sent an unawai
 
 ## What is left
 
+*A refresh [no longer moves](bugs/refresh-splits-a-watch.md) a client whose master answers.*
+
 A refresh that names another master, as when the first has come back, moves new commands to a new connection while older ones are unanswered on the old. The server sees two unrelated connections,
 so it can't order them. Every cluster client does that against Redis whenever a slot moves. Before 6.1, the commands that were in flight when the node went away are also sent again behind newer ones. That was not compared with Redis.
 

@@ -31,6 +31,8 @@ We polled three loaded nodes for 105 s, and eight times one left a node out. A s
 
 ## Waiting until a node is warm
 
+*This wait was later [removed](bugs/nodes-disagree-on-slots.md).*
+
 Leaving out every cold node was dropped on paper: a node that stalls turns cold again, and in a new cluster the first to be warm would get every slot. So `Absences` only prolongs an absence of a second or more, and only if two other nodes are warm.
 
 A node was killed under load at second 10, and answered again at 16. All three gave it its slots back between 54.1 and 54.2. The effect on the tail was not measured.

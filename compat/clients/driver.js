@@ -40,6 +40,7 @@ function ioredis() {
     call: (name, args) => client[name](...args),
     nodes: () => client.nodes("all").length,
     portOfSlot: (slot) => Number(client.slots[slot][0].split(":")[1]),
+    transact: (key, value) => client.multi().set(key, value).exec(),
     // Starts to increment a key each millisecond, and awaits none of them.
     count(key) {
       timer = setInterval(() => counts.push(client.incr(key).catch(() => 0)), 1);

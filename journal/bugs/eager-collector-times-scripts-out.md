@@ -1,4 +1,4 @@
-# The eager collector makes some scripts run out of time (open)
+# The eager collector makes some scripts run out of time
 
 **Found by** an independent tester (a model) of [the fix that brought it](garbage-ends-a-script.md).
 
@@ -6,6 +6,11 @@ A loop that joins 5,000 fields onto one string took 147 to 225 ms, against 44 to
 
 While Lua's heap is small, every second or third join makes it grow by 30%, and so starts a whole cycle. A script's own step is a whole cycle too.
 
-No fix has been built. A pause that depends on the heap's size could be chosen only every 5,000 steps, and a script can pass the kernel's limit between two of those. The earlier fix stays, since without it garbage ends the Lua process.
+**Fix.** Lua's heap gets a ballast of 32 MiB, which is never touched, and a cycle starts at a growth of 20%. So a small script is collected every 6 MiB, and one that keeps 64 MiB at 83, as before.
+The ballast is left out of the limit and of what scripts see. A script's own steps are saved up until they pay for a cycle.
 
-`ScriptsTest.collectingGarbageLeavesASmallScriptItsTime` shows it, and is expected to fail.
+**What lost.** A pause that depends on the heap's size could be chosen only every 5,000 steps, and a script can pass the kernel's limit between two of those.
+
+**Tests.** `ScriptsTest.collectingGarbageLeavesASmallScriptItsTime` and `aSmallHeapIsNotCollectedEveryFewJoins`. The tests of the memory limit are unchanged.
+
+**Cost.** 32 MiB of address space, and up to 6 MiB of garbage in an idle process.

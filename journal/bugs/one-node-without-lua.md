@@ -1,4 +1,4 @@
-# One node that can't start Lua gets scripts refused through every node (open)
+# One node that can't start Lua gets scripts refused through every node
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** That node goes on proposing for its keys. Its refusal counts as the script's answer, so no other replica is tried.
 
-**Fix.** None yet. A replica with no Lua process could decline scripts.
+**Fix.** A replica whose Lua processes have all failed to start declines requests with scripts, and their coordinators go on to the next. The reason that it gives is one that 0.4.0 knows.
 
-**Test.** `ScriptOutagesTest` is expected to fail.
+**Test.** `ScriptOutagesTest.aNodeWithNoLuaProcessIsNoWorseThanADeadOne`.
+
+**Cost.** One more round trip for those keys meanwhile.
+
+**Not done.** That node still refuses the scripts of its own clients. Only its log says why, and `status` does not.

@@ -1,4 +1,4 @@
-# A reader's `EVAL_RO` is refused inside `MULTI` (open)
+# A reader's `EVAL_RO` is refused inside `MULTI`
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A transaction with any script counts as a write.
 
-**Fix.** None yet. One with only reads and read-only scripts could run on a quorum read.
+**Fix.** One with only reads and read-only scripts runs on a single quorum read (`ReadingScriptCall`).
 
-**Test.** `RightsTest` has a case that is expected to fail.
+**Test.** `RightsTest.aReaderMayRunAReadOnlyScriptInATransaction`. **Cost.** None.

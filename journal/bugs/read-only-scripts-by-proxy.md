@@ -1,4 +1,4 @@
-# Read-only scripts are refused while reads go by proxy (open)
+# Read-only scripts are refused while reads go by proxy
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ReadingScriptCall` reads as `WATCH` does, which takes no vote by proxy.
 
-**Fix.** None yet. It needs a read that tells the time but begins no watch. Merely letting a watch go by proxy broke the invariant that only a quorum's votes are used.
+**Fix.** `TimedRead` is a plain read that also tells the time, by the rule that a `TTL` goes by. Merely letting a watch go by proxy had broken the invariant that only a quorum's votes are used.
 
-**Test.** `ScriptOutagesTest` is expected to fail.
+**Tests.** `ScriptOutagesTest.aReadOnlyScriptsReadIsServedWhileReadsGoByProxy`, and `ScriptsTest.aReadOnlyScriptIsServedWhileWatchesAreNot`. **Cost.** None.

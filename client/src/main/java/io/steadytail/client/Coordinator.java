@@ -3,6 +3,7 @@ package io.steadytail.client;
 import io.steadytail.client.quorum.Context;
 import io.steadytail.client.quorum.Read;
 import io.steadytail.client.quorum.Scan;
+import io.steadytail.client.quorum.TimedRead;
 import io.steadytail.client.quorum.WatchedRead;
 import io.steadytail.client.quorum.Write;
 import io.steadytail.core.Loop;
@@ -11,7 +12,6 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.net.Network;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +91,11 @@ public final class Coordinator implements Operations {
   }
 
   @Override
+  public void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome) {
+    TimedRead.start(context, Sizes.checkKey(key), background, deadlineNanos, noted(outcome, false));
+  }
+
+  @Override
   public void put(
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Sizes.checkKey(key);
@@ -141,8 +146,8 @@ public final class Coordinator implements Operations {
   }
 
   @Override
-  public Optional<Boolean> isWarm(int nodeId) {
-    return context.routes().isWarm(nodeId);
+  public void probe(int nodeId) {
+    context.routes().probe(nodeId);
   }
 
   private <T extends @Nullable Object> Outcome<T> noted(Outcome<T> outcome, boolean writes) {

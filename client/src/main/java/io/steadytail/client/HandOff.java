@@ -64,6 +64,18 @@ record HandOff(Keeper keeper, boolean background, boolean blocks) implements Ope
   }
 
   @Override
+  public void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome) {
+    submit(
+        Sizes.checkKey(key),
+        1,
+        0,
+        Kind.READ,
+        deadlineNanos,
+        outcome,
+        (on, heard) -> on.readWithTime(key, deadlineNanos, heard));
+  }
+
+  @Override
   public void put(
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     byte[] ownKey = Sizes.detach(Sizes.checkKey(key), value);

@@ -7,7 +7,6 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Watch;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,9 @@ public interface Operations {
 
   /** The same, with what {@link Command.IfUnchanged} needs to notice any later write. */
   void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome);
+
+  /** Reads a value and the time. It is served whenever a plain read is, which a watch is not. */
+  void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome);
 
   /** Succeeds with whether the key seemed to exist just before, which is not atomic. */
   void put(byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome);
@@ -54,10 +56,8 @@ public interface Operations {
     return false;
   }
 
-  /** Whether a node has lately said that it is warm. If it has said nothing, it is now asked. */
-  default Optional<Boolean> isWarm(int nodeId) {
-    return Optional.of(true);
-  }
+  /** Asks a node that has not been heard lately, so that {@link #seemsDown} soon knows. */
+  default void probe(int nodeId) {}
 
   /** Hears how an operation ended. It succeeds or fails once, maybe within the call. */
   interface Outcome<T extends @Nullable Object> {
@@ -140,6 +140,9 @@ public interface Operations {
    * @param nowMillis the time by the replicas' clocks, or zero while those disagree
    */
   record Watched(Watch watch, @Nullable Found found, long nowMillis) {}
+
+  /** The parts of a {@link Watched} that need no watch. */
+  record Timed(@Nullable Found found, long nowMillis) {}
 
   /** One step of a scan, with each key's type. */
   record ScanPage(List<byte[]> keys, List<ValueType> types, long nextCursor) {

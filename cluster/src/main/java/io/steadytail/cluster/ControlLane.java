@@ -201,9 +201,8 @@ public final class ControlLane implements Receiver {
     }
     if (message instanceof Control.Describe) {
       describe(link);
-    } else if (message instanceof Control.AskLife) {
-      UUID cluster = admission.clusterId();
-      link.send(cluster == null ? OUTSIDER : new Control.Life(cluster, site.life()));
+    } else if (message instanceof Control.AskLife ask) {
+      tellLife(link, ask.aboutClient());
     } else if (message instanceof Control.Recall recall) {
       rebuilder.onRecall(link, recall);
     } else if (participant != null) {
@@ -236,6 +235,23 @@ public final class ControlLane implements Receiver {
             identity.map(),
             seats.token(),
             participant != null && participant.isLed());
+  }
+
+  private void tellLife(Link link, @Nullable String client) {
+    UUID cluster = admission.clusterId();
+    if (cluster == null) {
+      link.send(OUTSIDER);
+    } else if (client == null) {
+      link.send(new Control.Life(cluster, site.life(), null));
+    } else {
+      site.node()
+          .portsUsedBy(
+              client,
+              ports -> {
+                var found = new Control.ClientPorts(client, ports);
+                link.send(new Control.Life(cluster, site.life(), found));
+              });
+    }
   }
 
   private void describe(Link link) {

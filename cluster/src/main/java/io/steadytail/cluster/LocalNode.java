@@ -48,6 +48,9 @@ public interface LocalNode {
 
   IndexLimit indexLimit();
 
+  /** Hands over the ports that a Redis client is connected to. */
+  void portsUsedBy(String client, Consumer<List<Integer>> done);
+
   /** Counters for {@code status}, as a record that becomes JSON. */
   void figures(Consumer<Record> done);
 

@@ -14,18 +14,23 @@ import org.junit.jupiter.api.io.TempDir;
 class IoredisRestartTest {
   private static final String SLOT = "" + Slots.of("{a}".getBytes(StandardCharsets.UTF_8));
 
-  /** One client sends throughout the restart of its node, and the other only afterwards. */
+  /**
+   * One client sends throughout the restart of its node, and the other only afterwards. A third
+   * refreshes its topology, and holds a watch while the node returns.
+   */
   @Test
-  void unawaitedCommandsOfAKeyKeepTheirOrder(@TempDir Path dir) throws Exception {
+  void unawaitedCommandsKeepTheirOrderAndAWatchItsConnection(@TempDir Path dir) throws Exception {
     try (var cluster = TestCluster.started(dir, 3);
-        Driver busy = open(cluster);
-        Driver idle = open(cluster)) {
+        Driver busy = open(cluster, "");
+        Driver idle = open(cluster, "");
+        Driver watcher = open(cluster, "100")) {
       int node = Math.toIntExact((Long) busy.call("portOfSlot", SLOT)) - cluster.port;
       assertThat(idle.call("portOfSlot", SLOT)).isEqualTo((long) cluster.port + node);
 
       busy.call("count", "{a}busy");
       awaitMoreIncrements(busy, "{a}busy");
       cluster.kill(node);
+      eventually(() -> watcher.call("watch", "{a}watched"));
       cluster.start(node);
       cluster.awaitHealthy();
       idle.call("count", "{a}idle");
@@ -39,12 +44,16 @@ class IoredisRestartTest {
             .isNotEmpty()
             .isSorted();
       }
+
+      busy.call("set", "{a}watched", "theirs");
+      assertThat(watcher.call("transact", "{a}watched", "mine")).isNull();
     }
   }
 
-  private static Driver open(TestCluster cluster) throws Exception {
+  private static Driver open(TestCluster cluster, String refreshMillis) throws Exception {
     Driver client =
-        ScriptDriver.open("node", "clients/driver.js", "ioredis", "cluster", cluster.port);
+        ScriptDriver.open(
+            "node", "clients/driver.js", "ioredis", "cluster", cluster.port, refreshMillis);
     eventually(() -> client.call("mset", "{a}busy", "0", "{a}idle", "0"));
     return client;
   }

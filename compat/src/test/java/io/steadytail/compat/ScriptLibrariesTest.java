@@ -139,9 +139,21 @@ class ScriptLibrariesTest {
 
       assertThatThrownBy(() -> redisson.getMapCache("redisson:cache").put("a", "b"))
           .hasMessageContaining("several keys");
-      Lock lock = redisson.getLock("redisson:lock");
-      assertThat(lock.tryLock()).isTrue();
-      assertThatThrownBy(lock::unlock).hasMessageContaining("several keys");
+      String name = "redisson:lock";
+      // This one takes any error for a second try by its holder.
+      assertThatThrownBy(redisson.getNonReentrantLock(name)::tryLock)
+          .isInstanceOf(IllegalMonitorStateException.class);
+      for (Lock lock :
+          List.of(
+              redisson.getLock(name),
+              redisson.getSpinLock(name),
+              redisson.getFairLock(name),
+              redisson.getFencedLock(name),
+              redisson.getReadWriteLock(name).readLock(),
+              redisson.getReadWriteLock(name).writeLock())) {
+        assertThatThrownBy(lock::tryLock).hasMessageContaining("several keys");
+        assertThat(redisson.getBucket(name).isExists()).isFalse();
+      }
     } finally {
       redisson.shutdown();
     }

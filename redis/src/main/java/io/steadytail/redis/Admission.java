@@ -36,6 +36,9 @@ final class Admission {
   /** The part of the memory that may be set aside for values that have yet to be seen. */
   private static final long ASIDE_BYTES = 20 << 20;
 
+  /** The part of the memory that the values under read-only scripts may take. */
+  private static final long SCRIPT_BYTES = 8 << 20;
+
   private static final long RESERVE_FOR_SMALL_BYTES = 16 << 20;
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
@@ -65,6 +68,9 @@ final class Admission {
 
   /** Most of what is set aside is never used, so nobody else should have to wait behind it. */
   private final Line aside = new Line(ASIDE_BYTES);
+
+  /** A script can wait a second for Lua, which must not make other commands wait for memory. */
+  private final Line scripts = new Line(SCRIPT_BYTES);
 
   private final Line memory = new Line(MEMORY_BYTES);
   private final BufferBudget buffers = new BufferBudget(HARD_LIMIT_BYTES);
@@ -217,6 +223,23 @@ final class Admission {
     }
 
     @Override
+    public boolean hasRoomForScript() {
+      return scripts.freeBytes() > 0 && scripts.waiters() == 0;
+    }
+
+    @Override
+    public boolean mayHoldForScript(int bytes) {
+      return (scripts.freeBytes() > 0 && (line == memory || scripts.isNext(this)))
+          || await(scripts, bytes);
+    }
+
+    @Override
+    public void holdForScript(int moreBytes) {
+      scripts.hold(moreBytes);
+      served(moreBytes > 0 ? TURN_BYTES : 0);
+    }
+
+    @Override
     public boolean take(long bytes) {
       boolean free =
           overdrawn == this
@@ -269,7 +292,8 @@ final class Admission {
       stoppedThisTurn = true;
       if (patience == null) {
         failuresBefore = asideFailures;
-        long shares = next == memory ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES) : 1;
+        long shares =
+            next == memory || next == scripts ? Math.ceilDiv(heldBytes + bytes, SMALL_BYTES) : 1;
         bePatient(patienceNanos * Math.clamp(shares, 1, 64), next == aside ? MAX_EXTENSIONS : 0);
       }
       return false;
@@ -313,7 +337,10 @@ final class Admission {
     boolean endTurn() {
       boolean refuse = stoppedThisTurn && overdue;
       if (refuse) {
-        warn(line == work ? "other commands" : line == memory ? "memory" : "other writes");
+        warn(
+            line == memory
+                ? "memory"
+                : line == work || line == scripts ? "other commands" : "other writes");
       }
       if (refuse || !stoppedThisTurn) {
         stopWaiting();

@@ -40,7 +40,7 @@ final class CloseProbe {
 
   /** {@code queuedBytes} may have been read from the socket since the standstill ended. */
   void onStandstill(long queuedBytes) {
-    if (isOn() || WriteGuard.mayFillASocket(queuedBytes + socket.unreadBytes())) {
+    if (isOn() || guard.mayFillASocket(queuedBytes + socket.unreadBytes())) {
       state = State.NEEDS_OUTPUT;
       pipeline.holdWrites();
     }

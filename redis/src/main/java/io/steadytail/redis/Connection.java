@@ -75,7 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter
     this.stalls = new StallWatch(loop, this::onStall);
     this.linger = new Linger(channel, loop);
     var socket = new ClientSocket(channel);
-    var guard = new WriteGuard(pulse, socket::hasClosed);
+    var guard = new WriteGuard(pulse, socket::hasClosed, socket.receiveBufferBytes());
     var client = (InetSocketAddress) channel.remoteAddress();
     this.pipeline =
         new Pipeline(

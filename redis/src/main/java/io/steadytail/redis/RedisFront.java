@@ -95,7 +95,6 @@ public final class RedisFront {
                 part);
     nodePort = hosts.apply(new DealByNode());
     loop.execute(this::keepBeating);
-    loop.execute(absences::watch);
   }
 
   private void keepBeating() {

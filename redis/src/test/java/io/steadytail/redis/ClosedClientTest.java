@@ -182,6 +182,40 @@ class ClosedClientTest {
     assertThat(client.rest().lines()).hasSize(20).containsOnly(STOOD_STILL);
   }
 
+  /** Its client's kernel may hold more, which would pass for new. */
+  @Test
+  void littleOldInputIsMuchForASmallSocket() throws Exception {
+    Client cramped = server.connectWithBuffersOf(1024);
+    cramped.call("PING");
+    server.standStill(
+        2001,
+        () -> {
+          cramped.send(setsOfAKilobyte(1));
+          server.awaitUnread();
+        });
+    assertThat(cramped.reply()).isEqualTo(STOOD_STILL);
+    server.runFor(100);
+
+    cramped.send("SET held back\r\nQUIT\r\n");
+    assertThat(cramped.rest()).isEmpty();
+    assertThat(server.store.values).isEmpty();
+  }
+
+  @Test
+  void writesThatOutliveAResetAreCancelledByALaterStandstill() throws Exception {
+    server.onLoop(() -> server.store.hold(true));
+    client.send(sets("slow", 100));
+    eventually(() -> assertThat(server.store.started).hasPositiveValue());
+    end(client, Ending.RESET);
+    server.awaitClose();
+    server.runFor(1000);
+    server.standStill(251, () -> {});
+    server.onLoop(() -> server.store.hold(false));
+
+    awaitNoConnection();
+    assertThat(server.store.values).isEmpty();
+  }
+
   /** Its close waits in its own kernel, with the commands that the server's has no room for. */
   @Test
   void soAreThoseOfAPipelineThatIsLongerThanTheSockets() throws Exception {

@@ -49,104 +49,27 @@ class ClusterModeTest {
     awaitSlots("0, :5461, [host1", "5462, :10922, [host2", "10923, :16383, [host3");
   }
 
+  /** A client asks any node, so two that differed would shift its slots to and fro. */
   @Test
-  void aNodeThatReturnsGetsItsSlotsOnceItIsWarmAndThenKeepsThem() throws Exception {
+  void aNodeThatSawAnOutageThenSaysTheSameAsOneThatDidNot() throws Exception {
     server.store.silentNodes.add(2);
     awaitHosts("host1", "host3");
-    Thread.sleep(1000); // A shorter silence is no outage.
-    server.store.coldNodes.add(2);
-    assertThat(ranges()).hasSize(2);
+    Thread.sleep(1200); // More than a stall.
     server.store.silentNodes.clear();
-    eventually(() -> assertThat(server.store.asksForWarmth).hasValueGreaterThan(6));
-    assertThat(ranges()).noneMatch(range -> range.contains("host2"));
 
-    server.store.coldNodes.clear();
-    awaitHosts("host1", "host2", "host3");
-    server.store.coldNodes.add(2);
-    server.withNodes(4);
-    awaitHosts("host1", "host2", "host3", "host4");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1,host2 host3", "2,host1 host2 host3"})
-  void aColdNodeLeavesItselfOutUnlessOthersAreColdToo(int coldNodes, String hosts)
-      throws Exception {
-    try (var starting = new TestServer(Authenticator.OPEN)) {
-      IntStream.rangeClosed(1, coldNodes).forEach(starting.store.coldNodes::add);
-      String slots = starting.withNodes(3).connect().call("CLUSTER", "SLOTS");
-
-      assertThat(Pattern.compile("host\\d").matcher(slots).results().map(MatchResult::group))
-          .containsOnly(hosts.split(" "));
-    }
-  }
-
-  /** The others leave it out, so a client that asked here too early would shift its slots twice. */
-  @Test
-  void aNodeThatStartsGivesNoTopologyUntilItHasHeardTheOthers() throws Exception {
-    try (var starting = new TestServer(Authenticator.OPEN)) {
-      starting.store.coldNodes.add(1);
-      starting.store.unheardNodes.addAll(List.of(2, 3));
-      TestServer.Client asker = starting.withNodes(3).connect();
-      assertThat(asker.pipeline("PING\r\nCLUSTER SLOTS")).containsExactly("+PONG");
-      starting.store.unheardNodes.clear();
-
-      assertThat(asker.reply()).contains("host2", "host3").doesNotContain("host1");
+    try (var newcomer = new TestServer(Authenticator.OPEN).withNodes(3)) {
+      String slots = newcomer.connect().call("CLUSTER", "SLOTS");
+      Thread.sleep(200); // Longer than a topology is kept.
+      assertThat(client.call("CLUSTER", "SLOTS")).isEqualTo(slots);
     }
   }
 
   @Test
-  void aNodeThatStartsLeavesOutOneThatReturnedBeforeIt() throws Exception {
-    try (var starting = new TestServer(Authenticator.OPEN)) {
-      starting.store.coldNodes.add(4);
-      String slots = starting.withNodes(5).connect().call("CLUSTER", "SLOTS");
-
-      assertThat(slots).contains("host1", "host2", "host3", "host5").doesNotContain("host4");
-    }
-  }
-
-  /** The second will find too few warm nodes when it starts, and so will advertise the first. */
-  @Test
-  void aSecondOutageOfThreeNodesEndsTheWaitForTheFirst() throws Exception {
+  void aNodeFindsOutThatAnotherIsDownThoughItHasNoRequestForIt() throws Exception {
+    server.store.unaskedNodes.add(2);
     server.store.silentNodes.add(2);
+
     awaitHosts("host1", "host3");
-    Thread.sleep(1000);
-    server.store.coldNodes.add(2);
-    assertThat(ranges()).hasSize(2);
-    server.store.silentNodes.clear();
-    int asked = server.store.asksForWarmth.get();
-    eventually(() -> assertThat(server.store.asksForWarmth).hasValueGreaterThan(asked + 6));
-
-    server.store.silentNodes.add(3);
-    eventually(() -> assertThat(ranges()).noneMatch(range -> range.contains("host3")));
-    Thread.sleep(1200); // An outage, and the life of a topology.
-    assertThat(ranges()).anyMatch(range -> range.contains("host2"));
-  }
-
-  /** The others never saw it down, so they advertise it. */
-  @Test
-  void aColdNodeThatJoinsDoesNotLeaveItselfOut() throws Exception {
-    try (var joining = new TestServer(Authenticator.OPEN)) {
-      joining.store.coldNodes.add(1);
-      TestServer.Client asker = joining.withNodes(4, 2).connect();
-      assertThat(asker.call("CLUSTER", "SLOTS")).doesNotContain("host1");
-      joining.withNodes(5);
-
-      eventually(() -> assertThat(asker.call("CLUSTER", "SLOTS")).contains("host5"));
-      assertThat(asker.call("CLUSTER", "SLOTS")).contains("host1");
-    }
-  }
-
-  /** It holds no partition yet, so it asks nobody. Only a mark in the map could tell it. */
-  @Test
-  void aNodeThatJoinsLeavesOutOneThatHasJustReturned() throws Exception {
-    try (var joining = new TestServer(Authenticator.OPEN)) {
-      joining.store.coldNodes.add(4);
-      String slots = joining.withNodes(5, 2).connect().call("CLUSTER", "SLOTS");
-
-      KnownBug.expectFailure(
-          "advertises the cold node",
-          () -> assertThat(slots).as("advertises the cold node").doesNotContain("host4"));
-    }
   }
 
   @Test
@@ -189,6 +112,33 @@ class ClusterModeTest {
       assertThat(hostsToldToIoredis(":app" + i).getFirst())
           .isEqualTo(hosts.get(hosts.getFirst().equals("host2") ? 1 : 0));
     }
+  }
+
+  /** It would send its {@code EXEC} to the new master, where nothing guards it. */
+  @Test
+  void aRefreshLeavesIoredisOnTheNodeThatItIsConnectedTo() throws Exception {
+    server.withNodes(5);
+    for (int i = 0; i < 20; i++) {
+      String first = hostsToldToIoredis(":app" + i).getFirst();
+      TestServer.Client commands = server.connect();
+      commands.call("CLIENT", "SETNAME", "app" + i);
+      assertThat(hostsToldToIoredis(":app" + i)).startsWith("host1").doesNotHaveDuplicates();
+
+      commands.call("READONLY");
+      assertThat(hostsToldToIoredis(":app" + i)).as("it only reads here").startsWith(first);
+    }
+  }
+
+  @Test
+  void alsoIfThatIsAnotherNodeUnlessItIsSilent() throws Exception {
+    server.withNodes(5);
+    server.nodesWithTheClient.add(4);
+    for (int i = 0; i < 20; i++) {
+      assertThat(hostsToldToIoredis(":app" + i)).startsWith("host4");
+    }
+
+    server.store.silentNodes.add(4);
+    eventually(() -> assertThat(hostsToldToIoredis("")).doesNotContain("host4"));
   }
 
   /** The master comes first. */

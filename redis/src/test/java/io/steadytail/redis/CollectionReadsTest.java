@@ -8,14 +8,11 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Interpreter;
+import io.steadytail.redis.pipeline.AmpleRoom;
 import io.steadytail.redis.pipeline.Atom;
 import io.steadytail.redis.pipeline.Pipeline;
-import io.steadytail.redis.pipeline.Pulse;
 import io.steadytail.redis.pipeline.ReadCall;
 import io.steadytail.redis.pipeline.ReadingScriptCall;
-import io.steadytail.redis.pipeline.Room;
-import io.steadytail.redis.pipeline.Traffic;
-import io.steadytail.redis.pipeline.WriteGuard;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.SimWorld;
@@ -25,16 +22,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How often, and how many at a stretch, a pipeline works out replies from collections. */
-class CollectionReadsTest implements Room {
+class CollectionReadsTest {
   private static final int READS = 100;
 
   private final SimWorld world = new SimWorld(1);
   private final SimLoop loop = world.newLoop();
   private final MemoryOperations store = new MemoryOperations(loop);
-  private final WriteGuard guard = new WriteGuard(new Pulse(() -> 0), () -> false);
-  private final Pipeline pipeline =
-      new Pipeline(loop, store, this, () -> false, guard, () -> {}, new Traffic(), _ -> {});
-  private boolean memoryIsFree = true;
+  private final AmpleRoom room = new AmpleRoom();
+  private final Pipeline pipeline = room.newPipeline(loop, store, () -> {});
   private int worked;
 
   @ParameterizedTest
@@ -55,7 +50,7 @@ class CollectionReadsTest implements Room {
 
   @Test
   void aReplyThatMustQueueForMemoryIsWorkedOutAtMostTwice() {
-    memoryIsFree = false;
+    room.memoryIsFree = false;
     send(10, 1_000_000);
 
     assertThat(mostInATurn(1_000_000)).isEqualTo(1);
@@ -143,28 +138,4 @@ class CollectionReadsTest implements Room {
     loop.schedule(100_000_000, () -> valuesHaveCome[0] = true);
     world.await(() -> valuesHaveCome[0]);
   }
-
-  @Override
-  public boolean take(long bytes) {
-    return memoryIsFree;
-  }
-
-  @Override
-  public boolean takeOrQueue(long bytes) {
-    return true;
-  }
-
-  @Override
-  public boolean mayWork(boolean writing, boolean alone) {
-    return true;
-  }
-
-  @Override
-  public void setAside(int bytes) {}
-
-  @Override
-  public void endAside(int bytes, boolean served) {}
-
-  @Override
-  public void work(boolean writing, int moreBytes) {}
 }

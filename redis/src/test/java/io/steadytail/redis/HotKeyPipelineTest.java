@@ -147,7 +147,6 @@ class HotKeyPipelineTest {
     KnownBug.expectFailure("at most 4 MiB", () -> assertThat(reply).startsWith("[:900001"));
   }
 
-  /** An open bug. */
   @Test
   void soDoesATransactionWithAScript() throws Exception {
     client.call("HSET", "k", "large", LARGE);
@@ -156,9 +155,8 @@ class HotKeyPipelineTest {
 
     String reply = shortened(client.call("EXEC"));
 
-    boolean toldWhyNot = reply.matches("-ERR not applied: .* at most 4 MiB");
-    assertThat(client.call("HGET", "k", "n")).isEqualTo(toldWhyNot ? "$-1" : "1");
-    KnownBug.expectFailure("at most 4 MiB", () -> assertThat(reply).startsWith("[:1"));
+    assertThat(client.call("HGET", "k", "n")).isEqualTo("1");
+    assertThat(reply).isEqualTo("[:1, $-1" + ", [large, (large), n, 1]".repeat(8) + "]");
   }
 
   private List<String> oneByOne(List<String> commands) throws IOException {

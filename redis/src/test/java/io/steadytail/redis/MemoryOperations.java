@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,9 +51,10 @@ final class MemoryOperations implements Operations {
   final Set<String> refusedOnce = ConcurrentHashMap.newKeySet();
   final Set<String> promptKeys = ConcurrentHashMap.newKeySet();
   final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
-  final Set<Integer> coldNodes = ConcurrentHashMap.newKeySet();
-  final Set<Integer> unheardNodes = ConcurrentHashMap.newKeySet();
-  final AtomicInteger asksForWarmth = new AtomicInteger();
+
+  /** Their silence goes unnoticed until they are probed. */
+  final Set<Integer> unaskedNodes = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger started = new AtomicInteger();
   final AtomicInteger mostAtOnce = new AtomicInteger();
 
@@ -65,6 +65,9 @@ final class MemoryOperations implements Operations {
   volatile boolean refusesLives;
 
   volatile boolean watchesHold;
+
+  /** As while reads go by proxy. */
+  volatile boolean refusesWatches;
 
   /** What runs the scripts of its changes. */
   volatile Interpreter scripts = SCRIPTS;
@@ -87,13 +90,12 @@ final class MemoryOperations implements Operations {
 
   @Override
   public boolean seemsDown(int nodeId) {
-    return silentNodes.contains(nodeId);
+    return silentNodes.contains(nodeId) && !unaskedNodes.contains(nodeId);
   }
 
   @Override
-  public Optional<Boolean> isWarm(int nodeId) {
-    asksForWarmth.incrementAndGet();
-    return Optional.of(!coldNodes.contains(nodeId)).filter(_ -> !unheardNodes.contains(nodeId));
+  public void probe(int nodeId) {
+    unaskedNodes.remove(nodeId);
   }
 
   @Override
@@ -104,8 +106,17 @@ final class MemoryOperations implements Operations {
   /** There are no versions here, so every watched write aborts, unless {@link #watchesHold}. */
   @Override
   public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
+    if (refusesWatches) {
+      outcome.failed(Failure.REFUSED, "injected");
+      return;
+    }
     var watch = new Watch(Version.ABSENT, false, 0);
     later(text(key), outcome, () -> outcome.succeeded(new Watched(watch, found(key), 0)));
+  }
+
+  @Override
+  public void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome) {
+    later(text(key), outcome, () -> outcome.succeeded(new Timed(found(key), 0)));
   }
 
   private Found found(byte[] key) {

@@ -3,7 +3,6 @@ package io.steadytail.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.net.Rights;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
@@ -88,7 +87,18 @@ class RightsTest {
     }
   }
 
-  /** An open bug: a transaction with any script counts as a write. */
+  @Test
+  void aReadersScriptsDoNotPushOutAWriters() throws IOException {
+    client.call("AUTH", "d");
+    String loaded = client.call("SCRIPT", "LOAD", "return 1");
+    client.call("AUTH", "viewer", "v");
+    for (int i = 0; i < 40; i++) {
+      assertThat(client.call("SCRIPT", "LOAD", " ".repeat(250_000) + "return " + i)).hasSize(40);
+    }
+
+    assertThat(client.call("EVALSHA_RO", loaded, "0")).isEqualTo(":1");
+  }
+
   @Test
   void aReaderMayRunAReadOnlyScriptInATransaction() throws Exception {
     String[] script = {"EVAL_RO", "return redis.call('GET', KEYS[1])", "1", "a"};
@@ -98,9 +108,14 @@ class RightsTest {
     assertThat(client.call("MULTI")).isEqualTo("+OK");
     assertThat(client.call(script)).isEqualTo("+QUEUED");
 
-    KnownBug.expectFailure(
-        "no permissions to run the 'exec' command",
-        () -> assertThat(client.call("EXEC")).isEqualTo("[1]"));
+    assertThat(client.pipeline("GET a", "EXEC")).containsExactly("+QUEUED", "[1, 1]");
+
+    String writing = "EVAL_RO \"return redis.call('DEL', KEYS[1])\" 1 a";
+    String lengthy = "EVAL_RO \"return ('x'):rep(99999)\" 1 a";
+    assertThat(client.pipeline("MULTI", writing, "GET a", lengthy, "EXEC").getLast())
+        .matches("\\[-ERR Write commands are not allowed.*, 1, x{99999}]");
+    String stopped = "EVAL_RO \"return redis.call('GET', 'other')\" 1 a";
+    assertThat(client.pipeline("MULTI", stopped, "EXEC").getLast()).startsWith("-EXECABORT");
   }
 
   @Test

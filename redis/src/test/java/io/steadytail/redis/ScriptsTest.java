@@ -1,5 +1,6 @@
 package io.steadytail.redis;
 
+import static io.steadytail.testkit.process.Shell.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,6 @@ import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.TestServer.Client;
 import io.steadytail.redis.script.Invocation;
 import io.steadytail.redis.script.Invocation.Mode;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.NettyLoop;
 import java.io.IOException;
@@ -22,6 +22,8 @@ import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -113,8 +115,34 @@ class ScriptsTest {
   void collectingGarbageLeavesASmallScriptItsTime() throws Exception {
     String script =
         "local t = {} for i = 1, 20000 do t[i] = i .. ',' collectgarbage('step') end return #t";
-    KnownBug.expectFailure(
-        "of CPU time", () -> assertThat(client.call("EVAL", script, "0")).isEqualTo(":20000"));
+    assertThat(client.call("EVAL", script, "0")).isEqualTo(":20000");
+  }
+
+  /** Each cycle empties the weak table. The joins make 25 MB of garbage. */
+  @Test
+  void aSmallHeapIsNotCollectedEveryFewJoins() throws IOException {
+    String script =
+        """
+        local s, cycles, weak = ('x'):rep(50000), 0, setmetatable({}, {__mode = 'v'})
+        local function bait() weak[1] = {} end
+        for i = 1, 500 do
+          s = s .. ','
+          if not weak[1] then cycles = cycles + 1 bait() end
+        end
+        return {cycles, gcinfo() < 20000, collectgarbage('count') < 20000}
+        """;
+    assertThat(client.call("EVAL", script, "0")).matches("\\[:\\d, :1, :1]");
+  }
+
+  @Test
+  void aReadOnlyScriptIsServedWhileWatchesAreNot() throws IOException {
+    server.store.refusesWatches = true;
+    assertThat(client.call("EVAL_RO", "return redis.call('get', 'k')", "1", "k")).isEqualTo("old");
+  }
+
+  @Test
+  void aKeyThatACommandNamesTwiceIsOneKey() throws IOException {
+    assertThat(eval("return redis.call('exists', 'k', 'k')")).isEqualTo(":2");
   }
 
   @Test
@@ -184,6 +212,33 @@ class ScriptsTest {
       signal("-CONT", frozen);
     }
     assertThat(client.reply()).isEqualTo("late");
+  }
+
+  @Test
+  void alsoIfTheScriptsThatWaitHaveReadLargeValues() throws Exception {
+    server.loop.execute(() -> server.front.setPatience(Duration.ofHours(1)));
+    String large = "v".repeat(1 << 20);
+    client.call("SET", "large", large);
+    eval("return 1");
+    int started = server.store.started.get();
+    List<Client> waiting = new ArrayList<>();
+    List<ProcessHandle> frozen = workers();
+    signal("-STOP", frozen);
+    try {
+      for (int i = 0; i < 40; i++) {
+        waiting.add(server.connect());
+        waiting.getLast().send("EVAL_RO \"return redis.call('strlen', 'large')\" 1 large\r\n");
+      }
+      eventually(() -> assertThat(server.store.started).hasValueGreaterThanOrEqualTo(started + 40));
+      eventually(() -> assertThat(server.onLoop(server.store::running)).isZero());
+      assertThat(server.onLoop(server.front::heldBytes)).isLessThan(12 << 20);
+      assertThat(client.call("GET", "large")).isEqualTo(large);
+    } finally {
+      signal("-CONT", frozen);
+    }
+    for (Client each : waiting) {
+      assertThat(each.reply()).isEqualTo(":" + large.length());
+    }
   }
 
   @Test

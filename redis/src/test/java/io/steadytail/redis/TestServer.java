@@ -28,9 +28,11 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,11 +56,19 @@ final class TestServer implements AutoCloseable {
 
   private final AtomicLong suspendedNanos = new AtomicLong();
 
-  final Instance instance = new Instance(MemoryOperations.SCRIPTS);
+  /** The other nodes that say that they have any client which is asked about. */
+  final Set<Integer> nodesWithTheClient = ConcurrentHashMap.newKeySet();
+
+  final Instance instance =
+      new Instance(
+          MemoryOperations.SCRIPTS,
+          (node, _) ->
+              CompletableFuture.completedFuture(
+                  nodesWithTheClient.contains(node.id()) ? List.of(node.id()) : List.of()));
   final RedisFront front;
   private final Listener listener;
   private final List<Channel> channels = new CopyOnWriteArrayList<>();
-  private volatile boolean smallBuffers;
+  private volatile int bufferBytes;
   private final List<Client> clients = new ArrayList<>();
 
   TestServer(Authenticator authenticator) throws IOException {
@@ -88,19 +98,14 @@ final class TestServer implements AutoCloseable {
 
   /** Node {@code n} is at {@code host<n>}. A later map must have more nodes. */
   TestServer withNodes(int nodes) {
-    return withNodes(nodes, 1);
-  }
-
-  /** The nodes before {@code firstHolder} hold nothing. */
-  TestServer withNodes(int nodes, int firstHolder) {
-    int holders = Math.max(3, nodes + 1 - firstHolder);
+    int holders = Math.max(3, nodes);
     var members = new TreeMap<Integer, Member>();
     for (int id = 1; id <= nodes; id++) {
       members.put(id, new Member(id, "n", "z", "host" + id, 7000, 1, Member.Status.ACTIVE));
     }
     var placements =
         IntStream.range(0, MemoryOperations.PARTITIONS)
-            .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> firstHolder + i % holders))
+            .mapToObj(p -> IntStream.range(p, p + 3).mapToObj(i -> 1 + i % holders))
             .map(ids -> Placement.stable(1, ids.toList()))
             .toList();
     var map = new ClusterMap(new UUID(1, 1), 1 + nodes, members, placements);
@@ -128,16 +133,20 @@ final class TestServer implements AutoCloseable {
 
   /** From now on, the sockets hold little of what either side has yet to read. */
   Client connectWithSmallBuffers() throws IOException {
-    smallBuffers = true;
+    return connectWithBuffersOf(SMALL_BUFFER_BYTES);
+  }
+
+  Client connectWithBuffersOf(int bytes) throws IOException {
+    bufferBytes = bytes;
     Client client = connect();
     client.socket.setReceiveBufferSize(SMALL_BUFFER_BYTES);
     return client;
   }
 
   private void install(Channel channel) {
-    if (smallBuffers) {
-      channel.config().setOption(ChannelOption.SO_SNDBUF, SMALL_BUFFER_BYTES);
-      channel.config().setOption(ChannelOption.SO_RCVBUF, SMALL_BUFFER_BYTES);
+    if (bufferBytes > 0) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, bufferBytes);
+      channel.config().setOption(ChannelOption.SO_RCVBUF, bufferBytes);
     }
     channels.add(channel);
     front.install(channel);

@@ -103,6 +103,15 @@ public final class ClientSocket {
     }
   }
 
+  /** What the kernel keeps for unread input, its overhead included. Zero once it is closed. */
+  public int receiveBufferBytes() {
+    try {
+      return channel.config().getOption(ChannelOption.SO_RCVBUF);
+    } catch (ChannelException closed) {
+      return 0;
+    }
+  }
+
   /** Whether something is on its way to the client. False where the system doesn't say. */
   public boolean awaitsAcknowledgement() {
     EpollTcpInfo info = info();

@@ -31,6 +31,11 @@ public final class Read extends Operation<@Nullable Found> {
 
     /** Whether the votes' times are too far apart for it. If so, the read starts over. */
     boolean rejectsTheTimes();
+
+    /** Whether it can do without a quorum's stamps, which a vote by proxy does not bring. */
+    default boolean acceptsAProxy() {
+      return false;
+    }
   }
 
   private final byte[] key;
@@ -158,7 +163,9 @@ public final class Read extends Operation<@Nullable Found> {
     }
     valueBytes = Math.max(valueBytes, held.valueBytes());
     tally.add(seat.index, held);
-    if (held.role() == Held.Role.PROXY && voteWant == Want.VERSION && onReply == null) {
+    if (held.role() == Held.Role.PROXY
+        && voteWant == Want.VERSION
+        && (onReply == null || onReply.acceptsAProxy())) {
       seekSecond(seats, now);
     }
     time = tally.time(elapsedNanos(now));

@@ -9,7 +9,6 @@ import io.steadytail.protocol.map.Member;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.protocol.map.Slots;
 import io.steadytail.protocol.net.Network;
-import io.steadytail.protocol.quorum.Load;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -110,30 +108,25 @@ public final class Routes {
         .anyMatch(peer -> peer.seemsDown(now));
   }
 
-  /**
-   * Whether one of a node's shards has lately said that it is warm. If it has said nothing, it is
-   * asked.
-   */
-  public Optional<Boolean> isWarm(int nodeId) {
+  /** Sends a read to one of a node's shards, unless that has lately answered one. */
+  public void probe(int nodeId) {
     ClusterMap current = current();
     Member member = current == null ? null : current.member(nodeId);
     if (current == null || member == null || !isPresent(member) || closed) {
-      return Optional.empty();
+      return;
     }
     long now = loop.nowNanos();
     for (int tried = 0; tried < routes.length; tried++) {
-      byte[] key = ("warm:" + tried).getBytes(US_ASCII); // Only a vote tells.
+      byte[] key = ("probe:" + tried).getBytes(US_ASCII);
       int partition = current.partitionOf(key);
       if (current.placements().get(partition).voters().contains(nodeId)) {
         Peer shard = peer(member, member.shardOf(partition));
-        if (shard.condition.knowsLoad(now)) {
-          return Optional.of(shard.condition.load(now).warmth() == Load.WARM);
+        if (!shard.condition.knowsLoad(now)) {
+          shard.probe(key, now);
         }
-        shard.probe(key, now);
-        break;
+        return;
       }
     }
-    return Optional.empty();
   }
 
   public void close() {

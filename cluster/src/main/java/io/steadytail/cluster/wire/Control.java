@@ -69,14 +69,22 @@ public sealed interface Control extends Message {
       implements Control {}
 
   /** Answered by {@link Life}, if the folder is in a cluster. */
-  record AskLife() implements Control {}
+  record AskLife(@JsonSetter(nulls = Nulls.SET) @Nullable String aboutClient) implements Control {}
 
   /**
    * Which process this is.
    *
    * @param life random, and the same for as long as it runs
+   * @param client null unless one was asked about, and from release 0.4.0
    */
-  record Life(UUID clusterId, long life) implements Control {}
+  record Life(
+      UUID clusterId, long life, @JsonSetter(nulls = Nulls.SET) @Nullable ClientPorts client)
+      implements Control {}
+
+  /**
+   * The ports of a process that a Redis client is connected to, as the Redis front numbers them.
+   */
+  record ClientPorts(String client, List<Integer> ports) {}
 
   /** Asks to be let in, or to change address. Answered by {@link Charter} or {@link Refusal}. */
   record Hello(Member self, ClusterName cluster, long token, boolean relayed) implements Control {}

@@ -21,9 +21,15 @@ public final class Links {
   private final Loop loop;
   private final Network network;
   private final Receiver receiver;
+  private final int mostWaiting;
   private final Map<Endpoint, Peer> peers = new LinkedHashMap<>();
 
   public Links(Loop loop, Network network, Receiver receiver) {
+    this(loop, network, receiver, MAX_WAITING);
+  }
+
+  Links(Loop loop, Network network, Receiver receiver, int mostWaiting) {
+    this.mostWaiting = mostWaiting;
     this.loop = loop;
     this.network = network;
     this.receiver = receiver;
@@ -33,7 +39,7 @@ public final class Links {
   public void send(Endpoint to, Message message) {
     Peer peer = peers.computeIfAbsent(to, Peer::new);
     peer.usedAtNanos = loop.nowNanos();
-    if (!peer.link.send(message) && peer.waiting.size() < MAX_WAITING) {
+    if (!peer.link.send(message) && peer.waiting.size() < mostWaiting) {
       peer.waiting.add(message);
     }
   }

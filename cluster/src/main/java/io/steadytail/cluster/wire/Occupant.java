@@ -29,7 +29,7 @@ public enum Occupant {
       long life,
       Duration patience,
       Consumer<Occupant> done) {
-    new Survey<>(loop, network, new AskLife(), Life.class)
+    new Survey<>(loop, network, new AskLife(null), Life.class)
         .ask(
             List.of(member.control()),
             patience,

@@ -20,6 +20,11 @@ public interface Interpreter {
   /** Tells {@code then} once, later, on the loop. That comes within a bounded time. */
   void run(Job job, Loop loop, Consumer<Applied> then);
 
+  /** Whether it is known that no script can run for now. Any thread may ask. */
+  default boolean isBroken() {
+    return false;
+  }
+
   /**
    * The arguments of {@link Commands#apply}, in a form that any thread may read.
    *

@@ -103,9 +103,9 @@ public final class CommandTable {
     local("multi", 1, (session, _) -> session.beginTransaction());
     add(new Command("exec", 1, Keys.NONE, READ, (session, _) -> session.exec()));
     local("discard", 1, (session, _) -> session.discard());
-    for (String name : List.of("readonly", "readwrite", "asking")) {
-      local(name, 1, (_, _) -> Resp.OK);
-    }
+    local("readonly", 1, (session, _) -> session.setReadOnly(true));
+    local("readwrite", 1, (session, _) -> session.setReadOnly(false));
+    local("asking", 1, (_, _) -> Resp.OK);
     add(new Command("info", -1, Keys.NONE, READ, Info::plan));
     local("time", 1, (session, _) -> ServerCommands.time(session));
     local("slowlog", -2, ServerCommands::slowLog);

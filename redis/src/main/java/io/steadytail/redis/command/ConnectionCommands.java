@@ -39,7 +39,7 @@ final class ConnectionCommands {
   }
 
   private static Resp greet(Session session, long protocol, byte @Nullable [] name) {
-    session.name = name;
+    session.rename(name, session.libraryVersion);
     session.resp3 = protocol == 3;
     return Resp.map(
         Resp.of("server"), Resp.of("redis"),
@@ -82,14 +82,14 @@ final class ConnectionCommands {
       }
       case "setname" -> {
         words.expectCount(3, 3);
-        session.name = nameOf(words.bytes(2));
+        session.rename(nameOf(words.bytes(2)), session.libraryVersion);
         yield Resp.OK;
       }
       case "setinfo" -> {
         words.expectCount(4, 4);
         if (words.keyword(2).equals("lib-ver")) {
           byte[] version = words.bytes(3);
-          session.libraryVersion = version.length <= MAX_NAME_BYTES ? version : null;
+          session.rename(session.name, version.length <= MAX_NAME_BYTES ? version : null);
         }
         yield Resp.OK;
       }

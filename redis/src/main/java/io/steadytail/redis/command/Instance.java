@@ -9,8 +9,11 @@ import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.Traffic;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.script.ScriptCache;
+import io.steadytail.redis.topology.ClientFinder;
+import io.steadytail.redis.topology.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,12 +29,18 @@ public final class Instance {
 
   final long startedNanos = System.nanoTime();
   final Interpreter interpreter;
+  final ClientFinder otherNodes;
   final ScriptCache scripts = new ScriptCache();
   private final SlowLog slowLog = new SlowLog();
   private final List<Part> parts = new CopyOnWriteArrayList<>();
   private final AtomicLong lastClientId = new AtomicLong();
 
   public Instance(Interpreter interpreter) {
+    this(interpreter, ClientFinder.NONE);
+  }
+
+  public Instance(Interpreter interpreter, ClientFinder otherNodes) {
+    this.otherNodes = otherNodes;
     this.interpreter = interpreter;
   }
 
@@ -81,6 +90,16 @@ public final class Instance {
       channel.closeFuture().addListener(_ -> clients.remove(client));
     }
 
+    private List<Integer> portsUsedBy(String client) {
+      return clients.stream()
+          .map(Client::session)
+          .filter(session -> session.takesWritesOf(client))
+          .map(session -> session.host.topologies().seenFrom(session.local))
+          .filter(Objects::nonNull)
+          .map(Topology::ownNumber)
+          .toList();
+    }
+
     Instance whole() {
       return Instance.this;
     }
@@ -89,18 +108,9 @@ public final class Instance {
     <T> Call askAll(Function<Part, T> question, Function<List<T>, Resp> format) {
       return Call.inquiry(
           reply -> {
-            List<CompletableFuture<T>> answers =
-                parts.stream()
-                    .map(
-                        part ->
-                            CompletableFuture.supplyAsync(
-                                () -> question.apply(part), part.loop::execute))
-                    .toList();
             var _ =
-                CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                    .thenApplyAsync(
-                        _ -> format.apply(answers.stream().map(CompletableFuture::join).toList()),
-                        loop::execute)
+                askEach(question)
+                    .thenApplyAsync(format, loop::execute)
                     .orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS)
                     .whenCompleteAsync(
                         (answer, failure) ->
@@ -120,6 +130,23 @@ public final class Instance {
     var part = new Part(loop, stored);
     parts.add(part);
     return part;
+  }
+
+  /** This server's part of a {@link ClientFinder}. */
+  public CompletableFuture<List<Integer>> portsUsedBy(String client) {
+    return askEach(part -> part.portsUsedBy(client))
+        .thenApply(ofLoops -> ofLoops.stream().flatMap(List::stream).distinct().toList());
+  }
+
+  private <T> CompletableFuture<List<T>> askEach(Function<Part, T> question) {
+    List<CompletableFuture<T>> answers =
+        parts.stream()
+            .map(
+                part ->
+                    CompletableFuture.supplyAsync(() -> question.apply(part), part.loop::execute))
+            .toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
   }
 
   public SlowLog slowLog() {

@@ -1,7 +1,5 @@
 package io.steadytail.redis.command;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter.Job;
@@ -14,6 +12,7 @@ import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.script.Invocation;
 import io.steadytail.redis.script.Invocation.Mode;
 import io.steadytail.redis.script.ScriptCache;
+import io.steadytail.redis.script.ScriptCache.Origin;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -25,27 +24,13 @@ final class ScriptCommands {
   private static final int MAX_SOURCE_BYTES = 256 << 10;
   private static final int MAX_ARGUMENT_BYTES = 2 << 20;
 
-  /**
-   * django-redis answers an error from the scripts that hold this by reading and then writing, and
-   * so loses counts without a word.
-   */
-  private static final String DJANGO_INCREMENT = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
-
-  private static final Set<String> DJANGO_SCRIPTS =
-      Set.of(
-          DJANGO_INCREMENT,
-          "local exists = redis.call('EXISTS', KEYS[1]) if (exists == 1) then "
-              + DJANGO_INCREMENT
-              + " else return false end");
-
-  private static final int LONGEST_DJANGO_BYTES = 1024;
-
   private ScriptCommands() {}
 
   static Call eval(Session session, Arguments words, Mode mode) {
     byte[] source = sourceOf(words, 1);
     Call call = plan(session, words, keyCount(words), source, mode);
-    cacheOf(session).keepEvaluated(source);
+    cacheOf(session)
+        .keep(source, session.mayWrite() ? Origin.EVALUATED : Origin.EVALUATED_BY_A_READER);
     return call;
   }
 
@@ -67,6 +52,11 @@ final class ScriptCommands {
         throw Unsupported.SEVERAL_KEYS.refusalOf(words);
       }
     }
+    if (KnownScripts.takesRedissonsLock(source)) {
+      throw Rejected.unlikeRedis(
+          "ERR this is Redisson's script for taking a lock, which it could not release here:"
+              + " that takes several keys. If you release it in your own way, add a comment to the script");
+    }
     List<byte[]> arguments = words.from(3 + keys);
     if (arguments.stream().mapToLong(word -> 4L + word.length).sum() > MAX_ARGUMENT_BYTES) {
       throw Rejected.unlikeRedis("ERR a script's arguments are over the limit of 2 MiB");
@@ -83,7 +73,7 @@ final class ScriptCommands {
           session.host.loop());
     }
     Call call = ChangeCall.of(words.key(3), atom);
-    return isDjangos(source) ? call.failingAsOutage() : call;
+    return KnownScripts.isDjangosIncrement(source) ? call.failingAsOutage() : call;
   }
 
   private static int keyCount(Arguments words) {
@@ -94,12 +84,6 @@ final class ScriptCommands {
       throw new Rejected("ERR Number of keys can't be negative");
     }
     return (int) keys;
-  }
-
-  private static boolean isDjangos(byte[] source) {
-    String text = source.length > LONGEST_DJANGO_BYTES ? "" : new String(source, ISO_8859_1);
-    return text.contains(DJANGO_INCREMENT)
-        && DJANGO_SCRIPTS.contains(text.strip().replaceAll("\\s+", " "));
   }
 
   private static Call load(Session session, byte[] source) {
@@ -123,9 +107,8 @@ final class ScriptCommands {
     if (check.reply(compiled) instanceof Resp.Problem error) {
       return error;
     }
-    String digest = ScriptCache.digestOf(source);
-    cacheOf(session).keepLoaded(digest, source);
-    return Resp.of(digest);
+    Origin origin = session.mayWrite() ? Origin.LOADED : Origin.LOADED_BY_A_READER;
+    return Resp.of(cacheOf(session).keep(source, origin));
   }
 
   private static Resp manage(Session session, Arguments words) {

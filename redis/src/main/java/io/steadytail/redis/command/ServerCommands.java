@@ -10,11 +10,9 @@ import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.resp.Resp;
 import io.steadytail.redis.topology.Topology;
-import io.steadytail.redis.topology.TopologySource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -38,9 +36,6 @@ final class ServerCommands {
           Map.entry("slowlog-log-slower-than", Long.toString(SlowLog.SLOW_NANOS / 1000)),
           Map.entry("slowlog-max-len", Integer.toString(SlowLog.LENGTH)),
           Map.entry("timeout", "0"));
-
-  /** The subcommands of {@code CLUSTER} by which clients route their keys. */
-  private static final Set<String> ROUTING = Set.of("slots", "nodes", "shards");
 
   private ServerCommands() {}
 
@@ -96,10 +91,8 @@ final class ServerCommands {
   }
 
   static Call cluster(Session session, Arguments words) {
-    TopologySource topologies = session.host.topologies();
-    if (ROUTING.contains(words.keyword(1)) && !topologies.isSure()) {
-      return Call.inquiry(
-          reply -> topologies.whenSure(() -> reply.accept(describeCluster(session, words))));
+    if (words.keyword(1).equals("slots")) {
+      return session.slots();
     } else if (!words.keyword(1).equals("info")) {
       return Call.answered(describeCluster(session, words));
     }
@@ -110,7 +103,6 @@ final class ServerCommands {
 
   private static Resp describeCluster(Session session, Arguments words) {
     return switch (words.keyword(1)) {
-      case "slots" -> session.slots();
       case "nodes" -> session.topology().nodes();
       case "shards" -> session.topology().shards();
       case "myid" -> session.topology().myId();

@@ -7,6 +7,7 @@ import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.SlowLog;
 import io.steadytail.redis.pipeline.Traffic;
 import io.steadytail.redis.resp.Resp;
+import io.steadytail.redis.topology.ClientFinder;
 import io.steadytail.redis.topology.IoredisSlots;
 import io.steadytail.redis.topology.Topology;
 import io.steadytail.transport.Credentials;
@@ -43,6 +44,8 @@ public final class Session {
   private BooleanSupplier standing = () -> true;
   private @Nullable Transaction transaction;
   private @Nullable Watching watching;
+  private String identity;
+  private boolean readOnly;
   private boolean ended;
 
   public Session(Host host, long id, InetSocketAddress local, Visitor visitor) {
@@ -50,6 +53,7 @@ public final class Session {
     this.id = id;
     this.local = local;
     this.visitor = visitor;
+    identity = IoredisSlots.identify(visitor.address(), null, null);
     this.rights = host.authenticator().anonymous();
   }
 
@@ -109,6 +113,10 @@ public final class Session {
     return rights == null;
   }
 
+  boolean mayWrite() {
+    return rights != null && rights.include(Rights.WRITE);
+  }
+
   /** Whether nothing more that the client sends is to be run. */
   public boolean hasEnded() {
     return ended;
@@ -162,10 +170,41 @@ public final class Session {
     }
   }
 
-  Resp slots() {
-    return IoredisSlots.isAskedBy(name)
-        ? IoredisSlots.of(topology(), visitor.address(), name, libraryVersion)
-        : topology().slots();
+  Call slots() {
+    Topology topology = topology();
+    if (!IoredisSlots.isAskedBy(name)) {
+      return Call.answered(topology.slots());
+    }
+    Instance server = host.part().whole();
+    ClientFinder finder =
+        (node, client) ->
+            host.topologies().isSelf(node)
+                ? server.portsUsedBy(client)
+                : server.otherNodes.portsUsedAt(node, client);
+    var slots = new IoredisSlots(visitor.address(), name, libraryVersion);
+    return Call.inquiry(
+        reply -> {
+          var _ =
+              slots
+                  .answer(topology, host.topologies(), finder)
+                  .thenAcceptAsync(reply, host.loop()::execute);
+        });
+  }
+
+  /** Whether this is a connection of that client's, and not to what it takes for a replica. */
+  boolean takesWritesOf(String client) {
+    return !readOnly && !ended && identity.equals(client);
+  }
+
+  void rename(byte @Nullable [] newName, byte @Nullable [] newLibraryVersion) {
+    name = newName;
+    libraryVersion = newLibraryVersion;
+    identity = IoredisSlots.identify(visitor.address(), name, libraryVersion);
+  }
+
+  Resp setReadOnly(boolean on) {
+    readOnly = on;
+    return Resp.OK;
   }
 
   Topology topology() {
@@ -234,7 +273,7 @@ public final class Session {
   }
 
   Call exec() {
-    Call call = endTransaction("EXEC").exec();
+    Call call = endTransaction("EXEC").exec(host);
     if (call.writes()) {
       require(Rights.WRITE, "exec"); // The user may have lost the right since.
     }
@@ -262,7 +301,8 @@ public final class Session {
 
   Resp reset() {
     resp3 = false;
-    name = null;
+    readOnly = false;
+    rename(null, libraryVersion);
     transaction = null;
     watching = null;
     signOut();

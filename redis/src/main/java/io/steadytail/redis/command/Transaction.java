@@ -11,6 +11,7 @@ import io.steadytail.redis.pipeline.Call;
 import io.steadytail.redis.pipeline.ChangeCall;
 import io.steadytail.redis.pipeline.Failures;
 import io.steadytail.redis.pipeline.ReadCall;
+import io.steadytail.redis.pipeline.ReadingScriptCall;
 import io.steadytail.redis.resp.Resp;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ final class Transaction {
   private final List<Atom> atoms = new ArrayList<>();
   private final @Nullable Watching watching;
   private byte @Nullable [] key;
+  private boolean writes;
   private int weight;
   private int valuesShown;
   private long commandBytes;
@@ -91,6 +93,7 @@ final class Transaction {
       throw Rejected.unlikeRedis(Atom.TOO_LARGE);
     }
     key = call.firstKey();
+    writes |= call.writes();
     return queue(atom, call.heldBytes());
   }
 
@@ -127,7 +130,7 @@ final class Transaction {
     heldBytes = 0;
   }
 
-  Call exec() {
+  Call exec(Host host) {
     if (abortedBy != null) {
       return Call.answered(abortedBy);
     }
@@ -139,7 +142,9 @@ final class Transaction {
       return Call.answered(
           new Resp.Array(atoms.stream().map(atom -> atom.reply(nothing)).toList()));
     }
-    return ChangeCall.of(key, atoms, Resp.Array::new);
+    return !writes && atoms.stream().anyMatch(Atom::isScript)
+        ? ReadingScriptCall.transaction(key, atoms, host.part().whole().interpreter, host.loop())
+        : ChangeCall.of(key, atoms, Resp.Array::new);
   }
 
   private Call execIfUnchanged(byte[] watched, @Nullable Watch watch) {

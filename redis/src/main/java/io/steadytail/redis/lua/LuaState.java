@@ -32,6 +32,9 @@ final class LuaState {
   private static final List<String> LIBRARIES =
       List.of("base", "table", "string", "math", "os", "debug");
 
+  /** See sandbox.lua. The C library maps a block of this size by itself, outside its heap. */
+  private static final long BALLAST_BYTES = 32 << 20;
+
   private static final int NUMBER = 3;
   private static final int STRING = 4;
   private static final int FUNCTION = 6;
@@ -52,6 +55,7 @@ final class LuaState {
   private final MethodHandle pushValue;
   private final MethodHandle pushClosure;
   private final MethodHandle setUpvalue;
+  private final MethodHandle newBlock;
   private final MemorySegment memory = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private final MemorySegment length = Arena.global().allocate(JAVA_LONG);
   private final long hostFunction;
@@ -82,6 +86,7 @@ final class LuaState {
     pushClosure = lua.function("lua_pushcclosure", ofVoid(POINTER, POINTER, JAVA_INT));
     setUpvalue =
         lua.function("lua_setupvalue", FunctionDescriptor.of(POINTER, POINTER, JAVA_INT, JAVA_INT));
+    newBlock = lua.function("lua_newuserdata", FunctionDescriptor.of(POINTER, POINTER, JAVA_LONG));
     MethodHandle onCall =
         MethodHandles.lookup().bind(this, "onCall", MethodType.methodType(int.class, long.class));
     hostFunction =
@@ -91,8 +96,8 @@ final class LuaState {
   }
 
   /**
-   * Drops all that Lua holds, and runs the first chunk. That is given the host's function and the
-   * other chunks, and returns the function for {@link #call}.
+   * Drops all that Lua holds, and runs the first chunk. That is given the host's function, a
+   * ballast with its size in KiB and the other chunks, and returns the function for {@link #call}.
    */
   void restart(List<byte[]> chunks) {
     try (var arena = Arena.ofConfined()) {
@@ -110,9 +115,11 @@ final class LuaState {
         check((int) loadBuffer.invokeExact(state, text.address(), text.byteSize(), name));
         if (i == 0) {
           pushClosure.invokeExact(state, hostFunction, 0);
+          var _ = (long) newBlock.invokeExact(state, BALLAST_BYTES);
+          push(state, BALLAST_BYTES >> 10);
         }
       }
-      check((int) protectedCall.invokeExact(state, chunks.size(), 1, 0));
+      check((int) protectedCall.invokeExact(state, (int) getTop.invokeExact(state) - 1, 1, 0));
     } catch (Throwable cause) {
       throw new IllegalStateException("Lua does not start", cause);
     }

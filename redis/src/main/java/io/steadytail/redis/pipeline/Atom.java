@@ -92,6 +92,10 @@ public record Atom(Command command, Function<Answer, Resp> format) {
     return bytes > Limits.MAX_CHANGED_VALUE_BYTES;
   }
 
+  public boolean isScript() {
+    return command instanceof Command.Script;
+  }
+
   /** The memory of its operands. */
   int heldBytes() {
     return command.bytes()

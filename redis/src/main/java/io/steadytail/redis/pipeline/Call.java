@@ -37,6 +37,9 @@ public abstract sealed class Call
   /** What it counts for among the loop's work, while it runs. */
   int workBytes;
 
+  /** What it counts for among the values under scripts, while it runs. */
+  int scriptBytes;
+
   /** The replies to the commands just before it, if there is nothing else to those. */
   @Nullable PackedReplies earlier;
 
@@ -185,6 +188,11 @@ public abstract sealed class Call
 
   /** The room to keep for the worst case, if it can't run again after too low a guess. */
   public int asideBytes() {
+    return 0;
+  }
+
+  /** The size of the value that it would keep while it waits for Lua, as far as it knows. */
+  int bytesForScript() {
     return 0;
   }
 

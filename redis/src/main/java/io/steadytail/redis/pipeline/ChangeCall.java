@@ -1,8 +1,5 @@
 package io.steadytail.redis.pipeline;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
 import io.steadytail.core.Limits;
@@ -32,9 +29,6 @@ public final class ChangeCall extends Call {
   private static final int LIST_BYTES = 256;
 
   private static final int ATOM_BYTES = 192;
-
-  private static final Resp TOO_LONG =
-      Resp.error("ERR not applied: a transaction with a script returns at most 4 MiB");
 
   private static final Resp WRITES_TOO_LONG =
       Resp.error("ERR not applied: a transaction's writes together return at most 4 MiB");
@@ -179,18 +173,16 @@ public final class ChangeCall extends Call {
   private void onVoided(Pipeline pipeline, List<Answer> answers) {
     byte[] reason = answers.getFirst().reply();
     boolean isTooLarge = answers.getFirst().status() == Answer.Status.TOO_LARGE;
-    if (reason != null && answers.getFirst().status() == Answer.Status.FAILED) {
-      String cause = new String(reason, ISO_8859_1);
-      pipeline.finish(this, Resp.error("EXECABORT Transaction discarded because of: " + cause));
-    } else if (reason != null && isUndoneByAScript(answers)) {
-      pipeline.finish(this, Failures.of(Failure.REFUSED, new String(reason, UTF_8)));
+    boolean hasFailed = answers.getFirst().status() == Answer.Status.FAILED;
+    if (reason != null && (hasFailed || isUndoneByAScript(answers))) {
+      pipeline.finish(this, Failures.ofVoidingScript(answers.getFirst()));
     } else if (!hasRoom && isUndoneByAScript(answers)) {
       runAgainWithRoom(pipeline);
-    } else if (atoms.size() > 1 && isUndoneByAScript(answers)) {
-      pipeline.finish(this, TOO_LONG);
     } else if (!replays && isTooLarge && Replay.mayHelp(atoms)) {
       replays = true;
-      awaitRoom(pipeline, values * Limits.MAX_VALUE_BYTES);
+      awaitRoom(pipeline, values * Limits.MAX_VALUE_BYTES + (hasScript ? Answers.MAX_BYTES : 0));
+    } else if (atoms.size() > 1 && isUndoneByAScript(answers)) {
+      pipeline.finish(this, Failures.ofVoidingScript(answers.getFirst()));
     } else if (isTooLarge && reason == null && values > 1 && !isUnchangeable(answers)) {
       pipeline.finish(this, WRITES_TOO_LONG);
     } else {
@@ -216,7 +208,7 @@ public final class ChangeCall extends Call {
   }
 
   private boolean isUndoneByAScript(List<Answer> answers) {
-    return hasScript && Answers.overflowACaller(commandsOf(atoms), answers);
+    return hasScript && Answers.overflowACaller(request(), answers);
   }
 
   /** Nothing was applied, most likely for a script's long reply. */
@@ -260,7 +252,7 @@ public final class ChangeCall extends Call {
         .toList();
   }
 
-  private static int bytesOf(List<Atom> atoms) {
+  static int bytesOf(List<Atom> atoms) {
     return LIST_BYTES + atoms.stream().mapToInt(atom -> ATOM_BYTES + atom.heldBytes()).sum();
   }
 

@@ -1,9 +1,11 @@
 package io.steadytail.redis.pipeline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Outcome;
+import io.steadytail.protocol.change.Answer;
 import io.steadytail.redis.resp.Resp;
 
 /**
@@ -56,5 +58,20 @@ public final class Failures {
   static boolean isRefusedOrUncertain(Resp reply) {
     return reply instanceof Resp.Problem(String message)
         && (message.startsWith(REFUSED) || message.startsWith(UNCERTAIN));
+  }
+
+  /** The error of a request that a script has voided, given any of its answers. */
+  static Resp ofVoidingScript(Answer answer) {
+    byte[] reason = answer.reply();
+    if (answer.status() == Answer.Status.FAILED) {
+      return Resp.error(
+          reason == null
+              ? "ERR " + Answer.FAILED
+              : "EXECABORT Transaction discarded because of: " + new String(reason, ISO_8859_1));
+    }
+    return reason == null
+        ? Resp.error(
+            "ERR not applied: a transaction's scripts and writes together return at most 4 MiB")
+        : of(Failure.REFUSED, new String(reason, UTF_8));
   }
 }

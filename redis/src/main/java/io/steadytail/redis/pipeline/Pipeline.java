@@ -173,6 +173,7 @@ public final class Pipeline {
   }
 
   private void endWork(Call call) {
+    countForScript(call, 0);
     if (call.workBytes > 0) {
       room.work(call.writes, -call.workBytes);
       writes.count(call.writes ? -call.weight() : 0);
@@ -187,7 +188,9 @@ public final class Pipeline {
     if (head != null
         && head.waitsForHead
         && (!head.alone || room.mayWork(head.writes, true))
+        && (head.bytesForScript() == 0 || room.mayHoldForScript(head.bytesForScript()))
         && room.takeOrQueue(head.reservedBytes)) {
+      countForScript(head, head.bytesForScript());
       count(head, head.reservedBytes);
       head.waitsForHead = false;
       makeReady(head);
@@ -419,6 +422,23 @@ public final class Pipeline {
     call.reservedBytes -= bytes - more;
     count(call, more);
     return true;
+  }
+
+  /** The same for a script's value. One that was postponed has had its turn. */
+  boolean holdForScript(Call call, int bytes) {
+    int counted = call.bytesForScript();
+    if ((counted == 0 || call.scriptBytes > 0 || room.hasRoomForScript()) && hold(call, bytes)) {
+      countForScript(call, counted);
+      return true;
+    }
+    return false;
+  }
+
+  private void countForScript(Call call, int bytes) {
+    if (bytes != call.scriptBytes) {
+      room.holdForScript(bytes - call.scriptBytes);
+      call.scriptBytes = bytes;
+    }
   }
 
   void count(Call call, int moreBytes) {

@@ -91,10 +91,16 @@ public final class ReadCall extends KeyByKey {
     }
     // An atom must not keep this call, whose copy of the key nobody counts any more.
     Function<@Nullable Found[], Resp> reply = format;
-    return keys.length == 1
+    int times = keys.length;
+    boolean fits = times == 1 || !withValues; // An atom has room for one value.
+    return fits && Arrays.stream(keys).allMatch(key -> Arrays.equals(key, keys[0]))
         ? new Atom(
             new Command.Look(withValues),
-            answer -> reply.apply(new @Nullable Found[] {foundBy(answer)}))
+            answer -> {
+              @Nullable Found[] results = new Found[times];
+              Arrays.fill(results, foundBy(answer));
+              return reply.apply(results);
+            })
         : null;
   }
 

@@ -2,20 +2,33 @@ package io.steadytail.redis.pipeline;
 
 import io.steadytail.client.Operations.Failure;
 import io.steadytail.client.Operations.Found;
-import io.steadytail.client.Operations.Watched;
+import io.steadytail.client.Operations.Timed;
 import io.steadytail.core.Loop;
 import io.steadytail.protocol.change.Answer;
+import io.steadytail.protocol.change.Answers;
+import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Command.Script;
+import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Interpreter;
 import io.steadytail.redis.resp.Resp;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A script that may not write, or has no key. It runs on what an ordinary read finds. */
+/**
+ * A script that may not write or has no key, or a transaction of such scripts and reads. It runs on
+ * what an ordinary read finds.
+ */
 public final class ReadingScriptCall extends Call {
-  private final Atom atom;
+  /** The limit on work leaves such values a few megabytes in all. */
+  private static final int UNCOUNTED_VALUE_BYTES = 1024;
+
+  private final List<Atom> atoms;
+  private final Function<List<Resp>, Resp> join;
   private final Interpreter interpreter;
   private final Loop loop;
   private boolean hasRoom;
@@ -23,11 +36,26 @@ public final class ReadingScriptCall extends Call {
 
   /** It takes one key or none. */
   public ReadingScriptCall(byte[][] keys, Atom atom, Interpreter interpreter, Loop loop) {
+    this(keys, List.of(atom), List::getFirst, interpreter, loop);
+  }
+
+  private ReadingScriptCall(
+      byte[][] keys,
+      List<Atom> atoms,
+      Function<List<Resp>, Resp> join,
+      Interpreter interpreter,
+      Loop loop) {
     super(keys, false);
-    this.atom = atom;
+    this.atoms = atoms;
+    this.join = join;
     this.interpreter = interpreter;
     this.loop = loop;
-    heldBytes += atom.heldBytes();
+    heldBytes += ChangeCall.bytesOf(atoms);
+  }
+
+  /** None of its atoms may write. */
+  public static Call transaction(byte[] key, List<Atom> atoms, Interpreter interpreter, Loop loop) {
+    return new ReadingScriptCall(new byte[][] {key}, atoms, Resp.Array::new, interpreter, loop);
   }
 
   @Override
@@ -37,12 +65,17 @@ public final class ReadingScriptCall extends Call {
 
   @Override
   public @Nullable Atom asAtom() {
-    return keys.length == 0 ? null : atom;
+    return keys.length == 0 ? null : atoms.getFirst();
   }
 
   @Override
   int bytesToCome(Pipeline pipeline) {
     return pipeline.likelyBytesOf(keys.length);
+  }
+
+  @Override
+  int bytesForScript() {
+    return valueBytes > UNCOUNTED_VALUE_BYTES ? valueBytes : 0;
   }
 
   @Override
@@ -52,9 +85,9 @@ public final class ReadingScriptCall extends Call {
       return;
     }
     var outcome =
-        new Step<Watched>() {
+        new Step<Timed>() {
           @Override
-          public void succeeded(Watched read) {
+          public void succeeded(Timed read) {
             keep(pipeline, read);
           }
 
@@ -63,44 +96,69 @@ public final class ReadingScriptCall extends Call {
             pipeline.finish(ReadingScriptCall.this, Failures.of(failure, reason));
           }
         };
-    // Unlike a plain read, this tells the replicas' time.
-    pipeline.operations().watch(keys[0], true, pipeline.deadlineNanos(), outcome);
+    pipeline.operations().readWithTime(keys[0], pipeline.deadlineNanos(), outcome);
   }
 
   /** As in a {@link ReadCall}, a value that finds no room is dropped, and read again later. */
-  private void keep(Pipeline pipeline, Watched read) {
+  private void keep(Pipeline pipeline, Timed read) {
     valueBytes = read.found() == null ? 0 : read.found().valueBytes();
-    if (pipeline.hold(this, valueBytes)) {
+    if (pipeline.holdForScript(this, valueBytes)) {
       run(pipeline, keys[0], read.found(), read.nowMillis());
     } else {
-      postpone(pipeline, 0);
+      postpone(pipeline, 0, 0);
     }
   }
 
-  private void postpone(Pipeline pipeline, int freedBytes) {
+  private void postpone(Pipeline pipeline, int freedBytes, int replyBytes) {
     pipeline.settle(this, -freedBytes);
-    pipeline.postpone(this, valueBytes + (hasRoom ? Script.MAX_REPLY_BYTES : 0));
+    pipeline.postpone(this, valueBytes + replyBytes);
   }
 
+  /** Only the scripts go to the interpreter, whose answers must fit in one message. */
   private void run(Pipeline pipeline, byte[] key, @Nullable Found found, long nowMillis) {
     var job =
         new Interpreter.Job(
             key,
-            List.of((hasRoom ? atom.withRoom() : atom).command()),
+            atoms.stream()
+                .filter(Atom::isScript)
+                .map(atom -> (hasRoom ? atom.withRoom() : atom).command())
+                .toList(),
             found == null ? Content.ABSENT : found.content(),
             nowMillis,
             Set.of());
-    interpreter.run(job, loop, ran -> end(pipeline, ran.answers().getFirst()));
+    interpreter.run(job, loop, ran -> end(pipeline, job, ran.answers()));
   }
 
-  private void end(Pipeline pipeline, Answer answer) {
-    if (answer.status() == Answer.Status.TOO_LARGE && !hasRoom) {
+  private void end(Pipeline pipeline, Interpreter.Job job, List<Answer> ofScripts) {
+    Answer first = ofScripts.getFirst();
+    if (first.status() == Answer.Status.TOO_LARGE && first.reply() == null && !hasRoom) {
       hasRoom = true;
-      postpone(pipeline, valueBytes);
-    } else {
-      Resp answered = atom.reply(answer);
-      pipeline.settle(this, answered.maxBytes() - valueBytes);
-      pipeline.finish(this, answered);
+      postpone(pipeline, valueBytes, Script.MAX_REPLY_BYTES);
+      return;
     }
+    Resp answered =
+        Answers.areVoided(ofScripts) ? Failures.ofVoidingScript(first) : replyWith(job, ofScripts);
+    int moreBytes = answered.maxBytes() - valueBytes;
+    if (atoms.size() == 1 || moreBytes <= 0) {
+      pipeline.settle(this, moreBytes);
+    } else if (pipeline.hold(this, moreBytes)) {
+      pipeline.settle(this, 0);
+    } else {
+      postpone(pipeline, valueBytes, moreBytes);
+      return;
+    }
+    pipeline.finish(this, answered);
+  }
+
+  private Resp replyWith(Interpreter.Job job, List<Answer> ofScripts) {
+    List<Command> reads =
+        atoms.stream().filter(atom -> !atom.isScript()).map(Atom::command).toList();
+    Iterator<Answer> read = Commands.apply(reads, job.base(), job.nowMillis()).answers().iterator();
+    Iterator<Answer> run = ofScripts.iterator();
+    List<Resp> replies = new ArrayList<>();
+    for (Atom atom : atoms) {
+      replies.add(atom.reply((atom.isScript() ? run : read).next()));
+    }
+    return join.apply(replies);
   }
 }

@@ -14,6 +14,15 @@ public interface Room {
   /** That command has ended. It was {@code served} unless it was refused or is uncertain. */
   void endAside(int bytes, boolean served);
 
+  /** Whether a script may keep a value that it has read, without waiting. */
+  boolean hasRoomForScript();
+
+  /** The same, or else it waits in line. It asks this before it takes the memory. */
+  boolean mayHoldForScript(int bytes);
+
+  /** Counts a script's value in, and out by a negative amount. */
+  void holdForScript(int moreBytes);
+
   /** Whether a command may start, or else waits in line. One that is alone passes the pipelines. */
   boolean mayWork(boolean writing, boolean alone);
 

@@ -20,11 +20,15 @@ import java.util.function.LongSupplier;
 public final class WriteGuard {
   private static final long BOUND_NANOS = SECONDS.toNanos(2);
 
-  /** Less than a socket takes before it makes its client wait. */
+  /** Less than a socket of the usual size takes before it makes its client wait. */
   private static final int FEW_BYTES = 16 << 10;
+
+  /** Linux offers its client about half of a socket's buffer, and less as that fills. */
+  private static final int BUFFER_BYTES_PER_SURE_BYTE = 8;
 
   private final Pulse pulse;
   private final BooleanSupplier clientHasClosed;
+  private final int fewBytes;
   private volatile boolean cancelled;
 
   /** There has been no progress since a standstill began. Otherwise each beat counts as some. */
@@ -36,9 +40,10 @@ public final class WriteGuard {
   private long suspectBytes;
 
   /** {@code clientHasClosed} is asked only after a standstill, and on any thread. */
-  public WriteGuard(Pulse pulse, BooleanSupplier clientHasClosed) {
+  public WriteGuard(Pulse pulse, BooleanSupplier clientHasClosed, int socketBufferBytes) {
     this.pulse = pulse;
     this.clientHasClosed = clientHasClosed;
+    fewBytes = Math.min(FEW_BYTES, socketBufferBytes / BUFFER_BYTES_PER_SURE_BYTE);
   }
 
   /**
@@ -115,8 +120,8 @@ public final class WriteGuard {
     return cancelled && mayFillASocket(suspectBytes);
   }
 
-  public static boolean mayFillASocket(long bytes) {
-    return bytes > FEW_BYTES;
+  public boolean mayFillASocket(long bytes) {
+    return bytes > fewBytes;
   }
 
   public boolean isBehind() {

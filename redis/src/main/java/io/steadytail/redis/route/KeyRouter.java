@@ -9,7 +9,6 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +108,26 @@ public final class KeyRouter implements Operations {
   }
 
   @Override
+  public void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome) {
+    Neighbour owner = ownerOf(key);
+    if (owner == null) {
+      home.coordinator.readWithTime(key, deadlineNanos, outcome);
+    } else {
+      new ReadTrip<>(owner, true, outcome) {
+        @Override
+        void ask(Operations coordinator, Outcome<Timed> heard) {
+          coordinator.readWithTime(key, deadlineNanos, heard);
+        }
+
+        @Override
+        @Nullable Found foundIn(Timed timed) {
+          return timed.found();
+        }
+      }.leave();
+    }
+  }
+
+  @Override
   public void put(
       byte[] key, byte[] value, Expiry expiry, long deadlineNanos, Outcome<Boolean> outcome) {
     Neighbour owner = ownerOf(key);
@@ -167,8 +186,8 @@ public final class KeyRouter implements Operations {
   }
 
   @Override
-  public Optional<Boolean> isWarm(int nodeId) {
-    return home.coordinator.isWarm(nodeId);
+  public void probe(int nodeId) {
+    home.coordinator.probe(nodeId);
   }
 
   /** Null if the operation stays here. */

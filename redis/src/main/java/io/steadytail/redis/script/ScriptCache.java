@@ -2,8 +2,10 @@ package io.steadytail.redis.script;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -18,10 +20,21 @@ public final class ScriptCache {
   private static final long SHELF_BYTES = 8 << 20;
   private static final int ENTRY_BYTES = 200;
 
-  /** A program that builds a new script for each {@code EVAL} must not push out the loaded ones. */
-  private final Shelf loaded = new Shelf();
+  /** How a script came. Each has a shelf, so that a flood of one kind pushes out no other. */
+  public enum Origin {
+    LOADED,
+    EVALUATED,
+    LOADED_BY_A_READER,
+    EVALUATED_BY_A_READER
+  }
 
-  private final Shelf evaluated = new Shelf();
+  private final Map<Origin, Shelf> shelves = new EnumMap<>(Origin.class);
+
+  public ScriptCache() {
+    for (Origin origin : Origin.values()) {
+      shelves.put(origin, new Shelf());
+    }
+  }
 
   public static String digestOf(byte[] source) {
     try {
@@ -31,22 +44,25 @@ public final class ScriptCache {
     }
   }
 
-  public void keepLoaded(String digest, byte[] source) {
-    loaded.add(digest, source);
-  }
-
-  public void keepEvaluated(byte[] source) {
-    evaluated.add(digestOf(source), source);
+  /** Returns its digest. */
+  public String keep(byte[] source, Origin origin) {
+    String digest = digestOf(source);
+    Objects.requireNonNull(shelves.get(origin)).add(digest, source);
+    return digest;
   }
 
   public byte @Nullable [] find(String digest) {
-    byte[] source = loaded.sources.get(digest);
-    return source != null ? source : evaluated.sources.get(digest);
+    for (Shelf shelf : shelves.values()) {
+      byte[] source = shelf.sources.get(digest);
+      if (source != null) {
+        return source;
+      }
+    }
+    return null;
   }
 
   public void flush() {
-    loaded.shrinkTo(0);
-    evaluated.shrinkTo(0);
+    shelves.values().forEach(shelf -> shelf.shrinkTo(0));
   }
 
   private static final class Shelf {

@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -44,6 +45,10 @@ public final class Workers implements Interpreter, AutoCloseable {
   private final BlockingQueue<Task> queue = new LinkedTransferQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Semaphore wanted = new Semaphore(1);
+
+  /** The processes that run or are starting. One that has failed to start counts once it runs. */
+  private final AtomicInteger sound = new AtomicInteger();
+
   private final Duration patience;
   private final List<Thread> threads;
 
@@ -76,6 +81,11 @@ public final class Workers implements Interpreter, AutoCloseable {
   }
 
   @Override
+  public boolean isBroken() {
+    return sound.get() == 0;
+  }
+
+  @Override
   public void close() {
     threads.forEach(Thread::interrupt);
   }
@@ -83,10 +93,16 @@ public final class Workers implements Interpreter, AutoCloseable {
   private void keepWorker() {
     try {
       wanted.acquire();
+      sound.incrementAndGet();
+      boolean failing = false;
       while (true) {
         try (var worker = new Worker()) {
+          sound.addAndGet(failing ? 1 : 0);
+          failing = false;
           feed(worker);
         } catch (IOException cause) {
+          sound.addAndGet(failing ? 0 : -1);
+          failing = true;
           LOG.error("Can't start the process that runs scripts: {}", cause.getMessage());
           Thread.sleep(RETRY);
         }

@@ -43,7 +43,7 @@ public record DealByShard(int shard, int portStep) implements Deal {
     return holder == null ? otherwise : serverOf(holder, holder.shardOf(partition));
   }
 
-  private Server serverOf(Member node, int index) {
+  Server serverOf(Member node, int index) {
     return Server.ofShard(node, index, portOf(node.port(), index));
   }
 

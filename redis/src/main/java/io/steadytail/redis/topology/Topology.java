@@ -53,6 +53,11 @@ public final class Topology {
     return byServer.keySet();
   }
 
+  /** Tells this port from every other in the cluster. */
+  public int ownNumber() {
+    return self.number();
+  }
+
   public Resp myId() {
     return Resp.of(idOf(self));
   }

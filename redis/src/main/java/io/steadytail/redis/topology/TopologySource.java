@@ -5,9 +5,13 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.MapSource;
 import io.steadytail.protocol.map.Member;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one port's {@link Topology} in step with the map, and with which nodes answer. */
@@ -33,22 +37,38 @@ public final class TopologySource {
     this.absences = absences;
   }
 
-  /** Whether other nodes would tell a client the same, as far as this one can know. */
-  public boolean isSure() {
-    return absences.isSure();
-  }
-
-  /** Runs a task once it {@link #isSure}, which takes a few seconds at most. */
-  public void whenSure(Runnable task) {
-    absences.whenSure(task);
-  }
-
   /** What to tell a client that reached this process at the given address; null if no map. */
   public @Nullable Topology seenFrom(InetSocketAddress local) {
     Topology current = current();
     return current != null || maps.current() == null
         ? current
         : Topology.alone(local.getHostString(), local.getPort());
+  }
+
+  /** The ports of this kind that a client may stay on. A node that is leaving serves to its end. */
+  Map<Server, Member> servers() {
+    Map<Server, Member> servers = new HashMap<>();
+    ClusterMap map = maps.current();
+    if (map != null && current() != null) {
+      for (Member node : map.present()) {
+        if (!dealtWithout.contains(node.id()) && !node.isStandIn()) {
+          serversOf(node).forEach(server -> servers.put(server, node));
+        }
+      }
+    }
+    return servers;
+  }
+
+  private List<Server> serversOf(Member node) {
+    return switch (deal) {
+      case DealByNode _ -> List.of(Server.of(node));
+      case DealByShard byShard ->
+          IntStream.range(0, node.shards()).mapToObj(i -> byShard.serverOf(node, i)).toList();
+    };
+  }
+
+  public boolean isSelf(Member node) {
+    return node.id() == selfId.getAsInt();
   }
 
   /** Null in a gateway, and in a node that has yet to find itself in the map. */
@@ -60,7 +80,7 @@ public final class TopologySource {
     }
     long now = loop.nowNanos();
     if (topology == null || now - checkedNanos > FRESH_NANOS) {
-      checkedNanos = absences.isSure() ? now : now - FRESH_NANOS;
+      checkedNanos = now;
       refresh(map, id);
     }
     return topology;

@@ -3,12 +3,13 @@
 -- Invariants: a script can reach nothing but what `globals` lists, and leaves nothing behind for
 -- the next. Once `stopped` is set, no pcall lets it go on, and the host starts Lua anew.
 
-local callHost, resp, redis, cjson, cmsgpack, struct, bit, random = ...
+local callHost, ballast, ballastKb, resp, redis, cjson, cmsgpack, struct, bit, random = ...
 
 local MOST_SECONDS = 0.25
 local MOST_KB = 64 * 1024
 local MOST_IDLE_KB = 16 * 1024
 local STEPS_PER_CHECK = 5000
+local KB_PER_STEP = 2 -- As in Lua at its defaults.
 local OUT_OF_MEMORY_STATUS = 3 -- As the JVM's own.
 local READ_ONLY = "Attempt to modify a readonly table"
 local NO_MEMORY = "ERR the script took over 64 MiB of memory"
@@ -21,7 +22,12 @@ local clock, sethook, yield = os.clock, debug.sethook, coroutine.yield
 -- The kernel's limit counts garbage, and Lua does not collect when an allocation fails. By default
 -- it takes one small step for each allocation, however large, and so falls behind.
 collectgarbage("setstepmul", 0) -- Each step is a whole cycle.
-collectgarbage("setpause", 130)
+collectgarbage("setpause", 120)
+
+-- The pause is a share of the heap, so a small heap would be collected after every few strings.
+-- The ballast counts as part of it, but is never touched, and so takes no memory.
+debug.getregistry().ballast = ballast
+local function usedKb() return gcinfo() - ballastKb end
 
 local stopped, deadline
 
@@ -31,9 +37,9 @@ local function stop(reason)
 end
 
 local function checkMemory()
-  if gcinfo() > MOST_KB then
+  if usedKb() > MOST_KB then
     collectgarbage()
-    if gcinfo() > MOST_KB then stop(NO_MEMORY) end
+    if usedKb() > MOST_KB then stop(NO_MEMORY) end
   end
 end
 
@@ -163,7 +169,7 @@ local drawRandom, seedRandom, resetRandom = random(kit)
 math.random, math.randomseed = builtIn(drawRandom), builtIn(seedRandom)
 
 local globals = {
-  _VERSION = _VERSION, assert = assert, error = error, gcinfo = gcinfo, getmetatable = getmetatable,
+  _VERSION = _VERSION, assert = assert, error = error, gcinfo = usedKb, getmetatable = getmetatable,
   ipairs = ipairs, rawequal = rawequal, select = select, tonumber = tonumber, tostring = tostring,
   type = type,
   math = lock(math),
@@ -207,11 +213,22 @@ function globals.unpack(list, first, last)
   return unpack(list, first, last)
 end
 
+-- A script's steps are saved up, until they pay for a whole cycle.
+local steppedKb = 0
+
+local function step(size)
+  steppedKb = steppedKb + KB_PER_STEP * (1 + math.max(0, tonumber(size) or 0))
+  if steppedKb < usedKb() then return false end
+  steppedKb = 0
+  collectgarbage()
+  return true
+end
+
 -- The collector's settings would outlast the script.
 function globals.collectgarbage(option, size)
-  if option == nil or option == "collect" or option == "count" or option == "step" then
-    return collectgarbage(option, size)
-  end
+  if option == "step" then return step(size) end
+  if option == "count" then return collectgarbage("count") - ballastKb end
+  if option == nil or option == "collect" then collectgarbage() end
   return 0
 end
 
@@ -321,6 +338,7 @@ local function evaluate(source, key, keys, arguments, version)
 
   globals.KEYS, globals.ARGV = {}, resp.decode(arguments)
   for i = 1, keys do globals.KEYS[i] = key end
+  steppedKb = 0
   resetRandom()
   resp.version = 2
   resetJson()
@@ -346,7 +364,7 @@ return function(...)
   end
 
   globals.KEYS, globals.ARGV = nil, nil
-  local spoilt = gcinfo() > MOST_IDLE_KB
+  local spoilt = usedKb() > MOST_IDLE_KB
   for front in next, contents do
     spoilt = spoilt or next(front) ~= nil -- The table library heeds no metatable.
   end

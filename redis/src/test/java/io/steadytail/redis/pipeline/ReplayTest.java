@@ -12,8 +12,10 @@ import io.steadytail.protocol.change.Commands;
 import io.steadytail.protocol.change.Commands.Applied;
 import io.steadytail.protocol.change.Content;
 import io.steadytail.protocol.change.Life;
+import io.steadytail.protocol.change.Sequence;
 import io.steadytail.protocol.change.Watch;
 import io.steadytail.protocol.collection.Verb;
+import io.steadytail.protocol.collection.Work;
 import io.steadytail.redis.resp.Resp;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -60,9 +62,21 @@ class ReplayTest {
   /** As a coordinator and a round do it. */
   private static Applied send(List<Command> commands, Content content) {
     List<Command> timed = commands.stream().map(each -> Commands.asOf(NOW_MILLIS, each)).toList();
-    Applied applied = Commands.apply(timed, content, NOW_MILLIS, Watch::exists);
+    Applied applied =
+        Commands.apply(
+            timed,
+            new Sequence(
+                content, NOW_MILLIS, Watch::exists, ReplayTest::interpret, Work.unlimited()));
     assertThat(Answers.areVoided(applied.answers())).isFalse();
     return new Applied(Answers.decode(Answers.encode(timed, applied.answers())), applied.result());
+  }
+
+  /** A script stores its own text, unless that is empty. */
+  private static Answer interpret(Command.Script script, Content found, long nowMillis) {
+    byte[] reply = "+OK\r\n".getBytes(UTF_8);
+    return script.call().length == 0
+        ? new Answer(Answer.Status.SKIPPED, found, found, nowMillis, reply)
+        : new Answer(Answer.Status.DONE, found, Content.of(script.call(), 0), nowMillis, reply);
   }
 
   private List<Command> transaction(Content content) {
@@ -77,9 +91,10 @@ class ReplayTest {
     }
     for (int i = 0; i < count; i++) {
       commands.add(
-          switch (random.nextInt(8)) {
-            case 0 -> typed(any(Verb.values()));
-            case 1 -> untyped();
+          switch (random.nextInt(16)) {
+            case 0, 1 -> typed(any(Verb.values()));
+            case 2, 3 -> untyped();
+            case 4 -> new Command.Script(value(), 100, true, 0);
             default -> usual == ValueType.STRING ? untyped() : typed(any(suiting));
           });
     }

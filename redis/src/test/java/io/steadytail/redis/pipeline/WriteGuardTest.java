@@ -15,7 +15,8 @@ class WriteGuardTest {
   private boolean closed;
   private int timesAsked;
   private final Pulse pulse = new Pulse(() -> nowNanos);
-  private final WriteGuard guard = new WriteGuard(pulse, () -> ++timesAsked > 0 && closed);
+  private final WriteGuard guard =
+      new WriteGuard(pulse, () -> ++timesAsked > 0 && closed, 128 << 10);
 
   @ParameterizedTest
   @CsvSource({
@@ -28,7 +29,7 @@ class WriteGuardTest {
   void theBoundsHoldWhetherOrNotTheLoopHasNoticed(long millis, boolean hasClosed, boolean allowed) {
     closed = hasClosed;
     nowNanos += millis * MILLI;
-    assertThat(new WriteGuard(pulse, () -> closed).allowsWrites()).isEqualTo(allowed);
+    assertThat(new WriteGuard(pulse, () -> closed, 128 << 10).allowsWrites()).isEqualTo(allowed);
 
     beat();
     assertThat(guard.allowsWrites()).isEqualTo(allowed);
@@ -134,7 +135,7 @@ class WriteGuardTest {
   }
 
   private WriteGuard newcomer(long waitedMillis) {
-    var newcomer = new WriteGuard(pulse, () -> closed);
+    var newcomer = new WriteGuard(pulse, () -> closed, 128 << 10);
     newcomer.onArrival(() -> waitedMillis * MILLI);
     return newcomer;
   }

@@ -73,18 +73,9 @@ class WritePaceTest {
     return world.nowNanos() - beganNanos;
   }
 
-  private final class Sender implements Room {
-    private final WriteGuard guard = new WriteGuard(new Pulse(() -> 0), () -> false);
+  private final class Sender {
     private final Pipeline pipeline =
-        new Pipeline(
-            loop,
-            nodes,
-            this,
-            () -> false,
-            guard,
-            () -> loop.execute(this::turn),
-            new Traffic(),
-            _ -> {});
+        new AmpleRoom().newPipeline(loop, nodes, () -> loop.execute(this::turn));
     private int unsent;
 
     Sender(int commands) {
@@ -103,36 +94,17 @@ class WritePaceTest {
       }
       pipeline.run();
     }
-
-    @Override
-    public boolean mayWork(boolean writing, boolean alone) {
-      return true;
-    }
-
-    @Override
-    public boolean take(long bytes) {
-      return true;
-    }
-
-    @Override
-    public boolean takeOrQueue(long bytes) {
-      return true;
-    }
-
-    @Override
-    public void setAside(int bytes) {}
-
-    @Override
-    public void endAside(int bytes, boolean served) {}
-
-    @Override
-    public void work(boolean writing, int moreBytes) {}
   }
 
   private final class Nodes implements Operations {
     long nanosPerWrite;
     long distanceNanos;
     private long freeAtNanos;
+
+    @Override
+    public void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome) {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
     public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {

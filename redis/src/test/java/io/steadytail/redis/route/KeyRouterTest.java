@@ -147,6 +147,11 @@ class KeyRouterTest {
     }
 
     @Override
+    public void readWithTime(byte[] key, long deadlineNanos, Outcome<Timed> outcome) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void watch(byte[] key, boolean withValue, long deadlineNanos, Outcome<Watched> outcome) {
       throw new UnsupportedOperationException();
     }

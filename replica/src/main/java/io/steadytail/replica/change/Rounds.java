@@ -63,6 +63,11 @@ public final class Rounds {
   public void change(Link link, Partition partition, Request.Change request) {
     long bytes = BYTES_PER_REQUEST + Commands.bytes(request.commands());
     Reason refusal = refusal(link, partition, request.key());
+    if (refusal == null
+        && Commands.haveScript(request.commands())
+        && shard.settings().interpreter().isBroken()) {
+      refusal = Reason.ABSTAINS; // Another replica can propose it.
+    }
     if (refusal != null) {
       link.send(new Reply.Declined(request.id(), refusal));
       return;

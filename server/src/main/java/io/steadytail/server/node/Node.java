@@ -7,6 +7,7 @@ import io.steadytail.cluster.ControlLane;
 import io.steadytail.cluster.LocalNode;
 import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.cluster.lease.RenewalCodec;
+import io.steadytail.cluster.wire.ClientSearch;
 import io.steadytail.cluster.wire.ControlCodec;
 import io.steadytail.cluster.wire.IndexLimit;
 import io.steadytail.cluster.wire.SeatState;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class Node {
   private final Lane firstShard;
   private final NodeListener listener;
   private final Scheduler scheduler;
+  private final ClientSearch clientSearch;
   private final List<ShardLane> shards = new ArrayList<>();
   private @Nullable ControlLane controlLane;
   private Lease lease = Lease.NONE;
@@ -63,6 +66,7 @@ public final class Node {
     this.control = control;
     firstShard = lanes.getFirst();
     this.listener = listener;
+    clientSearch = new ClientSearch(control.loop(), control.network());
     self =
         new Member(
             Member.NONE,
@@ -128,6 +132,12 @@ public final class Node {
 
   public @Nullable ClusterMap map() {
     return map;
+  }
+
+  /** The ports of another node that a Redis client is connected to. */
+  public CompletableFuture<List<Integer>> portsUsedAt(Member other, String client) {
+    return CompletableFuture.completedFuture(other.control())
+        .thenComposeAsync(endpoint -> clientSearch.ask(endpoint, client), control.loop()::execute);
   }
 
   public Scheduler scheduler() {
@@ -358,6 +368,11 @@ public final class Node {
     @Override
     public IndexLimit indexLimit() {
       return indexLimit;
+    }
+
+    @Override
+    public void portsUsedBy(String client, Consumer<List<Integer>> done) {
+      var _ = listener.portsUsedBy(client).thenAcceptAsync(done, loop::execute);
     }
 
     @Override

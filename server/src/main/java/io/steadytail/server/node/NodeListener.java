@@ -1,6 +1,8 @@
 package io.steadytail.server.node;
 
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Hears how a node's life goes, on its control loop. */
 public interface NodeListener {
@@ -9,6 +11,11 @@ public interface NodeListener {
 
   /** Every shard has opened its store and follows the map. */
   default void started() {}
+
+  /** Another node asks which of this process's ports a Redis client is connected to. */
+  default CompletableFuture<List<Integer>> portsUsedBy(String client) {
+    return CompletableFuture.completedFuture(List.of());
+  }
 
   /** The node can't go on, for a reason that is fit to show an operator. The caller ends it. */
   void failed(String reason);

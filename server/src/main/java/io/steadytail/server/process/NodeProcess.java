@@ -63,6 +63,7 @@ public final class NodeProcess {
   private final Security security;
   private final DataFolder folder;
   private final Node node;
+  private final Instance redis;
   private final Listener listener;
   private final Observer observer;
   private volatile boolean started;
@@ -104,7 +105,7 @@ public final class NodeProcess {
         IntStream.range(0, shards)
             .mapToObj(i -> new KeyRouter.Lane(lanes.get(i).loop(), node.operations(i)))
             .toList();
-    var redis = new Instance(workers);
+    redis = new Instance(workers, node::portsUsedAt);
     var entrances = new ArrayList<Listener.Front>();
     for (int shard = 0; shard < shards; shard++) {
       var loop = (NettyLoop) lanes.get(shard).loop();
@@ -323,6 +324,11 @@ public final class NodeProcess {
       LOG.info("serving on {}:{} with {} shards", addresses.listen(), addresses.port(), joinedWith);
       cores.favourLoops(
           node.scheduler()::hasServed, () -> loops.forEach(loop -> loop.setCold(false)));
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> portsUsedBy(String client) {
+      return redis.portsUsedBy(client);
     }
 
     @Override
