@@ -260,7 +260,22 @@ public final class CatchUp {
   }
 
   private void inListingTurn(Consumer<Runnable> step) {
-    shard.listings().join(partition.id, !round.pulled().isEmpty(), begin(step));
+    if (isAwaited()) {
+      inTurn(shard.awaitedTurns(), step);
+    } else {
+      shard.listings().join(partition.id, !round.pulled().isEmpty(), begin(step));
+    }
+  }
+
+  /** Whether no request can succeed until this replica votes, so that pacing would spare none. */
+  private boolean isAwaited() {
+    boolean hasServed = wasWhole || !partition.incarnation.isFounder();
+    return hasServed && partition.sources().stream().filter(this::seemsToVote).count() < 2;
+  }
+
+  private boolean seemsToVote(int node) {
+    Standing shown = lastShown.get(node);
+    return shown != null && shown.voting() && partition.reaches(node);
   }
 
   /** Makes a job of one step, which must end by running the task that it is handed. */
@@ -439,10 +454,8 @@ public final class CatchUp {
       return;
     }
     MissingKeys listOnly = step instanceof Listing ? missing : null;
-    pullNext(
-        new Round.Order(sources, Work.REPAIR, listOnly, plan.rank()),
-        () -> onAllPulled(step),
-        over);
+    Work work = listOnly != null && isAwaited() ? Work.FOREGROUND : Work.REPAIR;
+    pullNext(new Round.Order(sources, work, listOnly, plan.rank()), () -> onAllPulled(step), over);
   }
 
   private void salvageFrom(int keeper, Runnable over) {

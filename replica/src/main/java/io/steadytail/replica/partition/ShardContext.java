@@ -29,6 +29,7 @@ public record ShardContext(
     Reservations.Budget reservationBudget,
     Turns fencingTurns,
     ListingLine listings,
+    Turns awaitedTurns,
     Turns catchUpTurns,
     Turns copyTurns,
     Turns sealTurns,
@@ -61,6 +62,7 @@ public record ShardContext(
         new Reservations.Budget(),
         new Turns(loop, 32),
         new ListingLine(new Turns(loop, 8)),
+        new Turns(loop, 64),
         new Turns(loop, 12),
         // Tests have small pages and few partitions, and must reach convoys too.
         new Turns(loop, Math.min(12, settings.pageEntries())),
@@ -79,7 +81,7 @@ public record ShardContext(
    * cold code is better off voting late.
    */
   public boolean isWinningVotes(long behindSinceNanos) {
-    return (fencingTurns.isBusy() || listings.isBusy())
+    return (fencingTurns.isBusy() || listings.isBusy() || awaitedTurns.isBusy())
         && now() - behindSinceNanos < 10 * settings.retryInterval().toNanos();
   }
 }
