@@ -305,6 +305,7 @@ final class Proposer {
         new RollCall(
             shard.loop(),
             batch,
+            Objects.requireNonNull(turn).lane().stepNanos(),
             confirmed -> {
               rollCall = null;
               // What the others find must not depend on a coordinator that may miss again.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RollCall {
   private static final long GRACE_NANOS = 5_000_000;
   private static final int MOST_MISSES = 6;
+  private static final long MOST_GRACE_NANOS = 160_000_000;
 
   /** With nobody else to hold up. */
   private static final long ALONE_NANOS = 500_000_000;
@@ -24,6 +25,7 @@ final class RollCall {
 
   private final Loop loop;
   private final List<Waiting> batch;
+  private final long graceNanos;
   private final Consumer<BitSet> done;
   private final BitSet confirmed = new BitSet();
   private final BitSet silent = new BitSet();
@@ -32,10 +34,15 @@ final class RollCall {
   private boolean hurried;
   private boolean over;
 
-  /** {@code done} runs later, once, with the places in the batch that were confirmed. */
-  RollCall(Loop loop, List<Waiting> batch, Consumer<BitSet> done) {
+  /**
+   * @param stepNanos what a step has lately taken. Whatever slows steps, such as a late loop, may
+   *     slow confirmations too, and a request that is left out loses four steps
+   * @param done runs later, once, with the places in the batch that were confirmed
+   */
+  RollCall(Loop loop, List<Waiting> batch, long stepNanos, Consumer<BitSet> done) {
     this.loop = loop;
     this.batch = batch;
+    this.graceNanos = Math.max(GRACE_NANOS, 2 * stepNanos);
     this.done = done;
   }
 
@@ -62,7 +69,8 @@ final class RollCall {
   void hurry() {
     if (!hurried && !over) {
       hurried = true;
-      endIn(GRACE_NANOS << silent.stream().map(i -> batch.get(i).misses).max().orElse(0));
+      int misses = silent.stream().map(i -> batch.get(i).misses).max().orElse(0);
+      endIn(Math.min(graceNanos << misses, MOST_GRACE_NANOS));
     }
   }
 
