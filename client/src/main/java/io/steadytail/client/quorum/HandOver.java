@@ -55,6 +55,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   /** A proposer is silent while it runs the commands. The next would only run them again. */
   private final long workNanos;
 
+  private final long bearableNanos;
   private final Votes<Reply.Stored> none = new Votes<>();
 
   private Request.Change request;
@@ -81,6 +82,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     super(context, Slots.of(request.key()), background, deadlineNanos, listener);
     this.listener = listener;
     halfwayNanos = beganNanos + (deadlineNanos - beganNanos) / 2;
+    bearableNanos = Math.min(context.patience.roundNanos(), (deadlineNanos - beganNanos) / 4);
     this.request = request;
     bytes = (int) Commands.bytes(request.commands());
     workNanos = Commands.likelyNanos(request.commands());
@@ -89,6 +91,7 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   @Override
   void record(Seats seats, Seat seat, Reply reply, long now) {
     if (reply instanceof Reply.Changed changed) {
+      context.patience.recordRound(atWorkNanos(now));
       note = seat == proposer ? null : note;
       succeed(Optional.of(changed.answers()));
     }
@@ -208,7 +211,16 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
     }
     long silentNanos = now - seat.call.notedNanos();
     return silentNanos < patienceNanos + workNanos
+        || bears(silentNanos)
         || seat.route().requests.explain(silentNanos, now);
+  }
+
+  /**
+   * Whether to stay with a replica that has been silent for so long. If it is only late, other
+   * coordinators do, and a rival would cost them all a round or two. So one round is worth waiting.
+   */
+  boolean bears(long silentNanos) {
+    return silentNanos < bearableNanos;
   }
 
   /** A round's silence says nothing of the proposer. Silence to this makes it count as dead. */
@@ -248,8 +260,9 @@ final class HandOver extends Operation<Optional<KeptAnswers>> {
   /** A read would pass over a replica that is a millisecond late. */
   private boolean isFit(Seats seats, Seat seat, long now) {
     Condition condition = seat.peer.condition;
+    long silentNanos = condition.silentNanos(now);
     return condition.isSilent(now)
-        ? condition.silentNanos(now) < context.patience.deadNanos() / 2
+        ? silentNanos < context.patience.deadNanos() / 2 || bears(silentNanos)
         : ReplicaChoice.isResponsive(seats.route, seat.index, now);
   }
 

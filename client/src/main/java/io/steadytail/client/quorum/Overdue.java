@@ -72,7 +72,7 @@ final class Overdue {
     }
     long waited = now - call.notedNanos();
     long unexplained = call.unexplainedNanos(now);
-    if (call.isOpen() && isInQueue(seats, waited, now)) {
+    if (call.isOpen() && (isWithinARound(seats, waited) || isInQueue(seats, waited, now))) {
       return;
     }
     if (!call.isOpen()
@@ -110,6 +110,10 @@ final class Overdue {
         && call.isOpen()
         && seat.peer.isReceiving()
         && !seats.operation.isHalfwayToDeadline(now);
+  }
+
+  private static boolean isWithinARound(Seats seats, long waited) {
+    return seats.operation instanceof HandOver handOver && handOver.bears(waited);
   }
 
   private static boolean isInQueue(Seats seats, long waited, long now) {

@@ -22,6 +22,7 @@ public final class Patience {
   private static final double STEP = 0.02;
 
   private double lateNanos = LEAST_LATE_NANOS;
+  private long roundNanos;
 
   /** The steps up and down cancel out where the estimate is the quantile. */
   void record(long latencyNanos) {
@@ -29,6 +30,15 @@ public final class Patience {
     // Far below it, the congestion is over. Until the estimate follows, a freeze is found late.
     step = 8.0 * latencyNanos < lateNanos ? -1 : step;
     lateNanos = Math.clamp(lateNanos * (1 + STEP * step), LEAST_LATE_NANOS, MOST_LATE_NANOS);
+  }
+
+  public void recordRound(long tookNanos) {
+    roundNanos += (tookNanos - roundNanos) / 8;
+  }
+
+  /** How long proposers have lately taken over a conditional request. */
+  public long roundNanos() {
+    return roundNanos;
   }
 
   /** After this, a request is worth hedging, and a replica that sent nothing is passed over. */
