@@ -24,6 +24,9 @@ final class Window {
 
   private static final double MODEST_LIMIT = 128;
 
+  /** Half of a first burst of writes. */
+  private static final int LIGHT_LOAD = 96;
+
   private static final long LEAST_QUEUE_NANOS = 8 * MILLI;
   private static final long SHORT_LINK_NANOS = 10 * MILLI;
 
@@ -152,11 +155,21 @@ final class Window {
       return 0; // Only a request can tell whether the queue is still there.
     }
     long likelyNanos = step.likelyNanos(now);
-    long worstNanos = step.worstNanos(transit.isInNetwork() ? 1 : tuning.swing(), now);
+    long worstNanos = step.worstNanos(swing(now), now);
     if (steps > 1 && !isLimited(now)) {
       worstNanos = likelyNanos + likelyNanos / 8;
     }
     return (steps - 1) * likelyNanos + worstNanos;
+  }
+
+  /**
+   * Only a queue grows. With none standing, and little of its own open, a late reply is a hiccup.
+   */
+  private int swing(long now) {
+    if (!isLimited(now) && open <= LIGHT_LOAD) {
+      return 0;
+    }
+    return transit.isInNetwork() ? 1 : tuning.swing();
   }
 
   /** An operation was refused, since it had waited in line too long or would have. */
