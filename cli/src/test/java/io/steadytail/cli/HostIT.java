@@ -54,6 +54,16 @@ class HostIT {
         .contains("-XX:+UseZGC", "-XX:MaxHeapSize=" + (128 << 20));
   }
 
+  /** See journal/bugs/starting-heaps-take-every-core.md. */
+  @Test
+  void aStartingNodeTouchesItsHeapWithOneThread() {
+    String options = "STEADYTAIL_JAVA_OPTS=-XX:ActiveProcessorCount=8 -Xlog:gc=debug";
+    assertThat(Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded().lines())
+        .filteredOn(line -> line.contains("PreTouch"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("with 1 workers"));
+  }
+
   @Test
   void aCheckRefusesWhatAStartWould() throws IOException {
     String tls = "tls-ca = lost.pem\ntls-certificate = lost.pem\ntls-key = lost.pem\nusers = users";
