@@ -12,4 +12,4 @@
 
 **Test.** `HostIT.aStartingNodeTouchesItsHeapWithOneThread`.
 
-**Cost.** A node with idle cores starts later, by the time that one core needs for its heap. That was about 0.7 s here.
+**Cost.** A node with idle cores starts later, by the time that one core needs for its heap. That was 0.3 to 0.7 s here.

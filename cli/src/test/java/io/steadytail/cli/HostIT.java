@@ -57,7 +57,7 @@ class HostIT {
   /** See journal/bugs/starting-heaps-take-every-core.md. */
   @Test
   void aStartingNodeTouchesItsHeapWithOneThread() {
-    String options = "STEADYTAIL_JAVA_OPTS=-XX:ActiveProcessorCount=8 -Xlog:gc=debug";
+    String options = "STEADYTAIL_JAVA_OPTS=-XX:ActiveProcessorCount=8 -Xlog:gc+heap=debug";
     assertThat(Shell.run("env", options, Shell.STEADYTAIL, "server", "--help").succeeded().lines())
         .filteredOn(line -> line.contains("PreTouch"))
         .isNotEmpty()
