@@ -17,8 +17,11 @@ A replica that stays aside does the same without a fence (`Relief`). If the pair
 
 An independent tester (a model) of this fix showed the same with overwrites, since a full store took no value. Dropping the old value on a peer's word is unsafe: the newer one may be a failed write.
 
-**Fix.** `Relief` also fetches each value that is at least a quarter smaller than the one held, and stores it as a write-back is stored, in the files that deletes and cleaning can spare. Only a replica that is left out does so, since no read needs its reserve.
+**Fix.** `Relief` also fetches each value that is smaller than the one held, and stores it as a write-back is stored, in the files that deletes and cleaning can spare. Only a replica that is left out does so, since no read needs its reserve.
 
 **Test.** `FullClusterTest.soDoSmallValuesInPlaceOfLargeOnes`. On real processes, with 4,000 bytes overwritten by 1 and by 1,500, the node was whole within 12 s.
 
-**Open.** If values shrink by less than a quarter, the node still needs space or a wipe: `andValuesThatAreOnlyALittleSmaller` is expected to fail. Cleaning gives nothing back until a segment is 15% garbage, so the spare files would run out first. From reading, that can also happen with values that shrink by a little more.
+At first it took only values that were a quarter smaller, for fear that lesser gains would use up the spare files before cleaning gave any back. That left a node full whose values had shrunk by a fifth (`andValuesThatAreOnlyALittleSmaller`).
+The fear did not come true on a simulated disk of 24 MiB, with from all to a twentieth of the values shrinking by 0.5% first (`valuesThatHardlyShrinkLeaveRoomForThoseThatShrinkLater`). Large disks, whose spare files are a smaller share, were not tried.
+
+**Open.** Deletes of keys that are as long as their values may free too little.

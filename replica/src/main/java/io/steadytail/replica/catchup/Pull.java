@@ -312,10 +312,9 @@ final class Pull {
         && (listed.isTombstone() ? !isNew(listed) : makesRoom(listed.key(), listed.valueBytes()));
   }
 
-  /** With less of a gain, cleaning would never give back what the value takes. */
   private boolean makesRoom(byte[] key, int valueBytes) {
     Entry held = store.get(partition.id, key);
-    return held != null && 4L * (key.length + valueBytes) <= 3L * held.valueBytes();
+    return held != null && key.length + valueBytes < held.valueBytes();
   }
 
   private void endPageOfDeletes(Body.Listing listing) {

@@ -232,9 +232,8 @@ class FullClusterTest {
     centre.awaitHealthy();
   }
 
-  /** An open bug: it takes only values that are much smaller, though all would now fit. */
   @Test
-  void andValuesThatAreOnlyALittleSmaller() throws Exception {
+  void andValuesThatAreOnlyALittleSmaller() {
     useRealSizes();
     Machine full = centre.node(2);
     full.shardDisk.capacity(12 * DISK_BYTES);
@@ -246,11 +245,34 @@ class FullClusterTest {
     overwriteAll(15_500);
     centre.runFor(30);
 
-    KnownBug.expectFailure("disk is full", () -> assertThat(centre.status().problems()).isEmpty());
+    assertThat(centre.status().problems()).isEmpty();
+  }
 
-    full.kill();
-    full.shardDisk.wipe();
-    full.start();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void valuesThatHardlyShrinkLeaveRoomForThoseThatShrinkLater(int every) {
+    useRealSizes();
+    centre.node(2).shardDisk.capacity(12 * DISK_BYTES);
+    value = new byte[20_000];
+    while (centre.status().healthy()) {
+      writeForASecond();
+    }
+    centre.runFor(5);
+    for (int next = 0; next < keys; next += 50 * every) {
+      int first = next;
+      forASecond(
+          (writer, i, deadline, count) ->
+              writer.put(
+                  key((first + i * every) % keys),
+                  new byte[19_900],
+                  Expiry.NEVER,
+                  deadline,
+                  count));
+    }
+    centre.runFor(30);
+
+    overwriteAll(10_000);
+
     centre.awaitHealthy();
   }
 
