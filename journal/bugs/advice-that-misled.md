@@ -8,6 +8,7 @@
 | `status` advised a larger `index` where memory had shrunk it | Only the node knew | A node's report says whether the setting, memory or its shards limit the index | `ShrunkIndexIT` |
 | A client that was short of CPU said that the replicas are overloaded | Its windows go by round trips, which include its own delays | The refusal names both causes, since round trips can't tell them apart | `OverloadTest` in `client` |
 | `server --check` passed missing TLS files, and an open address without security | It only parsed the file | It loads them as a start does | `HostIT` |
+| After `accept-loss`, `status` advised checking the way to "node #0". A developer (a model) saw this one | The id that stands for nobody was listed among those yet to answer | It is left out | `SecondLossScenariosTest` |
 | `seeds = ,` passed | Splitting it gave no seed to object to | An empty list is refused | `NodeConfigTest` |
 | A killed `restore` left its copy of a piped backup | The copy was deleted at exit | It loses its name when it is opened | `ImportIT` |
 | The JVM did not start if an `@file` in `JDK_JAVA_OPTIONS` chose a collector | The launcher filters only the variable | It turns the other collectors off. Copying the file into the variable would have had Java print any passwords in it | `HostIT` |

@@ -265,7 +265,9 @@ final class Holding {
 
   private void askNow() {
     Set<Integer> nodes = involved();
-    nodes.add(stranger);
+    if (stranger != Member.NONE) {
+      nodes.add(stranger);
+    }
     Set<Integer> involved = Set.copyOf(nodes);
     if (state.doubt().wantsCanvass() || hasNobodyToPassOnAnOrder()) {
       nodes.addAll(register.cluster());

@@ -7,6 +7,7 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.map.Placement;
 import io.steadytail.replica.LossOrder;
 import io.steadytail.replica.ShardStatus.Stage;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimDisk.Snapshot;
@@ -192,6 +193,20 @@ class SecondLossScenariosTest extends Scene {
     awaitWhole(a, b, c);
 
     assertThat(needsForce()).isFalse();
+  }
+
+  @Scenario
+  void aReplicaThatAsksAroundWaitsOnlyForRealNodes() {
+    lose(b, c);
+    Gate asking = stop(PeerMessage.Inquire.class);
+
+    cluster.operator().acceptLoss(List.of(b, c));
+    await(cluster.operator()::isIdle);
+    pass(2000);
+
+    assertThat(b.behind().getFirst().nodes()).containsExactly(a.id(), c.id());
+    asking.lift();
+    awaitWhole(a, b, c);
   }
 
   private boolean needsForce() {
