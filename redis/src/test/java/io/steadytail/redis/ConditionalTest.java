@@ -84,6 +84,16 @@ class ConditionalTest {
     }
   }
 
+  /** Its sender may be the pool's next borrower, who would not look for a nil. */
+  @Test
+  void aTransactionThatInheritsAFailedWatchGetsAnError() throws IOException {
+    server.store.refusedOnce.add("k");
+
+    assertThat(firstWords("WATCH k", "MULTI", "INCR k", "EXEC"))
+        .containsExactly("-REFUSED", "+OK", "+QUEUED", "-REFUSED");
+    assertThat(server.store.values).isEmpty();
+  }
+
   @Test
   void aCommandWithABadArgumentFailsByItself() throws IOException {
     assertThat(client.pipeline("MULTI", "SET a 1", "SET a 2 EX 0", "INCR a", "EXEC").getLast())

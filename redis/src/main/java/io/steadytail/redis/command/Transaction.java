@@ -27,6 +27,9 @@ final class Transaction {
   static final Resp DISCARDED =
       Resp.error("EXECABORT Transaction discarded because of previous errors.");
 
+  private static final String WATCH_FAILED =
+      Failures.refused("this connection's last WATCH failed");
+
   private static final Resp QUEUED = new Resp.Status("QUEUED");
 
   /** Each may return the largest value, so this bounds the reply at 32 MiB. */
@@ -87,7 +90,7 @@ final class Transaction {
     if (atom == null || (key != null && !Arrays.equals(key, call.firstKey()))) {
       throw watching == null || watching.hasBegun()
           ? notOnOneKey()
-          : Rejected.unlikeRedis(Failures.refused("this connection's last WATCH failed"));
+          : Rejected.unlikeRedis(WATCH_FAILED);
     }
     if (atom.isTooLarge()) {
       throw Rejected.unlikeRedis(Atom.TOO_LARGE);
@@ -134,7 +137,10 @@ final class Transaction {
     if (abortedBy != null) {
       return Call.answered(abortedBy);
     }
-    if (watching != null) {
+    if (watching != null && !watching.hasBegun()) {
+      // A pool may have passed the connection to someone who has no watch, and looks for no nil.
+      return Call.answered(Resp.error(WATCH_FAILED));
+    } else if (watching != null) {
       return execIfUnchanged(watching.key, watching.watch());
     }
     if (key == null) {
