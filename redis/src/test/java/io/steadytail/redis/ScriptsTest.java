@@ -140,6 +140,18 @@ class ScriptsTest {
     assertThat(client.call("EVAL_RO", "return redis.call('get', 'k')", "1", "k")).isEqualTo("old");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "error('the host has not enough memory')",
+        "error('not enough memory', 0)",
+        "return select(2, pcall(error, 'the host has not enough memory'))"
+      })
+  void aScriptsOwnErrorIsNotTakenForAFailedAllocation(String raising) throws IOException {
+    assertThat(eval("redis.call('set', 'k', 'new') " + raising)).contains("not enough memory");
+    assertThat(client.call("GET", "k")).isEqualTo("new");
+  }
+
   @Test
   void aKeyThatACommandNamesTwiceIsOneKey() throws IOException {
     assertThat(eval("return redis.call('exists', 'k', 'k')")).isEqualTo(":2");

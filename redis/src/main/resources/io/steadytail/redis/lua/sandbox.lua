@@ -12,6 +12,7 @@ local STEPS_PER_CHECK = 5000
 local KB_PER_STEP = 2 -- As in Lua at its defaults.
 local OUT_OF_MEMORY_STATUS = 3 -- As the JVM's own.
 local READ_ONLY = "Attempt to modify a readonly table"
+local FAILED_ALLOCATION = "not enough memory"
 local NO_MEMORY = "ERR the script took over 64 MiB of memory"
 
 local type, select, error, pcall, next, gcinfo = type, select, error, pcall, next, gcinfo
@@ -57,9 +58,7 @@ end
 
 -- The kernel's limit holds for the JVM too, which could next fail under another script.
 local function exitIfOutOfMemory(problem)
-  if type(problem) == "string" and problem:sub(-17) == "not enough memory" then
-    os.exit(OUT_OF_MEMORY_STATUS)
-  end
+  if problem == FAILED_ALLOCATION then os.exit(OUT_OF_MEMORY_STATUS) end
 end
 
 -- Passes on the results of a protected call, unless it has caught a limit.
@@ -256,10 +255,15 @@ function globals.load(reader, name)
 end
 
 -- A library's front may have ended before it could renew itself.
-local function caught(ok, ...)
-  if not ok and type((...)) == "string" and (...):find("stack overflow", 1, true) then
+local function restartIfAFrontMayHaveEnded(problem)
+  if type(problem) == "string"
+      and (problem:find("stack overflow", 1, true) or problem:find(FAILED_ALLOCATION, 1, true)) then
     callHost("restart", 0)
   end
+end
+
+local function caught(ok, ...)
+  if not ok then restartIfAFrontMayHaveEnded((...)) end
   return unlessStopped(ok, ...)
 end
 
@@ -306,7 +310,7 @@ setmetatable(globals, {
 
 local function describe(problem)
   if stopped then return end
-  caught(false, problem)
+  restartIfAFrontMayHaveEnded(problem) -- Lua calls no handler for a failed allocation.
   local place
   for level = 2, 20 do
     place = debug.getinfo(level, "Sl")
