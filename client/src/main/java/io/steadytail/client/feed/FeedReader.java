@@ -312,7 +312,7 @@ public final class FeedReader {
             if (wasBeingListed && track.awaitsListing()) {
               width = Math.clamp(track.listedAmong / 4, 1, width);
             }
-            if (pass.stage() == Pass.Stage.FAILED) {
+            if (pass.stage() == Pass.Stage.FAILED || !pass.unread().isEmpty()) {
               maps.suspectStale();
               stalled.add(track, intervalNanos);
             } else if (!pass.catchesUp()) {
@@ -325,7 +325,7 @@ public final class FeedReader {
           });
       // A reply's room goes to those that are asked about first.
       tracks.addAll(0, hungry);
-      if (!step.progress.isEmpty()) {
+      if (!step.progress.isEmpty() || !step.events.isEmpty()) {
         sink.take(step);
       }
       if (unfinished == 0) {

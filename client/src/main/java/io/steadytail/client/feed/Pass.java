@@ -79,6 +79,11 @@ final class Pass {
   /** Those of them that the source listed without their values. */
   private final Set<ByteBuffer> leftOut = new HashSet<>();
 
+  /** Those of them that it goes on without. No cursor may have its progress until they are read. */
+  private final Map<ByteBuffer, Version> unread = new LinkedHashMap<>();
+
+  private Map<ByteBuffer, Version> owed = Map.of();
+  private int mostUnread;
   private Stage stage;
   private @Nullable Page ofPartner;
   private @Nullable Answer firstVote;
@@ -101,6 +106,16 @@ final class Pass {
     this.skipsExisting = skipsExisting && !before.hasBegun();
     this.manner = manner;
     stage = manner == Manner.FAR_BEHIND ? Stage.SOURCES_PAGE : Stage.PARTNERS_LIST;
+  }
+
+  /** Lets it go on without a few keys, and gives it those that the pass before went on without. */
+  void tolerate(int most, Map<ByteBuffer, Version> earlier) {
+    mostUnread = before.hasBegun() ? most : 0;
+    owed = earlier;
+  }
+
+  Map<ByteBuffer, Version> unread() {
+    return unread;
   }
 
   Stage stage() {
@@ -150,6 +165,10 @@ final class Pass {
       stage = Stage.SOURCES_PAGE;
     } else if (stage == Stage.SOURCES_PAGE) {
       sourcesVote = answer;
+      if (setback(answer) == null) {
+        disputed.putAll(owed);
+        leftOut.addAll(owed.keySet());
+      }
       if (setback(answer) == null && !leavesTheSource()) {
         compare(answer.verdicts());
       }
@@ -188,6 +207,14 @@ final class Pass {
     return true;
   }
 
+  void hearFailedRead(byte[] key) {
+    ByteBuffer name = ByteBuffer.wrap(key);
+    unread.put(name, requireNonNull(disputed.get(name)));
+    if (unread.size() > mostUnread) {
+      fail(0);
+    }
+  }
+
   /** Nothing comes of it. The node is the one to do without next time, or zero if unknown. */
   void fail(int node) {
     blamed = node;
@@ -200,6 +227,10 @@ final class Pass {
 
   /** Whether the consumer will have every write that was acknowledged before the pass began. */
   boolean catchesUp() {
+    return reachesBothHeads() && unread.isEmpty();
+  }
+
+  private boolean reachesBothHeads() {
     return ofPartner != null && ofPartner.end() == End.HEAD && end() == End.HEAD && usesThePage();
   }
 
@@ -239,13 +270,13 @@ final class Pass {
       return after;
     }
     events.addAll(changes);
-    if (!catchesUp()) {
+    if (!reachesBothHeads()) {
       return after.at(places());
     }
-    if (after.listing()) {
+    if (after.listing() && catchesUp()) {
       events.add(new FeedEvent.Listed(partition));
     }
-    return new Progress(era, asOfMillis, vote.loss(), false, places());
+    return new Progress(era, asOfMillis, vote.loss(), after.listing() && !catchesUp(), places());
   }
 
   /**

@@ -149,17 +149,14 @@ final class Round {
       } else if (rereads < MOST_REREADS) {
         loop.schedule(FIRST_REREAD_NANOS << rereads++, this::start);
       } else {
-        giveUp(); // Repair will spread the write within seconds.
+        pass.fail(Member.NONE); // Repair will spread the write within seconds.
+        end();
       }
     }
 
     @Override
     public void failed(Failure failure, String reason) {
-      giveUp();
-    }
-
-    private void giveUp() {
-      pass.fail(Member.NONE);
+      pass.hearFailedRead(key);
       end();
     }
 

@@ -1,20 +1,26 @@
 package io.steadytail.client.feed;
 
 import io.steadytail.client.feed.Pass.Manner;
+import io.steadytail.core.Version;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's progress, and the choice of two voters for its next pass. It is only tuning. */
+/** One partition's progress, and the choice of two voters for its next pass. */
 final class Track {
   /** A voter that has failed a pass is asked last for so many. */
   private static final int PASSES_AVOIDED = 30;
 
   /** Another source would repeat what this one has given since it was last read to its head. */
   private static final int MISSES_BEFORE_LEAVING_A_BACKLOG = 20;
+
+  private static final int MISSES_BEFORE_GOING_AHEAD = 5;
+  private static final int MOST_UNREAD = 8;
 
   private record Voter(int node, ShardLinks.Shard shard) {}
 
@@ -24,7 +30,14 @@ final class Track {
   int listedAmong = Integer.MAX_VALUE;
 
   private final Laps laps = new Laps();
+
+  /** What the consumer's cursor was last given. */
+  private Progress given;
+
+  /** It is ahead of that only while some keys are unread. */
   private Progress progress;
+
+  private Map<ByteBuffer, Version> unread = Map.of();
   private @Nullable ClusterMap mapOfVoters;
   private List<Voter> voters = List.of();
 
@@ -41,6 +54,7 @@ final class Track {
   Track(int partition, Progress progress) {
     this.partition = partition;
     this.progress = progress;
+    given = progress;
   }
 
   /** Null if it must wait for its voters. */
@@ -64,8 +78,16 @@ final class Track {
     int second = line.get(1);
     boolean swaps = hasPlace(second) && (second == source || !hasPlace(first));
     Manner manner = lapped ? Manner.KEYS_FIRST : behind ? Manner.FAR_BEHIND : Manner.USUAL;
-    return new Pass(
-        partition, swaps ? second : first, swaps ? first : second, progress, manner, skipsExisting);
+    var pass =
+        new Pass(
+            partition,
+            swaps ? second : first,
+            swaps ? first : second,
+            progress,
+            manner,
+            skipsExisting);
+    pass.tolerate(misses >= MISSES_BEFORE_GOING_AHEAD ? MOST_UNREAD : 0, unread);
+    return pass;
   }
 
   /** Of a voter of the last pass to begin. */
@@ -92,7 +114,7 @@ final class Track {
     return keepsUp;
   }
 
-  /** How many attempts in a row have come to nothing. */
+  /** How many attempts in a row have not moved the cursor. */
   int misses() {
     return misses;
   }
@@ -102,6 +124,8 @@ final class Track {
       int either = misses++ % 2 == 0 ? pass.partner : pass.source;
       avoided = pass.blamed() == Member.NONE ? either : pass.blamed();
       passesToAvoid = PASSES_AVOIDED;
+      progress = given;
+      unread = Map.of();
       return;
     }
     int earlier = step.events.size();
@@ -115,11 +139,15 @@ final class Track {
     if (pass.catchesUp()) {
       step.caughtUp.add(partition);
     }
-    step.progress.put(partition, progress);
+    unread = pass.unread();
+    if (unread.isEmpty()) {
+      given = progress;
+      step.progress.put(partition, given);
+    }
     source = pass.catchesUp() ? Member.NONE : pass.source;
     behind = pass.staysBehind();
     keepsUp = pass.catchesUp();
-    misses = 0;
+    misses = unread.isEmpty() ? 0 : misses + 1;
     passesToAvoid = Math.max(0, passesToAvoid - 1);
   }
 

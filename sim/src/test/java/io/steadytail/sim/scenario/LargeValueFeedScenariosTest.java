@@ -40,6 +40,31 @@ class LargeValueFeedScenariosTest extends Scene {
   }
 
   @Scenario
+  void aKeyThatCannotBeReadHoldsUpOnlyTheCursor() {
+    SimConsumer consumer = cluster.newConsumer(FeedScenariosTest.QUICK);
+    for (boolean restarts : new boolean[] {false, true}) {
+      consumer.catchUp();
+      Gate reads = stop(Request.Read.class).from(CONSUMER);
+      write(restarts ? 0 : 1, FITS_NO_PAGE_KIB);
+      reads.awaitCatch();
+      pass(1000);
+      int other = restarts ? 2 : 3;
+      write(other, 1);
+      pass(8000);
+      assertThat(consumer.valueOf(KEY + other)).isNotNull();
+
+      if (restarts) {
+        consumer.save();
+        consumer.crash();
+        consumer.start();
+      }
+      reads.lift();
+      consumer.catchUp();
+      assertThat(consumer.valueOf(KEY + (restarts ? 0 : 1))).isNotNull();
+    }
+  }
+
+  @Scenario
   void hotKeysThatOverfillEveryPageAreCaughtUpWith() {
     assertEndsBesideRewrites(FITS_A_PAGE_KIB);
   }
