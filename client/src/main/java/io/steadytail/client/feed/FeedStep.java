@@ -42,6 +42,21 @@ public final class FeedStep {
     return parts;
   }
 
+  /** Its progress, and the listings that it begins. */
+  public FeedStep withoutChanges() {
+    return followedBy(new FeedStep());
+  }
+
+  /** The two as one, {@linkplain #withoutChanges without their changes}. */
+  public FeedStep followedBy(FeedStep next) {
+    var both = new FeedStep();
+    for (FeedStep each : List.of(this, next)) {
+      each.events.stream().filter(FeedEvent.Relist.class::isInstance).forEach(both.events::add);
+      both.progress.putAll(each.progress);
+    }
+    return both;
+  }
+
   /** The mark of the last accepted loss in any of its partitions, or zero. */
   public long lastLoss() {
     return progress.values().stream().mapToLong(Progress::loss).max().orElse(0);

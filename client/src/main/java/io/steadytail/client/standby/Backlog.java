@@ -3,18 +3,20 @@ package io.steadytail.client.standby;
 import static java.util.Objects.requireNonNull;
 
 import io.steadytail.client.feed.FeedStep;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * The steps of the feed that the standby lacks. Each of the source's partitions has its own line,
- * so one that can't be written holds up no other.
+ * so one that can't be written holds up no other. Behind a stuck write, steps are applied as usual,
+ * and only their progress waits.
  */
 final class Backlog {
   private static final long MOST_FLOWING_BYTES = 24 << 20;
+  private static final long MOST_STUCK_BYTES = 2 * MOST_FLOWING_BYTES;
   private static final long MOST_BYTES = 4 * MOST_FLOWING_BYTES;
 
   private final Consumer<FeedStep> onApplied;
@@ -28,7 +30,7 @@ final class Backlog {
   private Runnable waiter = () -> {};
 
   private static final class Line {
-    final Queue<Unapplied> steps = new ArrayDeque<>();
+    final NavigableMap<Long, Unapplied> steps = new TreeMap<>();
     long bytes;
     boolean stuck;
   }
@@ -37,7 +39,7 @@ final class Backlog {
   final class Unapplied implements Writes.Waiter {
     private final long number = ++added;
     private final int partition;
-    private final FeedStep step;
+    private FeedStep step;
     private int writesLeft = 1;
 
     private Unapplied(int partition, FeedStep step) {
@@ -52,18 +54,43 @@ final class Backlog {
     /** Call it once more than {@link #expectWrite}. */
     @Override
     public void onWritten() {
-      writesLeft--;
-      Line line = requireNonNull(lines.get(partition));
-      while (!line.steps.isEmpty() && line.steps.element().writesLeft == 0) {
-        Unapplied done = line.steps.remove();
-        count(line, -done.step.bytes());
-        onApplied.accept(done.step);
-        if (done.number <= lastAwaited && --awaited == 0) {
-          waiter.run();
-        }
+      if (--writesLeft > 0) {
+        return;
       }
+      Line line = requireNonNull(lines.get(partition));
+      replaceStep(line, step.withoutChanges());
+      joinWithNext(line);
+      Map.Entry<Long, Unapplied> earlier = line.steps.lowerEntry(number);
+      if (earlier == null) {
+        onApplied.accept(step);
+        leave(line);
+      } else {
+        earlier.getValue().joinWithNext(line);
+      }
+    }
+
+    /** So no two written steps are neighbours, and the first of a line is never written. */
+    private void joinWithNext(Line line) {
+      Map.Entry<Long, Unapplied> next = line.steps.higherEntry(number);
+      if (writesLeft == 0 && next != null && next.getValue().writesLeft == 0) {
+        replaceStep(line, step.followedBy(next.getValue().step));
+        next.getValue().leave(line);
+      }
+    }
+
+    private void replaceStep(Line line, FeedStep other) {
+      count(line, other.bytes() - step.bytes());
+      step = other;
+    }
+
+    private void leave(Line line) {
+      line.steps.remove(number);
+      count(line, -step.bytes());
       if (line.steps.isEmpty()) {
         lines.remove(partition);
+      }
+      if (number <= lastAwaited && --awaited == 0) {
+        waiter.run();
       }
     }
 
@@ -84,15 +111,15 @@ final class Backlog {
     return bytes - stuckBytes < MOST_FLOWING_BYTES && bytes < MOST_BYTES;
   }
 
-  boolean isStuck(int partition) {
+  boolean holdsUp(int partition) {
     Line line = lines.get(partition);
-    return line != null && line.stuck;
+    return line != null && line.stuck && stuckBytes >= MOST_STUCK_BYTES;
   }
 
   Unapplied add(int partition, FeedStep step) {
     var unapplied = new Unapplied(partition, step);
     Line line = lines.computeIfAbsent(partition, absent -> new Line());
-    line.steps.add(unapplied);
+    line.steps.put(unapplied.number, unapplied);
     count(line, step.bytes());
     return unapplied;
   }

@@ -179,6 +179,8 @@ public final class Mirror {
       reader.holds.report(this::onReported);
       reader.start();
       repeat(INTERVALS_PER_SAVE, this::save);
+      // Writes that get stuck make room too, though no step is applied.
+      repeat(1, () -> CompletableFuture.runAsync(reader::resume, standby.loop::execute));
       repeat(INTERVALS_PER_LOOK, () -> standby.gates.look().thenCompose(this::checkStandby));
       repeat(1, () -> source.gates.glance().thenCompose(seen -> onSourcesGate(seen.gate())));
     }
@@ -196,7 +198,7 @@ public final class Mirror {
 
     @Override
     public boolean holdsUp(int partition) {
-      return backlog.isStuck(partition);
+      return backlog.holdsUp(partition);
     }
 
     @Override

@@ -25,14 +25,17 @@ import org.jspecify.annotations.Nullable;
  * A mirror's writes. Each key has one at a time, which is repeated until it is acknowledged. Of the
  * states that wait behind it, only the last is written.
  *
- * <p>A partition whose writes keep failing is <i>stuck</i>. It has just one under way, and the
- * others wait for that, so that they take no places from the rest.
+ * <p>A write that keeps failing is <i>stuck</i>, and gives up its place. In each partition one of
+ * those keeps trying, and the rest stand back until it succeeds.
  */
 final class Writes {
   /** They may all wait at one shard that paces them, and with 512 it would take itself for full. */
   private static final int MOST_AT_ONCE = 448;
 
   private static final int INTERVALS_UNTIL_STUCK = 20;
+
+  /** With more, the trouble is taken to be the partition's, and its new writes don't even try. */
+  private static final int MOST_STUCK_KEYS = 64;
 
   /** Hears of one state that was added. */
   interface Waiter {
@@ -146,7 +149,8 @@ final class Writes {
     private boolean standsBack() {
       long triedNanos = standby.loop.nowNanos() - startNanos;
       boolean overdue = triedNanos >= INTERVALS_UNTIL_STUCK * standby.interval.toNanos();
-      if (probes || !(overdue || stuck.containsKey(partition))) {
+      boolean hopeless = stuck.getOrDefault(partition, List.of()).size() >= MOST_STUCK_KEYS;
+      if (probes || !(overdue || hopeless)) {
         return false;
       }
       probes = !stuck.containsKey(partition);

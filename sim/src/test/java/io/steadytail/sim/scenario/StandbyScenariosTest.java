@@ -8,6 +8,7 @@ import io.steadytail.client.Expiry;
 import io.steadytail.client.feed.FeedEvent;
 import io.steadytail.client.standby.Checkpoint;
 import io.steadytail.client.standby.Roles;
+import io.steadytail.client.standby.Site;
 import io.steadytail.client.standby.Verification;
 import io.steadytail.core.Version;
 import io.steadytail.engine.Records;
@@ -28,6 +29,7 @@ import io.steadytail.replica.peer.Body;
 import io.steadytail.sim.cluster.Regions;
 import io.steadytail.sim.cluster.Regions.Job;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -232,12 +234,7 @@ class StandbyScenariosTest extends StandbyScene {
   @Scenario
   void aPromotedStandbyStoresNothingThatAMirrorHadReserved() {
     markAndMirror();
-    Gate stores =
-        new Gate(
-            west,
-            message ->
-                message instanceof Mirrored(_, Request.Write write)
-                    && new String(write.item().key(), UTF_8).equals(KEY));
+    Gate stores = stopStoresOfTheKey();
     done(inEast.put(KEY, 1));
     stores.awaitCatch();
     promote().await();
@@ -279,6 +276,46 @@ class StandbyScenariosTest extends StandbyScene {
     mirror();
 
     assertThat(done(inWest.get(KEY))).isEqualTo(1);
+  }
+
+  @Scenario
+  void aHashIsCopiedThoughADeadMirrorsWriteOfItWaitsForADeadNode() throws Exception {
+    strandADeleteBeforeAHash();
+
+    KnownBug.expectFailure(
+        "the hash", () -> assertThat(done(inWest.get(KEY))).as("the hash").isEqualTo(2));
+  }
+
+  @Scenario
+  void aKeyThatCannotBeCopiedHoldsUpOnlyTheCheckpoint() {
+    long writtenMillis = strandADeleteBeforeAHash();
+
+    done(inEast.put("other", 3));
+    pass(500);
+
+    assertThat(done(inWest.get("other"))).isEqualTo(3);
+    assertThat(((Checkpoint) regions.start(west, Site::checkpoint).await()).asOfMillis())
+        .isLessThanOrEqualTo(writtenMillis);
+    west.withId(2).start();
+    regions.awaitCaughtUp(west);
+    assertThat(done(inWest.get(KEY))).isEqualTo(2);
+  }
+
+  /** Returns when the hash was acknowledged. */
+  private long strandADeleteBeforeAHash() {
+    done(inEast.putHash(KEY, 1));
+    Job first = markAndMirror();
+    Gate stores = stopStoresOfTheKey();
+    done(inEast.delete(KEY));
+    stores.awaitCatch();
+    first.kill();
+    west.withId(2).crash();
+    stores.lift();
+    done(inEast.putHash(KEY, 2));
+    long writtenMillis = regions.world.wallMillis();
+    regions.mirror(east, west);
+    pass(4000);
+    return writtenMillis;
   }
 
   @Scenario
@@ -601,11 +638,11 @@ class StandbyScenariosTest extends StandbyScene {
             message ->
                 message instanceof Mirrored(_, Request.Read read)
                     && west.map().partitionOf(read.key()) == stuck);
-    List<String> late = keysIn(stuck).limit(500).toList();
+    List<String> late = keysIn(stuck).limit(1000).toList();
     first.loop.pause();
     late.forEach(key -> done(inEast.put(key, 1)));
     first.loop.resume();
-    pass(1000);
+    pass(2000);
     writes.awaitCatch();
 
     String other = keysIn(1 - stuck).findFirst().orElseThrow();
@@ -640,6 +677,14 @@ class StandbyScenariosTest extends StandbyScene {
       pass(500);
       assertThat(done(inWest.get(key))).isEqualTo(2);
     }
+  }
+
+  private Gate stopStoresOfTheKey() {
+    return new Gate(
+        west,
+        message ->
+            message instanceof Mirrored(_, Request.Write write)
+                && new String(write.item().key(), UTF_8).equals(KEY));
   }
 
   private boolean hasProposal(SimNode node) {
