@@ -14,3 +14,15 @@ the slowest recent answer, up to two minutes, so that one value alone gets throu
 **Test.** `WindowTest`.
 
 **Cost.** Large values start with 1 MiB in flight, which doubles with each round trip. Small ones are not held back. Below about 1 Mbit/s the largest values still can't be restored.
+
+## One large value never got through
+
+**Found by** an independent tester (a model) of backups. Restoring one value of 4 MiB over 1 Mbit/s had not ended after 265 s.
+
+**Cause.** Its three copies need 100 s. The coordinator took a store for lost after about 9 s, and sent the value again. The first attempts also timed out after 10, 30 and 90 s, and their copies stayed in the links' queues, ahead of the next.
+
+**Fix.** A large store is not judged late while its link is still sending, just as a read is not while its link is receiving. A stream that is sending stays open. An attempt's timeout is at least 64 µs for each byte. The same restore takes 96 s.
+
+**Test.** `SlowLinkTest.aValueThatIsSlowToLeaveIsSentToEachVoterOnce` and `WindowTest.threeCopiesOfTheLargestValuesCrossOneMegabitOnce`.
+
+**Cost.** An attempt with the largest value may last 268 s before the command says why it waits.

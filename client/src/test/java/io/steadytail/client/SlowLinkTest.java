@@ -17,6 +17,22 @@ class SlowLinkTest {
   private final Rig rig = new Rig(CoordinatorSettings.defaults());
 
   @Test
+  void aValueThatIsSlowToLeaveIsSentToEachVoterOnce() {
+    for (int node = 1; node <= 3; node++) {
+      rig.network.slowDownLargeMessages(Rig.host(node), 10 * MILLI);
+    }
+    byte[] value = new byte[4 << 20];
+    long deadline = rig.world.nowNanos() + 240_000 * MILLI;
+
+    rig.<Boolean>run(heard -> rig.coordinator.put(Rig.KEY, value, Expiry.NEVER, deadline, heard))
+        .success();
+
+    for (int node = 1; node <= 3; node++) {
+      assertThat(rig.network.slowKibibytesTo(Rig.host(node))).isEqualTo(4 << 10);
+    }
+  }
+
+  @Test
   void aBatchOfLargeValuesCrossesTheLinkOnce() {
     byte[] value = new byte[100_000];
     for (byte[] key : KEYS) {

@@ -55,6 +55,11 @@ final class SimLink implements Link {
   }
 
   @Override
+  public boolean isSending() {
+    return connection != null && connection.otherEnd(this).isReceiving();
+  }
+
+  @Override
   public boolean isReceiving() {
     return isUp() && station.loop.nowNanos() < receivingUntilNanos;
   }

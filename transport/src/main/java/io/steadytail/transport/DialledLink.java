@@ -97,6 +97,11 @@ final class DialledLink implements Link {
   }
 
   @Override
+  public boolean isSending() {
+    return attempt != null && attempt.unsentLargeBytes() > 0;
+  }
+
+  @Override
   public boolean isReceiving() {
     return attempt != null && attempt.midMessage && attempt.silentTicks <= RECEIVING_GAP_TICKS;
   }

@@ -77,6 +77,11 @@ final class ShardLink implements Link {
   }
 
   @Override
+  public boolean isSending() {
+    return trunk.isSending() || (stream != null && stream.isSending());
+  }
+
+  @Override
   public boolean isReceiving() {
     return trunk.isReceiving() || (stream != null && stream.isReceiving());
   }
@@ -144,7 +149,7 @@ final class ShardLink implements Link {
       if (stream == null && ticks >= dialAtTick) {
         network.loop().execute(this::dial);
       }
-    } else if (stream != null && stream.isReceiving()) {
+    } else if (stream != null && (stream.isReceiving() || stream.isSending())) {
       closeStreamAtTick = ticks + STREAM_REST_TICKS;
     } else if (ticks >= closeStreamAtTick) {
       closeStream();

@@ -66,6 +66,10 @@ final class Trunk implements Receiver, Soundings.Path {
     return link.versions();
   }
 
+  boolean isSending() {
+    return link.isSending();
+  }
+
   boolean isReceiving() {
     return link.isReceiving();
   }

@@ -22,8 +22,13 @@ final class Window {
   /** Background requests may queue behind everything else. */
   private static final long LEAST_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** It takes three copies of the largest value over 1 Mbit/s. */
-  private static final long MOST_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
+  private static final long MOST_LEARNED_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /**
+   * Three copies cross 1 Mbit/s in under half of this. A first attempt needs it too, since the
+   * copies of one that timed out stay in the way of the next.
+   */
+  private static final long TIMEOUT_NANOS_PER_BYTE = 64_000;
 
   /** One request's share. {@code queuedBytes} were in flight as it began, its own included. */
   record Turn(long bytes, Duration timeout, long startNanos, long queuedBytes) {}
@@ -68,7 +73,7 @@ final class Window {
         limitBytes = Math.min(limitBytes + turn.bytes(), MOST_BYTES);
       }
       long wanted = Math.max(3 * took, timeoutNanos - timeoutNanos / 8);
-      timeoutNanos = Math.clamp(wanted, LEAST_TIMEOUT_NANOS, MOST_TIMEOUT_NANOS);
+      timeoutNanos = Math.clamp(wanted, LEAST_TIMEOUT_NANOS, MOST_LEARNED_TIMEOUT_NANOS);
       flyingBytes -= turn.bytes();
       room.signal();
     } finally {
@@ -92,7 +97,8 @@ final class Window {
         room.awaitUninterruptibly();
       }
       flyingBytes += bytes;
-      return new Turn(bytes, Duration.ofNanos(timeoutNanos), clock.getAsLong(), flyingBytes);
+      var timeout = Duration.ofNanos(Math.max(timeoutNanos, bytes * TIMEOUT_NANOS_PER_BYTE));
+      return new Turn(bytes, timeout, clock.getAsLong(), flyingBytes);
     } finally {
       lock.unlock();
     }

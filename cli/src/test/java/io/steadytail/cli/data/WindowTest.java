@@ -27,6 +27,11 @@ class WindowTest {
   }
 
   @Test
+  void threeCopiesOfTheLargestValuesCrossOneMegabitOnce() {
+    assertThat(attemptsToSend(4 << 20, 125_000 / 3)).isEqualTo(VALUES);
+  }
+
+  @Test
   void smallRequestsAreNotHeldBackWhenTheClusterIsSlow() {
     Window.Turn late = window.enter(() -> 100);
     now += Duration.ofSeconds(10).toNanos();

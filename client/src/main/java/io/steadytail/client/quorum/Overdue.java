@@ -67,7 +67,7 @@ final class Overdue {
     if (call == null) {
       return;
     }
-    if (mayBeArriving(seats, seat, call, now)) {
+    if (mayBeOnItsWay(seats, seat, call, now)) {
       call.noteHeldUp(now);
     }
     long waited = now - call.notedNanos();
@@ -102,13 +102,13 @@ final class Overdue {
   }
 
   /**
-   * A value that is on its way in, or behind one that is, would only be slowed by a second copy. A
-   * link may never fall quiet, so that excuses it for only half of the operation's time.
+   * A value that is on its way in or out, or behind one that is, would only be slowed by a second
+   * copy. A link may never fall quiet, so that excuses it for only half of the operation's time.
    */
-  private static boolean mayBeArriving(Seats seats, Seat seat, Call call, long now) {
-    return seat.forValue
+  private static boolean mayBeOnItsWay(Seats seats, Seat seat, Call call, long now) {
+    boolean uploads = seats.operation instanceof Write write && write.isBulky();
+    return (uploads ? seat.peer.isSending() : seat.forValue && seat.peer.isReceiving())
         && call.isOpen()
-        && seat.peer.isReceiving()
         && !seats.operation.isHalfwayToDeadline(now);
   }
 

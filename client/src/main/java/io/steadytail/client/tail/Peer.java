@@ -72,6 +72,11 @@ public final class Peer {
     return link.isUp();
   }
 
+  /** See {@link Link#isSending}. */
+  public boolean isSending() {
+    return link.isSending();
+  }
+
   /** See {@link Link#isReceiving}. */
   public boolean isReceiving() {
     return link.isReceiving();

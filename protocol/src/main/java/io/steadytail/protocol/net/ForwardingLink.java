@@ -27,6 +27,11 @@ public interface ForwardingLink extends Link {
   }
 
   @Override
+  default boolean isSending() {
+    return link().isSending();
+  }
+
+  @Override
   default boolean isReceiving() {
     return link().isReceiving();
   }

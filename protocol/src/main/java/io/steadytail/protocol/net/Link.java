@@ -43,6 +43,11 @@ public interface Link {
     return false;
   }
 
+  /** Whether a large message is on its way out, to an end that still shows signs of life. */
+  default boolean isSending() {
+    return false;
+  }
+
   Rights rights();
 
   /**
