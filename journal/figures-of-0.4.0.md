@@ -69,4 +69,4 @@ The rig is the likely cause. With `--then`, its checker keeps the first load's t
 | They expire after 30 s, and `--then` shortens that to 5 s | Thousands of "absent, but it was written" |
 | None expires, and `--then` turns expiry on | The generator throws in `Ledger.begin` |
 
-The rig should refuse such a change, and does not yet. The quiet runs were not repeated.
+[The rig was mended later](bugs/ledger-misjudges-expiry.md), and these three were repeated.

@@ -49,7 +49,8 @@ final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--preloaded",
-      description = "All keys exist, so an absent one is a wrong answer.")
+      description =
+          "All keys exist and none expires, so one that this load did not erase must be found.")
   boolean preloaded;
 
   @Option(names = "--read-back", description = "Afterwards read and check each of its keys.")

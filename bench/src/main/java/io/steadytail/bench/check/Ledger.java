@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   private static final int STRIPES = 4096;
   private static final long EXPIRING_BIT = 1;
-  private static final long EXPIRY_SLACK_MICROS = 5_000_000;
 
   /** What a write does. */
   public enum Change {
@@ -37,20 +37,24 @@ public final class Ledger {
    * What may be assumed.
    *
    * @param writesHere which keys this generator writes
-   * @param preloaded whether every key existed at the start
-   * @param erasing whether any generator deletes keys or lets them expire
+   * @param preloaded whether every key existed at the start, with no expiry
+   * @param erasing whether any generator now deletes keys or lets them expire
+   * @param ttlMillis the life that an expiring put now gets
    * @param monotonicReads whether the store promises that a read never undoes an earlier read
    */
   public record Terms(
       int keys,
       IntPredicate writesHere,
       boolean preloaded,
-      boolean erasing,
-      long ttlMillis,
+      BooleanSupplier erasing,
+      LongSupplier ttlMillis,
       boolean monotonicReads) {}
 
   /** A write that has begun. */
-  public record Write(int key, long stamp, long horizon, long publicHorizon) {}
+  public record Write(int key, Change change, long stamp, long horizon, long publicHorizon) {}
+
+  /** A read that has begun. */
+  public record Read(int key, long floor, long beganMicros) {}
 
   private static final class Stripe {
     final ArrayDeque<Write> unfinished = new ArrayDeque<>(2);
@@ -64,16 +68,15 @@ public final class Ledger {
   private final Values values = new Values();
   private final Stripe[] stripes = new Stripe[STRIPES];
   private final AtomicLongArray floors;
-  private final AtomicLongArray lastDeletes;
-  private final AtomicLongArray lastExpiring;
+
+  /** Made when it is first needed, since it takes 24 more bytes a key. */
+  private volatile @Nullable Erasures erasures;
 
   public Ledger(Terms terms, LongSupplier unixMicros) {
     this.terms = terms;
     this.unixMicros = unixMicros;
     startMicros = unixMicros.getAsLong();
     floors = new AtomicLongArray(terms.keys());
-    lastDeletes = new AtomicLongArray(terms.erasing() ? terms.keys() : 0);
-    lastExpiring = new AtomicLongArray(terms.erasing() ? terms.keys() : 0);
     for (int i = 0; i < STRIPES; i++) {
       stripes[i] = new Stripe();
       stripes[i].lastStamp = startMicros;
@@ -87,9 +90,9 @@ public final class Ledger {
       long stamp = Math.max(now, stripe.lastStamp + 2) & ~EXPIRING_BIT;
       if (change == Change.PUT_EXPIRING) {
         stamp |= EXPIRING_BIT;
-        lastExpiring.set(key, stamp);
+        erasures().noteExpiring(key, stamp, terms.ttlMillis().getAsLong());
       } else if (change == Change.DELETE) {
-        lastDeletes.set(key, stamp);
+        erasures().noteDelete(key, stamp);
       }
       stripe.lastStamp = stamp;
       long horizon = stamp;
@@ -102,7 +105,7 @@ public final class Ledger {
       // Other generators don't know which writes are exempt, so they are told a horizon below them.
       TreeSet<Long> exempt = stripe.uncertain.isEmpty() ? null : stripe.uncertain.get(key);
       long told = exempt == null ? horizon : Math.min(horizon, exempt.first());
-      Write write = new Write(key, stamp, horizon, told);
+      Write write = new Write(key, change, stamp, horizon, told);
       stripe.unfinished.addLast(write);
       return write;
     }
@@ -113,6 +116,9 @@ public final class Ledger {
   }
 
   public void acknowledged(Write write) {
+    if (write.change() == Change.PUT_EXPIRING) {
+      erasures().noteSaved(write.key(), unixMicros.getAsLong());
+    }
     raiseFloor(write.key(), write.horizon());
     Stripe stripe = stripe(write.key());
     synchronized (stripe) {
@@ -122,6 +128,9 @@ public final class Ledger {
 
   /** Ends a write that failed. One that was certainly refused gets no exemption. */
   public void failed(Write write, boolean mayApply) {
+    if (mayApply && write.change() != Change.PUT) {
+      erasures().noteUncertain(write.key());
+    }
     Stripe stripe = stripe(write.key());
     synchronized (stripe) {
       stripe.unfinished.remove(write);
@@ -132,12 +141,18 @@ public final class Ledger {
   }
 
   /** To be taken before a read is sent, and handed to {@link #fault}. */
+  public Read beginRead(int key) {
+    return new Read(key, floor(key), unixMicros.getAsLong());
+  }
+
   public long floor(int key) {
     return key < terms.keys() ? floors.get(key) : 0;
   }
 
   /** What is wrong with an answer, or null. Keys past the last were never written. */
-  public @Nullable String fault(int key, long floor, byte @Nullable [] value) {
+  public @Nullable String fault(Read read, byte @Nullable [] value) {
+    int key = read.key();
+    long floor = read.floor();
     if (value == null) {
       return key >= terms.keys() || mayBeAbsent(key, floor) ? null : "absent, but it was written";
     }
@@ -152,10 +167,7 @@ public final class Ledger {
     if (stamp < floor && !isExempt(key, stamp)) {
       return "stamp " + stamp + ", which had been replaced by " + floor + " or later";
     }
-    if ((stamp & EXPIRING_BIT) != 0
-        && stamp > startMicros
-        && unixMicros.getAsLong() > stamp + terms.ttlMillis() * 1000 + EXPIRY_SLACK_MICROS
-        && !isExempt(key, stamp)) {
+    if ((stamp & EXPIRING_BIT) != 0 && stamp > startMicros && hadExpired(stamp, read)) {
       return "stamp " + stamp + ", which had expired";
     }
     if (terms.monotonicReads() && Values.horizon(value) > floor) {
@@ -164,21 +176,40 @@ public final class Ledger {
     return null;
   }
 
-  private boolean mayBeAbsent(int key, long floor) {
-    if (!terms.erasing()) {
-      return floor == 0 && !terms.preloaded();
-    }
-    if (floor < startMicros || !terms.writesHere().test(key) || lastDeletes.get(key) >= floor) {
-      return true;
-    }
-    long earliestExpiry = floor + terms.ttlMillis() * 1000 - EXPIRY_SLACK_MICROS;
-    if (lastExpiring.get(key) >= floor && unixMicros.getAsLong() >= earliestExpiry) {
-      return true;
-    }
+  /** A life starts at some moment of its write. It asks again, since that may have just ended. */
+  private boolean hadExpired(long stamp, Read read) {
+    return erasures().hadExpired(read.key(), stamp, read.beganMicros())
+        && !isUnfinished(read.key(), stamp)
+        && !isExempt(read.key(), stamp)
+        && erasures().hadExpired(read.key(), stamp, read.beganMicros());
+  }
+
+  private boolean isUnfinished(int key, long stamp) {
     Stripe stripe = stripe(key);
     synchronized (stripe) {
-      return stripe.uncertain.containsKey(key);
+      return stripe.unfinished.stream().anyMatch(write -> write.stamp() == stamp);
     }
+  }
+
+  private boolean mayBeAbsent(int key, long floor) {
+    if (erasures == null && !terms.erasing().getAsBoolean()) {
+      return floor == 0 && !terms.preloaded();
+    }
+    return (floor < startMicros && !terms.preloaded())
+        || !terms.writesHere().test(key)
+        || erasures().mayHaveErased(key, floor, unixMicros.getAsLong());
+  }
+
+  private Erasures erasures() {
+    Erasures made = erasures;
+    return made != null ? made : makeErasures();
+  }
+
+  private synchronized Erasures makeErasures() {
+    if (erasures == null) {
+      erasures = new Erasures(terms.keys(), startMicros, terms.ttlMillis().getAsLong());
+    }
+    return erasures;
   }
 
   private boolean isExempt(int key, long stamp) {

@@ -42,8 +42,8 @@ public final class Requests {
                 workload.keys,
                 workload::writesHere,
                 preloaded,
-                workload.deleteShare + workload.expiringShare > 0,
-                workload.ttlMillis,
+                () -> workload.deleteShare + workload.expiringShare > 0,
+                () -> workload.ttlMillis,
                 target.monotonicReads()),
             () -> unixMicros(System.nanoTime()));
   }
@@ -65,22 +65,22 @@ public final class Requests {
   }
 
   void read(int key, Kind kind, Tally tally, long dueNanos) {
-    long floor = ledger.floor(key);
+    Ledger.Read read = ledger.beginRead(key);
     target.get(
         name(key),
         new Timed<byte @Nullable []>(kind, tally, dueNanos) {
           @Override
           void check(byte @Nullable [] value) {
-            verify(key, floor, value, tally);
+            verify(read, value, tally);
           }
         });
   }
 
   void lookUp(int[] keys, Tally tally, long dueNanos) {
-    long[] floors = new long[keys.length];
+    var reads = new Ledger.Read[keys.length];
     List<byte[]> names = new ArrayList<>(keys.length);
     for (int i = 0; i < keys.length; i++) {
-      floors[i] = ledger.floor(keys[i]);
+      reads[i] = ledger.beginRead(keys[i]);
       names.add(name(keys[i]));
     }
     target.getAll(
@@ -89,7 +89,7 @@ public final class Requests {
           @Override
           void check(List<byte @Nullable []> values) {
             for (int i = 0; i < keys.length; i++) {
-              verify(keys[i], floors[i], values.get(i), tally);
+              verify(reads[i], values.get(i), tally);
             }
           }
         });
@@ -130,12 +130,12 @@ public final class Requests {
     }
   }
 
-  private void verify(int key, long floor, byte @Nullable [] value, Tally tally) {
-    String fault = ledger.fault(key, floor, value);
+  private void verify(Ledger.Read read, byte @Nullable [] value, Tally tally) {
+    String fault = ledger.fault(read, value);
     if (fault != null && target.keepsData()) {
       tally.wrong();
       if (wrongAnswers.incrementAndGet() <= WRONG_ANSWERS_SHOWN) {
-        System.err.printf("WRONG ANSWER for rider:%010d: %s%n", key, fault);
+        System.err.printf("WRONG ANSWER for rider:%010d: %s%n", read.key(), fault);
       }
     }
   }

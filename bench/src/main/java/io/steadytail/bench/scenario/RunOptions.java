@@ -35,7 +35,7 @@ public final class RunOptions {
       names = "--then",
       description =
           "A file of more scenarios to play on the same data, one with its options on each line."
-              + " Options stay in force. Those of the rig's size, the client, deletes and expiry can't change.")
+              + " Options stay in force. Those of the rig's size and the client can't change.")
   @Nullable Path then;
 
   @Option(

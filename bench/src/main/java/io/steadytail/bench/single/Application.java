@@ -60,7 +60,7 @@ final class Application {
     long originNanos = System.nanoTime();
     ledger =
         new Ledger(
-            new Ledger.Terms(KEYS, _ -> true, false, false, 1, true),
+            new Ledger.Terms(KEYS, _ -> true, false, () -> false, () -> 1, true),
             () -> originMicros + (System.nanoTime() - originNanos) / 1000);
   }
 
@@ -150,14 +150,14 @@ final class Application {
       var _ = putAsync(key);
       return;
     }
-    long floor = ledger.floor(key);
+    Ledger.Read read = ledger.beginRead(key);
     var _ =
         client
             .getAsync(names.get(key))
             .whenComplete(
                 (value, error) -> {
                   if (error == null) {
-                    check(key, floor, value);
+                    check(read, value);
                   } else {
                     failed.increment();
                   }
@@ -183,9 +183,9 @@ final class Application {
       }
       return;
     }
-    long floor = ledger.floor(key);
+    Ledger.Read read = ledger.beginRead(key);
     try {
-      check(key, floor, client.get(names.get(key)));
+      check(read, client.get(names.get(key)));
     } catch (SteadytailException _) {
       failed.increment();
     }
@@ -205,11 +205,11 @@ final class Application {
     return write;
   }
 
-  private void check(int key, long floor, byte @Nullable [] value) {
-    String fault = ledger.fault(key, floor, value);
+  private void check(Ledger.Read read, byte @Nullable [] value) {
+    String fault = ledger.fault(read, value);
     if (fault != null) {
       wrong.increment();
-      System.err.println("WRONG ANSWER for key " + key + ": " + fault);
+      System.err.println("WRONG ANSWER for key " + read.key() + ": " + fault);
     }
   }
 }

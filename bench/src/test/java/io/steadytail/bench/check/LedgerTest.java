@@ -10,10 +10,13 @@ import org.junit.jupiter.api.Test;
 class LedgerTest {
   private static final int KEY = 7;
   private long micros = 1_000_000_000_000L;
+  private long ttlMillis = 60_000;
   private final Ledger ledger = ledger(true, true);
 
   private Ledger ledger(boolean writes, boolean erasing) {
-    return new Ledger(new Ledger.Terms(10, _ -> writes, true, erasing, 60_000, true), () -> micros);
+    return new Ledger(
+        new Ledger.Terms(10, _ -> writes, true, () -> erasing, () -> ttlMillis, true),
+        () -> micros);
   }
 
   private byte[] saved(Change change) {
@@ -23,15 +26,15 @@ class LedgerTest {
   }
 
   private static String read(Ledger reader, byte[] answer) {
-    return reader.fault(KEY, reader.floor(KEY), answer);
+    return reader.fault(reader.beginRead(KEY), answer);
   }
 
   @Test
   void aReplacedValueIsWrongOnlyForReadsThatBeganAfterTheAcknowledgement() {
     byte[] old = saved(Change.PUT);
-    long floorBefore = ledger.floor(KEY);
+    Ledger.Read earlier = ledger.beginRead(KEY);
     byte[] current = saved(Change.PUT);
-    assertThat(ledger.fault(KEY, floorBefore, old)).isNull();
+    assertThat(ledger.fault(earlier, old)).isNull();
     assertThat(read(ledger, old)).contains("replaced");
     assertThat(read(ledger, current)).isNull();
   }
@@ -58,7 +61,7 @@ class LedgerTest {
   @Test
   void damagedTruncatedAndMisplacedValuesWereNeverWritten() {
     byte[] value = saved(Change.PUT);
-    assertThat(ledger.fault(KEY + 1, 0, value)).contains("never written");
+    assertThat(ledger.fault(ledger.beginRead(KEY + 1), value)).contains("never written");
     assertThat(read(ledger, Arrays.copyOf(value, 99))).contains("never written");
     for (int i = 0; i < value.length; i++) {
       byte[] damaged = value.clone();
@@ -98,6 +101,63 @@ class LedgerTest {
     micros += 70_000_000;
     assertThat(read(ledger, null)).isNull();
     assertThat(read(ledger, value)).contains("expired");
+  }
+
+  @Test
+  void aLostKeyIsNoticedThoughThisLoadNeverWroteIt() {
+    assertThat(read(ledger, null)).contains("absent");
+  }
+
+  @Test
+  void onlyAnUncertainWriteThatErasesExcusesAbsence() {
+    ledger.failed(ledger.begin(KEY, Change.PUT), true);
+    saved(Change.PUT);
+    assertThat(read(ledger, null)).contains("absent");
+
+    ledger.failed(ledger.begin(KEY, Change.DELETE), true);
+    saved(Change.PUT);
+    assertThat(read(ledger, null)).isNull();
+  }
+
+  @Test
+  void eachValueIsHeldToTheLifeThatItWasGiven() {
+    byte[] longLived = saved(Change.PUT_EXPIRING);
+    micros += 1_000_000;
+    ttlMillis = 10_000;
+    Write shortLived = ledger.begin(KEY + 1, Change.PUT_EXPIRING);
+    ledger.acknowledged(shortLived);
+
+    micros += 20_000_000;
+
+    assertThat(read(ledger, longLived)).isNull();
+    assertThat(read(ledger, null)).contains("absent");
+    assertThat(ledger.fault(ledger.beginRead(KEY + 1), null)).isNull();
+    assertThat(ledger.fault(ledger.beginRead(KEY + 1), ledger.value(shortLived, 100)))
+        .contains("expired");
+  }
+
+  @Test
+  void aStarvedGeneratorDoesNotTakeItsOwnDelaysForALateExpiry() {
+    Write slow = ledger.begin(KEY, Change.PUT_EXPIRING);
+    byte[] value = ledger.value(slow, 100);
+    micros += 70_000_000;
+    assertThat(read(ledger, value)).isNull();
+
+    ledger.acknowledged(slow);
+    Ledger.Read slowRead = ledger.beginRead(KEY);
+    micros += 70_000_000;
+
+    assertThat(ledger.fault(slowRead, value)).isNull();
+    assertThat(read(ledger, value)).contains("expired");
+  }
+
+  @Test
+  void aLaterLoadMayBeTheFirstToErase() {
+    Ledger plain = ledger(true, false);
+
+    plain.acknowledged(plain.begin(KEY, Change.DELETE));
+
+    assertThat(read(plain, null)).isNull();
   }
 
   @Test
