@@ -8,3 +8,12 @@ Its peers sealed it out, so it no longer voted. When a second node then stopped,
 **Fixed** for an orderly stop, by [a vote by proxy](../proxy-vote.md). After a crash the keys have one node that works, and are refused.
 
 **Test.** `SlowDiskScenariosTest`.
+
+## A disk that is slow, but not left out
+
+**Open.** In `RestartBesideASlowDiskTest`, which is expected to fail, a commit takes as long as a read's timeout. This account comes from reading the code.
+
+While the stopped node is away, the other two are sealed, so a read may return the slow one's older version. The returning node ends that seal when it fences, and votes only after the slow disk has saved its term and its fence.
+Meanwhile a read that finds the two apart can't know that the newer version was never acknowledged. It must wait for the slow disk to store it.
+
+Listing [without pacing](awaited-catch-up-is-paced.md) does not apply, since the wait is for the disk. A cure needs a new kind of reply, in which the returning node says that it has not voted since the seal. That has not been built.
