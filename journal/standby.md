@@ -1,7 +1,7 @@
 # A standby
 
-The shorter rounds of the feed, and its floor that follows the writes, are not merged. With them, seed 3 of `StandbySeedsTest` with moves never came to rest, and the cause is not traced. They are on the branch `feed-rounds`.
-The rig could stall in that way by itself: after wiping a disk it waited for all nodes to be whole, even one that had since been drained. Seeds 24 and 27 showed that, and it is mended. The branch has not been tried again.
+The shorter rounds of the feed, and its floor that follows the writes, are not merged. With them, seed 3 of `StandbySeedsTest` with moves never came to rest, and the cause is not traced. Their branch, `feed-rounds`, is not in this repository.
+The rig could stall in that way by itself: after wiping a disk it waited for all nodes to be whole, even one that had since been drained. Seeds 24 and 27 showed that, and it is mended. That may have been the cause, but without the branch it can't be shown. Seeds 1 to 46 with moves come to rest without it.
 
 ## The problem
 

@@ -10,5 +10,6 @@ A proposal that was slow in the network could likewise reach a replica that had 
 **Fix.** The proposer looks just before it proposes. A replica abstains from a proposal that was sent under an earlier generation of the gate. The drain asks for quiet twice, since closing a record on one replica can open it on another.
 
 **Tests.** `aConditionalWriteThatHasOnlyItsPromisesIsNotAcknowledgedAfterASwitch` and `aProposalThatArrivesAfterTheClosingGetsNoVote`, in `StandbyScenariosTest`. The second asking comes from reading, and has no test.
+The proposer's older look after each vote now matters only beside replicas of 0.4.0, so its break takes out both looks.
 
 **Cost.** A switch stops writes for one more round trip between the regions.
