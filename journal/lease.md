@@ -114,7 +114,7 @@ Now one rule replaces both: a missing spare is excused only if the store's own f
 **Still open.**
 
 - The spare has no reserve, so a full disk can keep a map from settling.
-- By reading only: a split in the moment between the answers and the commit of a replaced disk's number or of a zone, and a newcomer that most nodes could not save before they restarted.
+- A split between the answers and a commit, and a newcomer that most nodes could not save, are [now covered](bugs/split-at-a-commit.md).
 
 ## Lineage
 

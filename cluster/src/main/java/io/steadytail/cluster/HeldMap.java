@@ -128,8 +128,7 @@ final class HeldMap {
    * Whether it has that version or a later one, and a disk refuses or has yet to take the spare.
    */
   boolean failsToSave(long version) {
-    return current().version() >= version
-        && (file.isFailing() || (hasSavedMembers() && !spare.hasMembersOf(current())));
+    return current().version() >= version && hasSavedMembers() && !spare.hasMembersOf(current());
   }
 
   private boolean hasSavedMembers() {

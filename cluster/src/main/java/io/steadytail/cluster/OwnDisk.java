@@ -100,7 +100,11 @@ final class OwnDisk {
     if (wanted <= identity.latestDisk()) {
       wanted = DiskNumber.after(identity.latestDisk(), site.loop().random());
     }
-    ask(wanted);
+    // Most nodes must have saved that the old disk is given up, before this one may grant (R13).
+    long announcement = DiskNumber.announcing(wanted);
+    boolean isAnnounced =
+        !DiskNumber.isReplacement(wanted) || identity.member().disk() == announcement;
+    ask(isAnnounced ? wanted : announcement);
     if (++ticks % TICKS_PER_LOOK == 0) {
       endIfDisplaced(identity.member());
     }

@@ -137,7 +137,7 @@ final class Attendance {
 
   /**
    * Whether it answers, and has told a later roll than this that it has saved the members. One that
-   * can't save need only have them, since a new node may be the cure for full disks.
+   * can't save its spare may do without, since a new node may be the cure for full disks.
    */
   boolean confirmsAfter(int node, long earlierRound) {
     Standing standing = standings.get(node);

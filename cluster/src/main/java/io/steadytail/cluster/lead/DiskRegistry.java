@@ -39,10 +39,10 @@ final class DiskRegistry {
   /** By id, each member as it was listed when it answered, but with its new number. */
   private final SortedMap<Integer, Member> checked = new TreeMap<>();
 
-  /** By id, the last process that asked, and the last roll before it first did. */
+  /** By id, the last request, and the last roll before it was first made. */
   private final Map<Integer, Asked> firstAsked = new HashMap<>();
 
-  private record Asked(long life, long round) {}
+  private record Asked(long life, long disk, long round) {}
 
   DiskRegistry(Loop loop, Network network, long leadersLife, Attendance attendance) {
     this.loop = loop;
@@ -58,8 +58,9 @@ final class DiskRegistry {
     }
     firstAsked.merge(
         listed.id(),
-        new Asked(request.life(), attendance.round()),
-        (first, again) -> first.life() == again.life() ? first : again);
+        new Asked(request.life(), request.disk(), attendance.round()),
+        (first, again) ->
+            first.life() == again.life() && first.disk() >= again.disk() ? first : again);
     if (request.life() == leadersLife) {
       // The seats reach it, though it may be unable to call its own address.
       checked.put(listed.id(), listed.withDisk(request.disk()));

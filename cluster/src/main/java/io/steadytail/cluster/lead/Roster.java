@@ -84,6 +84,10 @@ final class Roster {
       }
     }
     leaving.clear();
+    List<Member> rezoned = map.present().stream().filter(Member::hasNewZone).toList();
+    if (changes.isEmpty() && !rezoned.isEmpty() && settlement.isSavedByMost(map)) {
+      rezoned.forEach(member -> changes.add(member.withNewZone(false)));
+    }
     return changes;
   }
 
@@ -101,7 +105,9 @@ final class Roster {
     Map<String, Member> byName = new HashMap<>();
     map.members().values().forEach(member -> byName.put(member.name(), member));
     // Newcomers, or new zones, could make a majority of a minority that others have given up.
-    boolean mayGrow = new Electorate(map).isMajority(attendance::answers);
+    Electorate electorate = new Electorate(map);
+    boolean mayGrow = electorate.isMajority(attendance::answers);
+    boolean mayRezone = electorate.areMost(attendance::answers);
     for (Member node : arriving.values()) {
       Member known = byName.get(node.name());
       if (known == null) {
@@ -116,7 +122,7 @@ final class Roster {
       } else if (known.status() != Status.REMOVED
           && !known.isPlacedLike(node)
           && !Doorman.isReplaced(node, known)
-          && (mayGrow || known.zone().equals(node.zone()))
+          && (mayRezone || known.zone().equals(node.zone()))
           && (known.address().equals(node.address()) || mayMove(map, known, node))) {
         changes.add(known.placedLike(node));
       }

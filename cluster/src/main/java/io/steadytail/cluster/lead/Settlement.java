@@ -50,6 +50,10 @@ final class Settlement {
         && (!map.members().equals(called.members()) || lastRound - firstRound < ROUNDS_OF_PATIENCE);
   }
 
+  boolean isSavedByMost(ClusterMap map) {
+    return map.members().equals(called.members()) && new Electorate(map).areMost(saved::contains);
+  }
+
   /** The map's margin, or {@link MapHeader#SETTLED} if it has been met. */
   int marginOf(ClusterMap map) {
     if (map.header().margin() == MapHeader.SETTLED || !map.members().equals(called.members())) {

@@ -24,13 +24,14 @@ import java.util.function.ToIntFunction;
  * <p>Most of the nodes are a majority, and so is most of their weight. They weigh the same, unless
  * one of three or more zones has half of them. That zone then weighs just less than the rest, so
  * that no one zone is needed. Two majorities need not meet: safety needs only that none can be
- * given up within the margin.
+ * given up within the margin. So weight counts only once most nodes have saved the zones.
  */
 public final class Electorate {
   private final List<Member> nodes;
   private final int[] weights;
   private final long voters;
   private final long totalWeight;
+  private final boolean hasNewZones;
   private final long digest;
 
   public Electorate(ClusterMap map) {
@@ -38,6 +39,7 @@ public final class Electorate {
     weights = weigh(nodes);
     voters = nodes.stream().filter(Electorate::votes).count();
     totalWeight = Arrays.stream(weights).asLongStream().sum();
+    hasNewZones = nodes.stream().anyMatch(Member::hasNewZone);
     digest = digestOf(map.clusterId() + " " + Generation.lineageOf(map.version()), nodes);
   }
 
@@ -59,6 +61,12 @@ public final class Electorate {
     return isMajority(places);
   }
 
+  /** Whether they are a majority whatever the zones are. */
+  public boolean areMost(IntPredicate hasNode) {
+    return 2 * nodes.stream().filter(node -> votes(node) && hasNode.test(node.id())).count()
+        > voters;
+  }
+
   /**
    * Whether these nodes may take a new disk in. A disk that is not listed can't say what its node
    * had saved, which may be that the others were given up. So it counts only if no node is missing.
@@ -74,7 +82,7 @@ public final class Electorate {
     int[] present =
         places.get(0, weights.length).stream().map(at -> weights[at]).filter(w -> w > 0).toArray();
     return 2L * present.length > voters
-        || 2 * Arrays.stream(present).asLongStream().sum() > totalWeight;
+        || (!hasNewZones && 2 * Arrays.stream(present).asLongStream().sum() > totalWeight);
   }
 
   /** Negative if it is not among them. */
@@ -110,7 +118,13 @@ public final class Electorate {
     Member listed = map.member(node.id());
     return listed == null
         || map.isRemoved(node.id())
-        || (listed.disk() != node.disk() && node.disk() != DiskNumber.AWAITED);
+        || (listed.disk() != node.disk()
+            && node.disk() != DiskNumber.AWAITED
+            && !isAnnouncement(node.disk(), listed.disk()));
+  }
+
+  private static boolean isAnnouncement(long disk, long next) {
+    return DiskNumber.isReplacement(disk) && disk == DiskNumber.announcing(next);
   }
 
   /**

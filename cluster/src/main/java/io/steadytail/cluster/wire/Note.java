@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param emptied whether it is leaving, and the members of all its partitions are whole without it
  * @param silentMillis the silences that earlier rolls told of, where this one's are shorter
  * @param lacksMap it has yet to save the members of the roll's map
- * @param failsToSave it has that map, and its disk refuses to take it
+ * @param failsToSave it has saved them in its control folder, but not as its spare
  * @param unnumbered its disk waits for a number
  * @param newerMap a version that the leader's map must reach for this node to follow it, if the
  *     roll's was too low

@@ -109,11 +109,6 @@ public final class SavedFile<T> {
     }
   }
 
-  /** Whether the last try to read or write it failed. */
-  public boolean isFailing() {
-    return failing;
-  }
-
   /** Runs a task once the last value is durable. Tasks are dropped while the disk is stuck. */
   public void whenSaved(Runnable task) {
     List<Runnable> queue = unsaved == null ? waitingForThisWrite : waitingForNextWrite;

@@ -28,6 +28,11 @@ public final class DiskNumber {
       return random.nextLong(AWAITED + 1, 1L << Integer.SIZE);
     }
     long count = (Math.max(latest, FIRST) >> Integer.SIZE) + 1;
-    return count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
+    return count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt() | 1);
+  }
+
+  /** What the map lists before it lists a replacement. It ends the old disk, and no disk has it. */
+  public static long announcing(long replacement) {
+    return replacement - 1;
   }
 }

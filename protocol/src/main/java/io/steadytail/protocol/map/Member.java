@@ -80,7 +80,17 @@ public record Member(
 
   /** This member at the other's address and zone. */
   public Member placedLike(Member other) {
-    return new Member(id, name, other.zone, other.host, other.port, shards, status, traits);
+    return new Member(id, name, other.zone, other.host, other.port, shards, status, traits)
+        .withNewZone(hasNewZone() || !zone.equals(other.zone));
+  }
+
+  /** Whether it has changed its zone, and most nodes may have yet to save that. */
+  public boolean hasNewZone() {
+    return traits.fields().getNewZone();
+  }
+
+  public Member withNewZone(boolean isNew) {
+    return withTraits(new MemberTraits(traits.fields().toBuilder().setNewZone(isNew).build()));
   }
 
   public Member withId(int newId) {

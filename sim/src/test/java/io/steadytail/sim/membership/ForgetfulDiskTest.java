@@ -12,6 +12,7 @@ import io.steadytail.engine.io.Device;
 import io.steadytail.engine.io.Pace;
 import io.steadytail.engine.io.SectorFile;
 import io.steadytail.replica.Provenance;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
 import io.steadytail.testkit.UnlimitedPacer;
@@ -101,6 +102,21 @@ class ForgetfulDiskTest {
           node.shardDisk.rollBack(shard);
           node.files = Provenance.COPIED;
         });
+  }
+
+  /** A limit: the three have the disks of nodes that were switched off before the removal. */
+  @Test
+  void aSnapshotOfAWholeVolume() throws Exception {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    SimDisk.Snapshot control = bystander(centre).controlDisk.snapshot();
+    SimDisk.Snapshot shard = bystander(centre).shardDisk.snapshot();
+    Consumer<Machine> putBack =
+        node -> {
+          node.controlDisk.rollBack(control);
+          node.shardDisk.rollBack(shard);
+        };
+
+    KnownBug.expectFailure(STALE, () -> assertPairStaysOut(centre, putBack));
   }
 
   /** They need no rebuild to have a leader, and their leases have yet to end. */

@@ -157,6 +157,12 @@ final class Machine implements NodeListener {
     thaw();
   }
 
+  /** Thaws it with no clock having counted the pause. */
+  void wakeWithAllClocksBehind() {
+    setClockError(Duration.ofNanos(frozenAtNanos - centre.world.nowNanos()));
+    wakeFromSuspension();
+  }
+
   void setClockError(Duration error) {
     loops.forEach(loop -> loop.setClockErrorMillis(error.toMillis()));
   }

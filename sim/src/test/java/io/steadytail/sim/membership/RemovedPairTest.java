@@ -8,6 +8,7 @@ import io.steadytail.cluster.join.Doorman;
 import io.steadytail.protocol.map.Follow;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.replica.peer.PeerMessage;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.List;
@@ -229,6 +230,37 @@ class RemovedPairTest {
 
     assertThat(pair)
         .allMatch(machine -> Doorman.removedMessage(machine.name).equals(machine.failure));
+  }
+
+  /** A limit: to them, no time has passed. */
+  @Test
+  void aPairWhoseClocksAllStoodStill() throws Exception {
+    Datacentre centre = Datacentre.of(1, 5, SMALL);
+    Reader reader = new Reader(centre);
+
+    giveUpASealedPairOfFive(centre, Machine::freeze).forEach(Machine::wakeWithAllClocksBehind);
+
+    expectAStaleAnswer(reader);
+  }
+
+  /** A limit: they see only that the third has died, which two of three must outlive. */
+  @Test
+  void aPairOfThreeThatWasGivenUpByForceAndThatNoMemberReaches() throws Exception {
+    Datacentre centre = Datacentre.of(1, 3, SMALL);
+    Reader reader = new Reader(centre);
+    List<Machine> pair = replaceASealedPair(centre, Machine::freeze);
+    centre.split(pair, centre.running().stream().filter(not(pair::contains)).toList());
+
+    pair.forEach(Machine::thaw);
+
+    expectAStaleAnswer(reader);
+  }
+
+  private static void expectAStaleAnswer(Reader reader) throws Exception {
+    String reason = "nodes that were given up answer";
+    KnownBug.expectFailure(
+        reason,
+        () -> assertThat(reader.isAnsweredWithin(Duration.ofSeconds(10))).as(reason).isFalse());
   }
 
   private static List<Machine> replaceASealedPair(Datacentre centre) {

@@ -7,6 +7,7 @@ import io.steadytail.cluster.join.Founder;
 import io.steadytail.cluster.wire.Control;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.net.Endpoint;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -166,6 +167,24 @@ class WrongClusterTest {
     centre.runFor(10);
 
     assertThat(newcomers).allMatch(machine -> machine.started);
+  }
+
+  /** A limit: the node sees just what it does in {@link #twoSeedsAreEnoughIfTheRestWaitToJoin}. */
+  @Test
+  void twoStaleSeedsOfANewNodeWhoseClusterIsSilent() throws Exception {
+    centre.found(3);
+    centre.machines.forEach(Machine::freeze);
+    Machine node = centre.build(1).getFirst();
+    List<Machine> stale = otherCluster("old-").subList(0, 2);
+
+    node.start(
+        Stream.concat(centre.seeds().stream(), stale.stream().map(Machine::control)).toList(),
+        List.of());
+    centre.runFor(20);
+
+    String reason = "a member of the other cluster";
+    KnownBug.expectFailure(
+        reason, () -> assertThat(stale.getFirst().node.map().named(node.name)).as(reason).isNull());
   }
 
   @Test

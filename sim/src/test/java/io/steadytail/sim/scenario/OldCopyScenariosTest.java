@@ -7,6 +7,7 @@ import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.KnownBug;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -123,8 +124,7 @@ class OldCopyScenariosTest extends Scene {
     String before = put(KEY);
     pass(500);
     List.of(a, b, c).forEach(SimNode::crash);
-    Map<SimNode, Snapshot> copies = new LinkedHashMap<>();
-    List.of(a, b, c).forEach(node -> copies.put(node, dataOf(node).snapshot()));
+    Map<SimNode, Snapshot> copies = snapshotAll();
     // The originals come to count more fences than the copies will.
     for (int starts = 0; starts < 3; starts++) {
       restartAll();
@@ -163,6 +163,31 @@ class OldCopyScenariosTest extends Scene {
 
     awaitWhole(a, b, c);
     assertThat(c.storeOf(0).replication().lossMark(0)).isPositive();
+  }
+
+  /** A limit: the disks are those that a power cut at the time of the snapshots would have left. */
+  @Scenario
+  void snapshotsOfAllThreeVolumesThatArePutBackTogether() throws Exception {
+    Map<SimNode, Snapshot> snapshots = snapshotAll();
+    String written = put(KEY);
+    List.of(a, b, c).forEach(SimNode::crash);
+
+    snapshots.forEach((node, old) -> dataOf(node).rollBack(old));
+    restartAll();
+
+    cluster.history().excuseLoss(KEY);
+    KnownBug.expectFailure(
+        "voters without the write",
+        () ->
+            assertThat(List.of(a, b, c))
+                .as("voters without the write")
+                .noneMatch(node -> node.isWhole() && !written.equals(valueOn(node, KEY))));
+  }
+
+  private Map<SimNode, Snapshot> snapshotAll() {
+    Map<SimNode, Snapshot> copies = new LinkedHashMap<>();
+    List.of(a, b, c).forEach(node -> copies.put(node, dataOf(node).snapshot()));
+    return copies;
   }
 
   private void restartAll() {
