@@ -14,6 +14,7 @@ import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.MapFollower;
 import io.steadytail.protocol.map.MapHeader;
+import io.steadytail.protocol.map.Member;
 import io.steadytail.testkit.SimLoop;
 import java.time.Duration;
 import java.util.List;
@@ -93,6 +94,7 @@ class LineageTest {
     centre.runFor(120);
 
     assertThat(seated).noneMatch(Machine::hasLease);
+    assertThat(seated.getLast().node.map().present()).noneMatch(Member::hasNewZone);
   }
 
   /** The leader's side lists it, on answers from before the split. */

@@ -208,7 +208,10 @@ class AcceptedSnapshotScenariosTest extends Scene {
     letCHearButNotPull();
     putBBackTo(old);
     dataOf(a).rollBack(later);
-    List.of(a, b, c).forEach(SimNode::start);
+    // Together, the two snapshots would pass for a power cut.
+    List.of(a, c).forEach(SimNode::start);
+    await(() -> a.hasStarted() && a.behind().stream().anyMatch(copy -> copy.knownBad()));
+    b.start();
     await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR) && isAt(b, Stage.WAITING_FOR_OPERATOR));
 
     cluster.operator().acceptLoss(List.of(a, b));
@@ -217,13 +220,14 @@ class AcceptedSnapshotScenariosTest extends Scene {
     assertEveryPairReads(KEY, last);
   }
 
+  /** It hears only A, since B's pulses would show that B is a snapshot. */
   private void letCHearButNotPull() {
-    Gate pulls = stop(Gate.body(Body.Listing.class)).to(c);
+    Gate apart = separate(b, c);
     c.start();
-    pulls.awaitCatch();
-    pass(100);
+    await(c::hasStarted);
+    pass(500);
     c.crash();
-    pulls.lift();
+    apart.lift();
   }
 
   private void assertDamagedAGivesItsWrites(Runnable beforeTheOrder) {

@@ -83,16 +83,16 @@ class PairPurgeScenariosTest extends Scene {
     delete(KEY);
     awaitPurge(KEY);
     Snapshot old = dataOf(a).snapshot();
-    var append = new Command.Append(client.newValue(KEY, 30));
-    saved(client.change(KEY, List.of(append), PATIENT, NOTHING));
+    var append = new Command.Append(client.newValue("later", 30));
+    saved(client.change("later", List.of(append), PATIENT, NOTHING));
     pass(500);
-    String later = valueOn(c, KEY);
+    String later = valueOn(c, "later");
 
     List.of(a, b).forEach(SimNode::crash);
     dataOf(a).rollBack(old);
     goOnWithRemovedAAndEmptyB();
 
-    assertThat(valueOn(b, KEY)).isNotNull().isEqualTo(later);
+    assertThat(valueOn(b, "later")).isNotNull().isEqualTo(later);
   }
 
   @Scenario
