@@ -23,6 +23,7 @@ So the data folder has a symbolic link, `owner`. A change of owner touches it, w
 The ledger also had a false alarm. A scrub that opens a run just after a merge has deleted it leaves an empty file of that name for a moment. After a crash just then, the folder counted as a copy. Empty files are now passed over.
 
 **Tests.** `FileLedgerTest` and `OriginTest`. On real processes, the three restores above, `cp -r`, and `cp -a` followed by `chown -R` now refuse all 20 reads. A crash followed by `chown -R` alone serves them.
+On ext4 without times of creation, plain restarts served and `cp -a` was refused. Eighteen kills under heavy writes, and one on a full disk, made no false copy.
 
 **Cost.** A sync for each shard each minute, and three at a stop. After a crash, `chmod -R`, a relabelling of single files or a hard link makes the folder a copy. Without times of creation, so does `chown -R`, also after an orderly stop.
 0.4.0 takes the empty `origin` of a full disk for a copy.

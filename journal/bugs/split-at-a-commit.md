@@ -19,7 +19,7 @@ A joint majority of the old and the new electorate was the other design. It need
 **Tests.** `SplitAtACommitTest`, with breaks in `sim/teeth/leases.txt`.
 
 **Cost.** A replaced disk starts one roll call later. A zone changes only while most nodes run, whatever their weight.
-A cluster can't grow while half of its control folders refuse writes. A full disk does that only on a file system that copies on write, since `node` now has a reserve, as `raft` has. Each save of it therefore writes 512 KiB. Without that, `aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles` failed. A leader of 0.4.0 follows its old rules.
+A cluster can't grow while half of its control folders refuse writes. A full disk does that only on a file system that copies on write, since `node` now has a reserve, as `raft` has. It can grow by 8 KiB, and is twice as long. A reserve as large as that of `raft` ran the simulator out of heap. Without any, `aNodeJoinsThoughTheOthersHaveNoRoomForTheirControlFiles` failed. A leader of 0.4.0 follows its old rules.
 
 **What is left,** by reading. A node that has saved the change in its control folder confirms it, even if its disk has no room for the spare map. If that control folder is then put back to an old copy, the node has forgotten the change.
 A reserve for the spare would let the leader demand both. That was not tried.

@@ -81,7 +81,7 @@ public final class ControlLane implements Receiver {
             seats.token(),
             settings,
             node);
-    identityFile = new SavedFile<>(loop, disk, "node", Identity.class);
+    identityFile = SavedFile.withSmallReserve(loop, disk, "node", Identity.class);
     version = new HeldVersion(loop, disk, network.versions(), node::onClusterVersion);
     admission =
         new Admission(

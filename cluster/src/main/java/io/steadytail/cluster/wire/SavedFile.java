@@ -45,6 +45,8 @@ public final class SavedFile<T> {
   /** While nodes are added, the Raft log gains about 100 KiB from one snapshot to the next. */
   private static final int LEAST_GROWTH_BYTES = 256 << 10;
 
+  private static final int SMALL_GROWTH_BYTES = 8 << 10;
+
   private final Loop loop;
   private final Disk disk;
   private final String name;
@@ -55,6 +57,7 @@ public final class SavedFile<T> {
   private final List<Runnable> waitingForNextWrite = new ArrayList<>();
   private MemorySegment buffer = MemorySegment.NULL;
   private @Nullable T unsaved;
+  private boolean growsLittle;
   private boolean writing;
   private boolean failing;
 
@@ -80,6 +83,14 @@ public final class SavedFile<T> {
   /** One that can still be saved, and can grow to twice its size, once its disk is full. */
   public static <T> SavedFile<T> withReserve(Loop loop, Disk disk, String name, Class<T> type) {
     return new SavedFile<>(loop, disk, name, type, true);
+  }
+
+  /** The same, but it can grow only by some dozens of members. */
+  public static <T> SavedFile<T> withSmallReserve(
+      Loop loop, Disk disk, String name, Class<T> type) {
+    SavedFile<T> file = withReserve(loop, disk, name, type);
+    file.growsLittle = true;
+    return file;
   }
 
   /** Hands over null if the file is missing or damaged. A read error is neither (R11). */
@@ -214,7 +225,8 @@ public final class SavedFile<T> {
 
   /** A draft that an earlier try left may be longer, and the middle must be the file's. */
   private long halfFor(byte[] json, DiskFile file) {
-    int wanted = HEADER_BYTES + json.length + Math.max(json.length, LEAST_GROWTH_BYTES);
+    int growth = growsLittle ? SMALL_GROWTH_BYTES : Math.max(json.length, LEAST_GROWTH_BYTES);
+    int wanted = HEADER_BYTES + json.length + growth;
     return roundUp(Math.max(wanted, Math.ceilDiv(file.sizeBytes(), 2)));
   }
 
