@@ -30,7 +30,7 @@ collectgarbage("setpause", 120)
 debug.getregistry().ballast = ballast
 local function usedKb() return gcinfo() - ballastKb end
 
-local stopped, deadline
+local stopped, deadline, run
 
 local function stop(reason)
   stopped = stopped or reason
@@ -45,7 +45,8 @@ local function checkMemory()
 end
 
 local function checkLimits()
-  if not deadline then return end
+  -- Nothing would catch an error in `run` itself.
+  if not deadline or debug.getinfo(2, "f").func == run then return end
   if stopped or clock() > deadline then stop("ERR the script took over 250 ms of CPU time") end
   checkMemory()
 end
@@ -354,7 +355,7 @@ end
 sethook(checkLimits, "", STEPS_PER_CHECK)
 
 -- Returns a reply, or "!" and the limit that was passed. With only a source, it only compiles that.
-return function(...)
+function run(...)
   deadline = clock() + MOST_SECONDS
   local ok, reply = pcall(function(...)
     local reply = evaluate(...)
@@ -375,3 +376,5 @@ return function(...)
   if spoilt then callHost("restart", 0) end
   return reply
 end
+
+return run
