@@ -2,7 +2,7 @@
 #
 #   R1 what the break does        the rule that it weakens, and a title
 #   in client quorum/Write        the module and the class
-#   by membership.FoundingTest    optional: the one test class that must notice
+#   by membership.FoundingTest    optional: the one test class that must notice, of sim or engine.*
 #   - text                        the first occurrence of this
 #   + text                        is replaced with this
 
@@ -39,7 +39,7 @@ build() {
   trap 'rm -rf "$scratch"' EXIT
   mvn -B -q -Dquick -DskipTests -pl sim -am package dependency:build-classpath \
     -Dmdep.outputFile=target/test.classpath >"$scratch/build" 2>&1 || { cat "$scratch/build"; exit 1; }
-  classpath=sim/target/test-classes:sim/target/classes:$(<sim/target/test.classpath)
+  classpath=sim/target/test-classes:engine/target/test-classes:sim/target/classes:$(<sim/target/test.classpath)
 }
 
 applies() {

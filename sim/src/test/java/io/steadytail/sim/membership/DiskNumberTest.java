@@ -58,6 +58,20 @@ class DiskNumberTest {
     centre.awaitHealthy();
   }
 
+  /** The seats that they had are gone, so nothing comes of waiting for an election. */
+  @Test
+  void twoEmptyControlFoldersRebuildTheMapSoonerThanARestartWould() {
+    List<Machine> emptied = centre.allBut(node);
+    emptied.forEach(Machine::kill);
+    emptied.forEach(machine -> machine.controlDisk.wipe());
+
+    emptied.forEach(Machine::start);
+    centre.runFor(19);
+
+    assertThat(emptied).allMatch(machine -> machine.started, "has its number");
+    centre.awaitHealthy();
+  }
+
   @Test
   void aWipedNodeBesideADeadOneIsTakenInOnceThatIsRemoved() {
     centre.node(1).kill();

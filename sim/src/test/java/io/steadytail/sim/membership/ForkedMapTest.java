@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.cluster.ClusterSettings;
 import io.steadytail.cluster.join.Identity;
+import io.steadytail.cluster.wire.Control;
 import io.steadytail.cluster.wire.SavedFile;
 import io.steadytail.protocol.map.ClusterMap;
+import io.steadytail.protocol.map.Generation;
 import io.steadytail.protocol.map.Member;
 import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimLoop;
+import io.steadytail.testkit.SimNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +171,35 @@ class ForkedMapTest {
     centre.runFor(30);
     centre.network.heal();
     centre.grow(1);
+    finish();
+  }
+
+  /** Seats that depose each other give such rolls: each is the first and last of its leader. */
+  @Test
+  void rollsOfLeadersThatDoNotLastPutOffNoRebuild() {
+    found(3);
+    List<Control.Roll> first = new ArrayList<>();
+    SimNetwork.Filter deposing =
+        (_, _, message, _) -> {
+          if (message instanceof Control.Roll roll && !roll.outlook().steady()) {
+            first.add(roll);
+          }
+          return first.isEmpty() || !(message instanceof Control.Envelope);
+        };
+    Machine leader = centre.leader();
+    centre.runFor(5);
+    centre.network.addFilter(deposing);
+    leader.kill();
+    leader.start();
+    centre.world.await(() -> !first.isEmpty());
+
+    for (int second = 0; second < 60; second++) {
+      centre.tellAll(first.getFirst());
+      centre.runFor(1);
+    }
+
+    assertThat(Generation.of(centre.map().version())).as("rebuilds").isPositive();
+    centre.network.removeFilter(deposing);
     finish();
   }
 

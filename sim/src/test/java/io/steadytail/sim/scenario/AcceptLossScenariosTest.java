@@ -366,11 +366,12 @@ class AcceptLossScenariosTest extends Scene {
     for (int i = 0; i < 3; i++) {
       SimNode node = List.of(a, b, c).get(i);
       node.crash();
-      node.disks().getFirst().rollBack(old.get(i));
+      node.forgetMapsSince(old.get(i));
       dataOf(node).wipeAllBut(SpareMap.FILE);
     }
     List.of(a, b, c).forEach(SimNode::start);
     awaitOperator(a, b, c);
+    assertThat(status().nodes()).as("those that the map knows").hasSize(3);
     cluster.operator().acceptLoss(List.of(a, b, c));
     pass(8000);
     unknown.lift();

@@ -66,6 +66,10 @@ final class Gate implements SimNetwork.Filter {
     return this;
   }
 
+  int catches() {
+    return caught.size();
+  }
+
   void lift() {
     cluster.network().removeFilter(this);
   }

@@ -12,6 +12,8 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Ordering, settling and expiry (R1 to R3). */
 class ReadAndWriteScenariosTest extends Scene {
@@ -40,6 +42,26 @@ class ReadAndWriteScenariosTest extends Scene {
     cluster.network().reset(client.name());
 
     assertEveryPairReads(KEY, saved(large).value());
+  }
+
+  /** Its client would otherwise take a link that wavers for a queue, and refuse calls (O3). */
+  @Scenario
+  void onlyANodeWithoutAQueueSaysThatItKeepsUp() {
+    a.assumeNoQueue();
+    Set<String> saidSo = new TreeSet<>();
+    cluster
+        .network()
+        .addFilter(
+            (from, _, message, _) -> {
+              if (message instanceof Reply.Held held && held.load().keepsUp()) {
+                saidSo.add(from.host());
+              }
+              return true;
+            });
+
+    assertEveryPairReads(KEY, null);
+
+    assertThat(saidSo).containsExactly(a.name());
   }
 
   @Scenario("model: fetch_any")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.client.Expiry;
 import io.steadytail.core.Version;
 import io.steadytail.protocol.change.Command;
+import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.quorum.Request;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.Eras;
@@ -14,6 +15,7 @@ import io.steadytail.sim.history.Operation;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** Conditional writes stay right while their records and tombstones are purged (C9, C10). */
 class RecordPurgeScenariosTest extends RoundScene {
@@ -129,7 +131,6 @@ class RecordPurgeScenariosTest extends RoundScene {
     assertThat(recordOn(c)).isNull();
   }
 
-  /** No floor rises with such a purge, so only its era tells that the proposal is old. */
   @Scenario
   void soIsOneThatArrivesAfterItsRecordAloneIsPurged() {
     put(KEY);
@@ -145,6 +146,27 @@ class RecordPurgeScenariosTest extends RoundScene {
     pass(20);
 
     assertThat(recordOn(c)).isNull();
+  }
+
+  /** The floor has yet to settle, so only its era tells that the proposal is old. */
+  @Scenario
+  void andOneThatArrivesOnceThePurgeHasRuledOutWritesInFlight() {
+    stop(PROPOSAL).to(b);
+    Gate late = stop(PROPOSAL).to(c);
+    startAppend(a);
+    late.awaitCatch();
+    stop(PREPARE);
+    Predicate<Message> ofLastEra = Gate.exchange(call -> call.standing().eras().admission() >= 2);
+    AtomicInteger votes = count(VOTED, c, a);
+    Gate lastEra = stop(ofLastEra).from(c);
+    delete("raises the floor");
+    lastEra.awaitCatch();
+    votes.set(0);
+
+    late.deliver();
+    pass(20);
+
+    assertThat(votes).as("C's votes").hasValue(0);
   }
 
   @Scenario("model: purge,no_proposal_era")

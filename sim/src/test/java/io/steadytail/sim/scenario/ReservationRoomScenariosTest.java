@@ -102,6 +102,31 @@ class ReservationRoomScenariosTest extends Scene {
     put("longer key");
   }
 
+  /** No replica can propose its version, so its coordinator picks one above their floors (C9). */
+  @Scenario
+  void aWriteThatFindsNoRoomWhileAFloorSettlesRanksAboveIt() {
+    stopRepair();
+    delete("raises the floor");
+    long floor = entryOn(a, "raises the floor").version().counter();
+    pass(100);
+    List<SimClient> busy = IntStream.range(0, 4).mapToObj(_ -> newClient()).toList();
+    Gate values = stop(Request.Write.class).from(busy.toArray());
+    for (int i = 0; i < 225; i++) {
+      busy.get(i % 4).put("key" + i, 20, Expiry.NEVER, SECOND, NOTHING);
+    }
+    pass(50);
+    Gate picked = stop(Request.Reserve.class).from(client);
+    Operation put = startPut(client, "longer key");
+    picked.awaitCatch();
+
+    values.deliver();
+    await(() -> busy.stream().allMatch(SimClient::isIdle));
+    picked.deliver();
+    saved(put);
+
+    assertThat(entryOn(a, "longer key").version().counter()).isGreaterThan(floor);
+  }
+
   private void killBAsCReturns(Gate cut) {
     Gate values = stop(Gate.body(Body.Items.class)).to(c);
     put("missed");

@@ -2,15 +2,19 @@ package io.steadytail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.steadytail.cluster.join.SpareMap;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.replica.ShardReplicas;
+import io.steadytail.replica.ShardStatus.Behind;
 import io.steadytail.replica.ShardStatus.Stage;
 import io.steadytail.replica.peer.Body;
 import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.cluster.SimNode;
+import io.steadytail.testkit.SimDisk;
 import io.steadytail.testkit.SimDisk.Snapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -151,6 +155,40 @@ class ReturnAfterLossScenariosTest extends Scene {
     assertEveryPairReads("since", since);
   }
 
+  /** With their spare maps the nodes keep their disks' numbers, so only bids rank them. */
+  @Scenario
+  void norEndsThemThoughTheyHaveKeptTheirNumbers() {
+    restartBOftenAndCopyA();
+    acceptLossOf(data -> data.wipeAllBut(SpareMap.FILE), a, b, c);
+    int starts = b.starts();
+
+    rollBack(a, missing);
+    pass(2000);
+
+    assertThat(b.starts()).as("B's starts").isEqualTo(starts);
+  }
+
+  /** Under its old number, its bid would lose and it would not be heard. */
+  @Scenario
+  void norMakesThemOldCopiesThoughItSpeaksFirstUnderANewNumber() {
+    restartBOftenAndCopyA();
+    acceptLossOf(a, b, c);
+    String since = put("since");
+    List.of(a, b, c).forEach(SimNode::crash);
+    a.disks().getFirst().wipe();
+    Gate oldDiskSpeaksFirst = stop(PeerMessage.Exchange.class).to(a);
+
+    rollBack(a, missing);
+    List.of(b, c).forEach(SimNode::start);
+    await(a::hasStarted);
+    pass(1000);
+
+    assertThat(b.behind()).as("B's copy").noneMatch(Behind::knownBad);
+    oldDiskSpeaksFirst.lift();
+    awaitWhole(a, b, c);
+    assertEveryPairReads("since", since);
+  }
+
   @Scenario
   void norDoTheCursorsOfOneThatHoldsNoKey() {
     for (int i = 0; i < 5; i++) {
@@ -266,6 +304,33 @@ class ReturnAfterLossScenariosTest extends Scene {
 
     assertThat(read(a, c, KEY)).as("what B still holds").isEqualTo(since);
     awaitWhole(b);
+  }
+
+  /** Its manifest has no mark of that loss, so only its history shows that it was used. */
+  @Scenario
+  void evenIfItHadNotHeardOfTheLoss() {
+    putKeyToDamage();
+    String value = put(KEY);
+    pass(200);
+    Gate untold = stop(Gate.exchange(call -> call.standing().watermarks().loss().mark() > 0)).to(c);
+    wipe(a);
+    wipe(b);
+    await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));
+    cluster.operator().acceptLoss(List.of(a, b));
+    untold.awaitCatch();
+    pass(100);
+    List.of(a, b, c).forEach(SimNode::crash);
+    SavedStates.loseAlongWith(this, c, DAMAGED);
+    untold.lift();
+
+    List.of(a, b, c).forEach(SimNode::start);
+    pass(2000);
+
+    assertThat(isAt(c, Stage.SET_ASIDE)).as("set aside").isFalse();
+    blockOfKeys().forEach(cluster.history()::excuseLoss);
+    cluster.operator().acceptLoss(List.of(a, b, c));
+    awaitWhole(a, b, c);
+    assertEveryPairReads(KEY, value);
   }
 
   @Scenario
@@ -421,10 +486,23 @@ class ReturnAfterLossScenariosTest extends Scene {
     acceptLossOf(a, b);
   }
 
+  private void restartBOftenAndCopyA() {
+    for (int i = 0; i < 8; i++) {
+      restart(b);
+      awaitWhole(a, b, c);
+    }
+    pass(500);
+    missing = dataOf(a).snapshot();
+  }
+
   private void acceptLossOf(SimNode... nodes) {
+    acceptLossOf(SimDisk::wipe, nodes);
+  }
+
+  private void acceptLossOf(Consumer<SimDisk> loss, SimNode... nodes) {
     for (SimNode node : nodes) {
       node.crash();
-      dataOf(node).wipe();
+      loss.accept(dataOf(node));
     }
     List.of(a, b, c).forEach(SimNode::start);
     await(() -> isAt(a, Stage.WAITING_FOR_OPERATOR));

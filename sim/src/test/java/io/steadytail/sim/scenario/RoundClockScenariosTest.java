@@ -6,8 +6,10 @@ import io.steadytail.client.Expiry;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Life;
 import io.steadytail.protocol.quorum.Reply;
+import io.steadytail.replica.peer.PeerMessage;
 import io.steadytail.sim.history.Operation;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A round that needs the time waits for the third promise, if the first two leave it open (R7). */
 class RoundClockScenariosTest extends RoundScene {
@@ -34,6 +36,24 @@ class RoundClockScenariosTest extends RoundScene {
 
     assertThat(append.operation().hasEnded()).isTrue();
     assertThat(foundBy(append)).isEqualTo(lengthOf(put.value()));
+  }
+
+  /** Another round would do no better, for as long as the third is the slowest. */
+  @Scenario
+  void andItsFirstRoundWaitsForTheThird() {
+    Write append = holdAppend(a);
+    Operation put = saved(client.put(KEY, 20, new Expiry.After(5000), PATIENT, NOTHING));
+    AtomicInteger rounds = count(PREPARE, a, b);
+    Gate late = stop(PROMISE).from(c);
+    Gate readings = stop(PeerMessage.Pong.class).to(a);
+
+    releaseAsASlips(append, 20);
+    late.deliver();
+    readings.lift();
+    slip(300);
+
+    assertThat(foundBy(append)).isEqualTo(lengthOf(put.value()));
+    assertThat(rounds).as("rounds").hasValue(1);
   }
 
   @Scenario

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.Blueprint;
 import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimScripts;
 import io.steadytail.sim.history.Operation;
@@ -22,6 +23,17 @@ class ScriptScenariosTest extends RoundScene {
   private record Appended(Operation operation, int bytes) {}
 
   private final List<Appended> appends = new ArrayList<>();
+  private int runs;
+
+  @Override
+  Blueprint blueprint() {
+    return super.blueprint()
+        .withInterpreter(
+            (job, loop, then) -> {
+              runs++;
+              SimScripts.INTERPRETER.run(job, loop, then);
+            });
+  }
 
   @RepeatedTest(3)
   void scriptsThroughManyCoordinatorsShareRoundsAndEachAppliesOnce() {
@@ -40,6 +52,35 @@ class ScriptScenariosTest extends RoundScene {
     stop(Request.Confirm.class).from(clients.getLast());
     appendAtOnce(clients);
     assertEveryPairReads(bytes + bytesSaved());
+  }
+
+  /** It might reply otherwise than its coordinator was shown, and be left out too. */
+  @RepeatedTest(3)
+  void aScriptBeforeARequestThatIsNotConfirmedDoesNotRunAgain() {
+    int bytes = putBytes();
+    Write silent = holdAppend(a);
+    Gate unconfirmed = stop(Request.Confirm.class).from(silent.client());
+    Gate tried = stop(Request.Change.class).from(client);
+    Command append = new Command.Append(client.newValue(KEY, 20));
+    Operation script = client.script(KEY, List.of(append), PATIENT, NOTHING);
+    tried.awaitCatch();
+    // Both queue behind this round, and so share the next.
+    Gate promises = stop(PROMISE);
+    Write first = startAppend(a);
+    promises.awaitCatch();
+    tried.deliver();
+    pass(2);
+    silent.release();
+    pass(2);
+    promises.deliver();
+    unconfirmed.awaitCatch();
+    assertThat(script.hasEnded()).isFalse();
+    runs = 0;
+
+    saved(script);
+
+    assertThat(runs).as("runs since the roll call").isZero();
+    assertEveryPairReads(bytes + first.bytes() + append.bytes());
   }
 
   @RepeatedTest(3)

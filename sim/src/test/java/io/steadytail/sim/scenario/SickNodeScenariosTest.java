@@ -128,9 +128,26 @@ class SickNodeScenariosTest extends Scene {
     dataOf(c).failWrites(1);
     unheard.awaitCatch().lift();
     List.of(a, b).forEach(node -> dataOf(node).failWrites(1));
+    Gate offers =
+        stop(message -> message instanceof Pong pong && pong.silentNodes().contains(c.id()));
     pass(3000);
 
+    assertThat(offers.catches()).as("offers to go on without C").isZero();
     assertEveryPairReads(KEY, value);
+  }
+
+  /** Each call would be left unanswered, and hold up its caller until it timed out. */
+  @Scenario
+  void aRestartDoesNotWaitForANodeWhoseLogHasStopped() {
+    put(KEY);
+    dataOf(c).hang(true);
+    awaitSeal(a, b);
+    Gate calls = stop(Gate.exchange(call -> !(call.body() instanceof Body.News))).from(a).to(c);
+
+    restart(a);
+    awaitWhole(a);
+
+    assertThat(calls.catches()).as("calls to C").isZero();
   }
 
   /** It could not save the new fence, and would then stop answering reads too. */

@@ -88,6 +88,16 @@ class SiftScenariosTest extends BehindScene {
 
   @Scenario
   void aSiftStartsAgainIfAMemberThatVouchedForAFailedWriteLosesIt() {
+    assertTheSiftStartsAgainAfter(this::emptyB);
+  }
+
+  /** B keeps its disk's number, so it starts without waiting for the map. */
+  @Scenario
+  void evenIfThatMemberIsBackBeforeItIsSealedOut() {
+    assertTheSiftStartsAgainAfter(() -> wipeShards(b));
+  }
+
+  private void assertTheSiftStartsAgainAfter(Runnable lossOfB) {
     SimNode n = addSpare();
     Gate repair = stopRepair();
     Gate stall = copyAFailedWriteOfB(n);
@@ -105,7 +115,7 @@ class SiftScenariosTest extends BehindScene {
             .from(n);
     restart(b);
     nextPage.awaitCatch();
-    emptyB();
+    lossOfB.run();
     awaitWhole(b);
     nextPage.deliver();
     repair.lift();
