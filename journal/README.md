@@ -166,6 +166,8 @@ Many pages name two of the benchmark's rigs. The *Slice* is six nodes with cappe
 - [Where a node's microseconds go](hot-path.md)
 - [Spacing a busy shard's turns](spaced-turns.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-0.5.0-fixes.md)
+- [Why planned changes fail requests](planned-changes.md)
+- [Verdicts on the ways to lose a write or answer wrongly](verdicts-on-the-caveats.md)
 
 ## Bugs
 
@@ -179,7 +181,9 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`accept-loss` never ended the wait for a damaged value and a removed node](bugs/accept-loss-never-ends.md)
 - [`accept-loss` went on without a copy that it had counted](bugs/accept-loss-skips-a-counted-copy.md)
 - [In the simulator, an accepted loss excused too much](bugs/accepted-loss-excuses-too-much.md)
+- [Advice and checks that misled the operator](bugs/advice-that-misled.md)
 - [One wrong clock, or a slow network, changed an answer](bugs/answers-rest-on-one-clock.md)
+- [A catch-up that requests wait for is paced as background work](bugs/awaited-catch-up-is-paced.md)
 - [A decimal amount out of range hung the client, or failed other callers](bugs/bad-decimal.md)
 - [On a slow link, `getAll` asked for each value about three times](bugs/batch-floods-a-slow-link.md)
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bugs/broken-link-holds-conditional-writes.md)
@@ -192,8 +196,10 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [One scan of keys that share a hash ended two nodes](bugs/colliding-keys-end-nodes.md)
 - [Crafted keys hid a missed write from routine repair](bugs/crafted-keys-fool-repair.md)
 - [After 64 starts with no catch-up, an intact disk counted as an old copy](bugs/crash-loop-looks-like-rollback.md)
+- [A node that died just after each start stopped purging](bugs/crash-loop-stops-purging.md)
 - [Overload ends in timeouts and uncertain writes, and retries keep it going](bugs/crowd-swamps-replicas.md)
-- [With one node cut from its peers, deletes of expired keys are refused (open)](bugs/cut-node-and-expired-keys.md)
+- [The cursor of `changes` passed lines that nobody had got](bugs/cursor-passes-undelivered-lines.md)
+- [With one node cut from its peers, deletes of expired keys were refused](bugs/cut-node-and-expired-keys.md)
 - [A node that was cut off advertised every slot as its own](bugs/cut-off-node-claims-every-slot.md)
 - [A node that its peers could not reach counted as a whole voter](bugs/cut-off-node-counts-as-healthy.md)
 - [A replaced machine that restarted while it was cut off ended its successor](bugs/cut-off-restart-ends-successor.md)
@@ -202,16 +208,19 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [The simulator's operator never gave up a node that died while it drained](bugs/death-in-drain-in-simulator.md)
 - [With disputed clocks, a delete counted keys that had expired](bugs/delete-counts-expired-keys.md)
 - [A delete answered 0 for a key that had just been renewed](bugs/delete-misses-a-renewal.md)
-- [Deleted files fill a disk that is slow to free space (open)](bugs/deleted-files-fill-the-disk.md)
+- [Deleted files fill a disk that is slow to free space](bugs/deleted-files-fill-the-disk.md)
 - [`--dir` acted on whichever cluster ran on the folder's ports](bugs/dir-reaches-another-cluster.md)
 - [A member's disk that returned after `accept-loss` undid later conditional writes](bugs/disk-returns-after-accepted-loss.md)
 - [A node that could make no file counted as healthy](bugs/disk-without-inodes-counts-as-healthy.md)
 - [django-redis counted one call twice](bugs/django-incr-counts-twice.md)
 - [django-redis lost counts after a short outage](bugs/django-incr-loses-counts.md)
 - [A drain held up the rebuild that it waited for](bugs/drain-blocks-rebuild.md)
-- [The eager collector makes some scripts run out of time (open)](bugs/eager-collector-times-scripts-out.md)
+- [The eager collector makes some scripts run out of time](bugs/eager-collector-times-scripts-out.md)
+- [A lost disk whose eras had outrun the leap made the new disks stale](bugs/eras-outrun-the-leap.md)
+- [A script's own error was taken for a failed allocation](bugs/error-text-ends-lua.md)
 - [With no quorum, pipelined commands on one key failed 1.5 s apart](bugs/errors-come-one-by-one.md)
 - [A full heap or a stack overflow in the application wedged the Java client](bugs/errors-wedge-the-java-client.md)
+- [The example found no driver behind 50 busy ones](bugs/example-misses-free-drivers.md)
 - [One expired collection stopped the mirror](bugs/expired-collection-stops-the-mirror.md)
 - [A chain that threw `WrongValueException` was applied in part](bugs/failed-chain-is-applied.md)
 - [A failed SET undid a later conditional write](bugs/failed-set-undoes-conditional.md)
@@ -223,6 +232,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [After a first `up` that failed late, no later one founded the cluster](bugs/first-up-never-founds.md)
 - [One `FLUSHDB` deleted a key twice](bugs/flush-deletes-a-key-twice.md)
 - [`FLUSHDB` missed writes that had failed before it](bugs/flush-misses-failed-writes.md)
+- [Old copies that were adopted by force recorded no loss](bugs/forced-adoption-records-no-loss.md)
 - [A forgotten consumer came back, and pushed out a live one](bugs/forgotten-consumer-returns.md)
 - [A client kept a partition's old voters after a fork of the map](bugs/forked-map-keeps-old-voters.md)
 - [A former member erased the last copy after `accept-loss`](bugs/former-member-erases-last-copy.md)
@@ -265,9 +275,12 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [`import` from a replica that lagged reported success](bugs/import-reads-lagging-replica.md)
 - [An import left out a small sorted set as too large](bugs/import-rejects-trimmed-collections.md)
 - [Keys imported from a stalling Redis expired early](bugs/import-shortens-lives.md)
+- [After a refused `WATCH`, another borrower's transaction was dropped without an error](bugs/inherited-watch-answers-nil.md)
 - [ioredis's cluster mode loses the order of commands after a node restarts](bugs/ioredis-forgets-a-restarted-node.md)
 - [The function of `Op.with` hung its call, or stalled the client](bugs/join-function-hangs-its-call.md)
+- [A killed switch left its source closed](bugs/killed-switch-leaves-the-source-closed.md)
 - [On a slow link, a failed write held its key's conditional writes for half a minute](bugs/lapse-waits-for-routine-repair.md)
+- [A write was refused because its version had lapsed, though it had time for another](bugs/lapsed-version-refuses-a-write.md)
 - [A pipeline with a large MSET hung for 30 s](bugs/large-mset-deadlocks.md)
 - [A large put was acknowledged though no node had stored it](bugs/large-put-falsely-acknowledged.md)
 - [Conditional writes of many large values swamped the cluster](bugs/large-rounds-collapse.md)
@@ -275,39 +288,50 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A read failed that had to copy a large value to a full disk (partly open)](bugs/large-write-back-refused.md)
 - [No node could join while the disks were full to their last byte](bugs/last-byte-blocks-new-nodes.md)
 - [A failed conditional write was applied after later writes](bugs/late-conditional-write.md)
+- [With loops late, a busy key's rounds leave requests out](bugs/late-confirmations-miss-rounds.md)
+- [A proposer that is briefly late gets a rival](bugs/late-replica-gets-a-rival.md)
 - [A node that joined just after `accept-loss` never heard it, if no member was left](bugs/later-node-misses-the-order.md)
 - [Three limits that were known by reading or by simulation](bugs/leads-in-repair-and-the-map.md)
 - [The simulator's checker overlooked the leap of a clock that was behind](bugs/leap-of-a-slow-clock-in-simulator.md)
+- [The benchmark's ledger gave false alarms about expiry, and would have missed lost keys](bugs/ledger-misjudges-expiry.md)
 - [Lettuce's cluster client loses the order of commands when a node dies (a stated limit)](bugs/lettuce-reorders-at-failover.md)
 - [`GEORADIUS ... STORE` left a transaction or a script half applied](bugs/limits-halve-scripts.md)
-- [A collection with a life can still stop the mirror (open)](bugs/living-hash-stops-the-mirror.md)
+- [A collection with a life stopped the mirror](bugs/living-hash-stops-the-mirror.md)
 - [Without a UTF-8 locale, commands used another folder or pattern](bugs/locale-mangles-names.md)
 - [The lock of `user` shut out the file's owner](bugs/lock-file-shuts-out-owner.md)
+- [Redisson took locks that it could not release](bugs/lock-that-cannot-be-released.md)
 - [Behind a link of 280 ms, an idle cluster saved no write](bugs/long-link-saves-no-write.md)
+- [A transaction with a script could return only 4 MiB](bugs/long-replies-beside-a-script.md)
 - [A forgotten consumer came back after a single replacement](bugs/longest-dead-consumer-returns.md)
 - [An accepted loss took a partition's role with it](bugs/loss-takes-the-role.md)
 - [Losing the largest zone during a move stopped keys that had two running copies](bugs/lost-zone-strands-swaps.md)
 - [Over 15 native links with the largest value at once got one closed](bugs/many-large-values-close-a-link.md)
 - [A mirror that started during a switch had no deletes kept](bugs/mirror-during-switch-has-no-hold.md)
+- [A new mirror waits behind a dead mirror's write (open)](bugs/mirror-waits-behind-a-dead-mirrors-write.md)
 - [A comment or a variable became part of the data folder's name](bugs/mistyped-data-folder.md)
 - [The recipe for money charged twice at a restart](bugs/money-recipe-charges-twice.md)
 - [A cluster that was moved by copying had no plain way out](bugs/moved-cluster-has-no-way-out.md)
 - [After all nodes moved by copying, the originals start again as a second cluster](bugs/moved-cluster-originals-serve.md)
 - [Moves put two copies in one zone, and losing it lost writes](bugs/moves-crowd-a-zone.md)
 - [With CPU short, growing the cluster fails conditional writes](bugs/moves-starve-conditional-writes.md)
+- [Nodes disagreed for a minute on the slots of one that had returned](bugs/nodes-disagree-on-slots.md)
 - [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bugs/noexec-tmp.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bugs/old-copy-revives-lapsed-write.md)
 - [An old copy beside a wiped disk went unnoticed](bugs/old-copy-unnoticed.md)
 - [An old `accept-loss` set aside a damaged disk that had taken part in it](bugs/old-loss-sets-damaged-disk-aside.md)
+- [A lost primary took writes again when it returned](bugs/old-primary-returns-unfenced.md)
 - [One broken link to the map's leader got a serving node removed](bugs/one-broken-link.md)
+- [One late reply gets a lightly loaded client's writes refused](bugs/one-late-store-refuses-writes.md)
 - [One node added to three full ones left some full](bugs/one-new-node-leaves-cluster-full.md)
-- [One node that can't start Lua gets scripts refused through every node (open)](bugs/one-node-without-lua.md)
+- [One node that can't start Lua gets scripts refused through every node](bugs/one-node-without-lua.md)
+- [One partition of the standby stopped the whole mirror](bugs/one-partition-stops-the-mirror.md)
 - [A few legal requests ended every node, or froze them](bugs/one-request-ends-nodes.md)
 - [A node that connects in one direction only stopped every key](bugs/one-way-node.md)
 - [One wrong clock got locks refused, with all three nodes up](bugs/one-wrong-clock-refuses-locks.md)
-- [Saving the caches at an orderly stop can fill the disk (open)](bugs/orderly-stop-fills-the-disk.md)
+- [Saving the caches at an orderly stop can fill the disk](bugs/orderly-stop-fills-the-disk.md)
 - [A folder's `origin` stayed unknown for good](bugs/origin-stays-unknown.md)
 - [Keys wait for one node, although the other two run on sound disks](bugs/outages-with-two-good-nodes.md)
+- [A given-up disk and an emptied one waited for each other for ever](bugs/outbid-peers-ignore-each-other.md)
 - [Two switches at once could leave two primaries](bugs/overlapping-switches-leave-two-primaries.md)
 - [A pair purged too late, and refused new keys](bugs/pair-purges-too-late.md)
 - [`--password-file` without `--user` was ignored](bugs/password-file-ignored.md)
@@ -316,32 +340,38 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Plain writes with an expiry starved conditional writes of their key](bugs/plain-writes-starve-pins.md)
 - [Prompt Redis clients were closed for memory that others held](bugs/prompt-clients-closed.md)
 - [With slow syncs, a lone conditional write outbid itself](bugs/proposers-duel.md)
-- [A reader's `EVAL_RO` is refused inside `MULTI` (open)](bugs/read-only-script-in-a-transaction.md)
-- [Read-only scripts are refused while reads go by proxy (open)](bugs/read-only-scripts-by-proxy.md)
+- [A reader's `EVAL_RO` is refused inside `MULTI`](bugs/read-only-script-in-a-transaction.md)
+- [Read-only scripts are refused while reads go by proxy](bugs/read-only-scripts-by-proxy.md)
+- [A user with read rights could push out others' scripts](bugs/reader-pushes-scripts-out.md)
 - [A pipeline of `EVAL_RO` ignored its connection's window](bugs/reading-scripts-pass-the-window.md)
 - [After `accept-loss`, the slower rebuild waited for a removed node that had rightly stopped](bugs/rebuild-waits-for-a-keeper-that-left.md)
+- [A refresh of the topology made ioredis run `EXEC` without its `WATCH`](bugs/refresh-splits-a-watch.md)
 - [Requests are refused while background work still runs](bugs/refusals-out-of-order.md)
 - [Refusing long pipelines outlasted a stop, and kept back the replies of applied writes (narrowed)](bugs/refusals-outlast-a-stop.md)
 - [Requests were refused although there was time to serve them](bugs/refused-though-there-was-time.md)
 - [After one refused `WATCH`, a pooled connection failed every transaction](bugs/refused-watch-poisons-a-pool.md)
 - [A rejoined standby trusted its old checkpoint](bugs/rejoined-standby-trusts-old-checkpoint.md)
-- [A write that is refused during a seal holds up its key's conditional writes (open)](bugs/release-after-a-seal.md)
+- [A reservation outlived its write, and held up its key's conditional writes](bugs/release-after-a-seal.md)
 - [`node remove` dropped the replies of applied writes](bugs/removal-drops-replies.md)
 - [`node remove` failed with "a has a leader"](bugs/remove-fails-during-election.md)
 - [`node remove` gave up two running, full nodes](bugs/remove-gives-up-full-nodes.md)
 - [`node remove` reported success while no key was served](bugs/remove-hides-an-outage.md)
-- [`node remove` fails late and vaguely if the node returns meanwhile (open)](bugs/remove-misses-a-return.md)
+- [`node remove` fails late and vaguely if the node returns meanwhile](bugs/remove-misses-a-return.md)
 - [`accept-loss` waited for ever for a removed node on the older release](bugs/removed-node-on-older-release.md)
 - [A removed node with the last copy would not start, and advised emptying its folder](bugs/removed-node-will-not-start.md)
 - [Two removed nodes that start again or thaw serve old values](bugs/removed-pair-serves-again.md)
+- [A key returned that only a removed node had purged](bugs/removed-partners-purge.md)
+- [`EXISTS k k` counted as two keys](bugs/repeated-key-in-a-script.md)
 - [In a transaction with long replies, a command that answered `WRONGTYPE` destroyed the key](bugs/replay-applies-a-wrong-type.md)
 - [Transactions that write and have long replies got prompt clients closed](bugs/replay-closes-prompt-clients.md)
 - [Six replies differed from Redis 7.0's](bugs/replies-unlike-redis.md)
 - [A restart beside a node with a very slow disk fails reads](bugs/restart-beside-a-slow-disk.md)
 - [After a restart, a node overstates a stopped consumer's lag](bugs/restart-overstates-a-consumers-lag.md)
-- [A node that restarts without free inodes counts as failing (open)](bugs/restart-without-inodes-counts-as-failing.md)
+- [A node without free inodes counted as failing](bugs/restart-without-inodes-counts-as-failing.md)
 - [Nothing is purged while all three nodes restart within each minute](bugs/restarts-of-all-nodes-stop-purging.md)
 - [After a flush, a restore stood silent for a round trip for each deleted key](bugs/restore-stands-silent-after-flush.md)
+- [`restore` and `import` were slow to say why they waited](bugs/restore-waits-in-silence.md)
+- [A backup that was written into the existing files passed for the original](bugs/restores-in-place.md)
 - [A resumed backup hid a failed sync](bugs/resumed-backup-hides-failed-sync.md)
 - [Nodes that resumed from a suspension kept the old time](bugs/resumed-nodes-keep-the-old-time.md)
 - [Retiring a password failed requests](bugs/retiring-a-password-fails-requests.md)
@@ -356,46 +386,58 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A crowd's scans all started at once, and filled the heap](bugs/scans-start-all-at-once.md)
 - [Scripts that waited for Lua held up other keys' conditional writes](bugs/scripts-hold-up-plain-rounds.md)
 - [Scripts gave out the same random id twice](bugs/scripts-repeat-random-ids.md)
+- [A sound disk counted errors when descriptors were few](bugs/scrub-reads-a-deleted-run.md)
 - [A second `accept-loss` merged a copy that the first had given up](bugs/second-loss-uses-a-given-up-copy.md)
 - [A client that was still sending its pipeline was closed as stalled](bugs/sending-client-closed-as-stalled.md)
 - [Beside a disk that is set aside, a restart stopped conditional writes](bugs/set-aside-holds-conditional-writes.md)
-- [A member whose copy is set aside keeps a spare node from being used (open)](bugs/set-aside-member-blocks-the-spare.md)
+- [A member whose copy is set aside keeps a spare node from being used](bugs/set-aside-member-blocks-the-spare.md)
 - [Callers who shared a request failed for each other's reasons](bugs/sharers-fail-for-each-other.md)
-- [Reads of a hot key with a very short life are slow or refused (open)](bugs/short-lived-hot-key.md)
+- [Reads of a hot key with a very short life were slow or refused](bugs/short-lived-hot-key.md)
 - [Five things that the engine took for granted](bugs/short-reads-and-renames.md)
 - [`accept-loss` dropped a damaged disk's writes on the word of a snapshot](bugs/sift-trusts-a-snapshot.md)
 - [A sifted newcomer brought back deleted keys and failed writes](bugs/sifted-newcomer.md)
 - [A simulated cut outlasted the faults](bugs/simulated-cut-outlasts-faults.md)
 - [The simulator misjudged four runs with lost disks](bugs/simulator-misjudges-losses.md)
 - [Slow clients hold an idle node's recovery back](bugs/slow-clients-hold-recovery-back.md)
-- [A slow clock and a restart end a named consumer's hold (open)](bugs/slow-clock-ends-a-hold.md)
+- [A slow clock ended a named consumer's hold](bugs/slow-clock-ends-a-hold.md)
 - [`backup`, `restore` and `import` never ended on a slow link](bugs/slow-link-stalls-backup.md)
 - [On a slow link, the feed threw large values away and asked for them again](bugs/slow-link-stalls-the-feed.md)
 - [A node with slow syncs never rejoined](bugs/slow-syncs-never-rejoin.md)
+- [Behind a small socket, old writes could pass for new](bugs/small-socket-hides-old-writes.md)
+- [A minority could commit its own majority](bugs/split-at-a-commit.md)
 - [`node adopt` took the copy from a move that had been called off](bugs/stale-copy-is-adopted.md)
 - [Stale seeds kept a sound member from restarting](bugs/stale-seeds-lock-out-a-member.md)
+- [A stalled command opened a second primary](bugs/stalled-command-opens-a-second-primary.md)
+- [A standby refused `WATCH`, `MULTI`, `GET`, `EXEC`](bugs/standby-refuses-reads-under-a-watch.md)
+- [A starting node takes every core to touch its heap](bugs/starting-heaps-take-every-core.md)
 - [`status` called every node down when CPU was short](bugs/status-calls-every-node-down.md)
-- [After restarts in a network cut, `status` says that the wait ends by itself (partly open)](bugs/status-misses-a-cut-after-restarts.md)
+- [After restarts in a network cut, `status` says that the wait ends by itself](bugs/status-misses-a-cut-after-restarts.md)
 - [An orderly stop dropped the replies of applied writes](bugs/stop-drops-replies.md)
 - [`safe-to-stop` approved a stop that left two clocks in dispute](bugs/stop-leaves-clocks-disputed.md)
 - [A stop reset clients that had ended their output, and lost their replies](bugs/stop-resets-half-closed-clients.md)
 - [A script that was stopped left its transaction half applied](bugs/stopped-script-halves-transaction.md)
 - [`INCRBYFLOAT` on a stored `inf` gave another error than Redis](bugs/stored-infinity-wrong-error.md)
 - [Dozens of failed writes held up every conditional write of a partition (all but cured)](bugs/stranded-writes-hold-every-key.md)
+- [An empty node never joined if another cluster answered first under each seed's name](bugs/stray-address-hides-the-seed.md)
 - [A replaced process thawed, and voted beside its successor](bugs/superseded-process.md)
 - [The systemd unit restarted removed and replaced nodes for ever](bugs/systemd-restarts-removed-nodes.md)
 - [A newcomer that thawed outbid its successor](bugs/thawed-newcomer-outbids-successor.md)
 - [A replaced node that thawed ended its successor, and itself](bugs/thawed-node-ends-successor.md)
 - [Commands that destroyed something, or reported work that they had not done](bugs/tools-misreport.md)
 - [A fence that nobody heard of hid that a disk was an old copy](bugs/unheard-fence-hides-old-copy.md)
+- [One unreadable key stopped its partition's feed](bugs/unreadable-key-stops-a-partitions-feed.md)
 - [Nothing named the keys that no node could read](bugs/unreadable-keys-not-named.md)
+- [An unreadable value slowed the feed of other partitions](bugs/unreadable-value-slows-other-partitions.md)
 - [A reply that could not be sent passed for one that the client took](bugs/unsent-reply-passes-for-taken.md)
 - [With one node left, `up` could not add two](bugs/up-cannot-regrow.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bugs/upgrade-forgets-failed-writes.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bugs/waiting-drain-undoes-cancel.md)
-- [A partition that `accept-loss` prints as waiting takes the order too (open)](bugs/waiting-partition-takes-the-order.md)
+- [A partition that `accept-loss` prints as waiting takes the order too](bugs/waiting-partition-takes-the-order.md)
+- [Scripts that waited for Lua got plain commands refused](bugs/waiting-scripts-hold-the-memory.md)
 - [`KEYS` of clients that had closed kept others out](bugs/walks-outlive-their-clients.md)
 - [Retired passwords and removed users kept their access](bugs/withdrawn-users-keep-access.md)
 - [The limit on work refused what the manual allows](bugs/work-limit-refuses-legal-transactions.md)
+- [A conditional write took effect on the old cluster after a switch](bugs/write-lands-on-the-old-cluster-after-a-switch.md)
+- [A user with the right to write could write to a standby](bugs/writer-uses-a-mirrors-term.md)
 - [After a spell of slow disks, every write was refused for 3 s more](bugs/writes-refused-after-disks-heal.md)
 - [A node took one word for which cluster it is in](bugs/wrong-cluster.md)
