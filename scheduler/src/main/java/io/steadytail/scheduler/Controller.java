@@ -53,6 +53,7 @@ final class Controller {
             Shedding.NOTHING,
             false,
             false,
+            false,
             planner.pieceBytes(),
             planner.backgroundReads(),
             pressure.slowNanos());
@@ -173,6 +174,7 @@ final class Controller {
             ladder.step(),
             device.isSaturated(Direction.READ),
             device.isSaturated(Direction.WRITE),
+            planner.givesRespite(),
             planner.pieceBytes(),
             planner.backgroundReads(),
             pressure.slowNanos());

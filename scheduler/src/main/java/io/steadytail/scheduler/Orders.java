@@ -3,6 +3,7 @@ package io.steadytail.scheduler;
 /**
  * What the controller last decided, for the shards to read without a lock.
  *
+ * @param respite see {@link Respite}
  * @param pieceBytes the most that background work may put in the disk's queue at once
  * @param backgroundReads the most reads that it may have there
  */
@@ -10,6 +11,7 @@ record Orders(
     Shedding shedding,
     boolean readsSaturated,
     boolean writesSaturated,
+    boolean respite,
     int pieceBytes,
     int backgroundReads,
     long[] slowNanos) {

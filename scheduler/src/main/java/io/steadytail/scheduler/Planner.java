@@ -17,6 +17,7 @@ final class Planner {
   /** In a window: 10 MB/s becomes 300 MB/s in seven seconds. */
   private static final double GROWTH = 1.05;
 
+  private static final double NOTICEABLE = 0.01;
   private static final double CUT = 0.07;
   private static final int MOST_CUTS = 160;
   private static final int LEAST_READS = 4;
@@ -30,6 +31,7 @@ final class Planner {
   private final Ceiling ceiling = new Ceiling(GROWTH);
   private final Rates foreground = new Rates(0);
   private final CopyPace copies = new CopyPace();
+  private final Respite respite = new Respite();
   private final Rates spent;
 
   /** For each resource, the ceiling of the work that uses more of it. */
@@ -56,8 +58,15 @@ final class Planner {
     boolean urgent =
         demand.urgency(Work.COMPACTION) > URGENT || demand.urgency(Work.REPAIR) > URGENT;
     device.observe(window, seconds, foreground, spent, binding, urgent);
+    double copied = budget.copying.spent.get(Resource.READ_OPS);
+    double served = foreground.get(Resource.READ_OPS);
+    respite.observe(device, Math.min(copied, served) > NOTICEABLE * (copied + served));
     ceiling.adjust(budget.upkeep.spent, suffering, shards);
     copies.adjust(window, budget.copying.spent, demand, strained, shards);
+  }
+
+  boolean givesRespite() {
+    return settings.followsLatency() && respite.isOn();
   }
 
   Rates ceilings() {
@@ -130,6 +139,10 @@ final class Planner {
       double owed = yields && device.hasLatelyStalled(Direction.READ) ? 0 : demand.urgency(work);
       budget.floor(work).set(resource, Floors.of(work, resource, owed, ingest, allowed, shards));
       urgency = Math.max(urgency, yields ? 0 : owed);
+    }
+    if (resource == Resource.READ_OPS && respite.isOn()) {
+      budget.floor(Work.REPAIR).set(resource, 0);
+      budget.floor(Work.REBALANCE).set(resource, 0);
     }
     if (modelled) {
       fitFloors(resource, device.roomForFloors(resource, foreground, urgency));
