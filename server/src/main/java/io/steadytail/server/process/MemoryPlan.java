@@ -24,6 +24,9 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
   /** The JVM's code and threads, and the usual buffers. */
   private static final long OWN_BYTES = 192 * MIB;
 
+  /** The limits on one loop's buffers, for native links and for Redis clients together. */
+  private static final long FLOOD_BYTES_PER_SHARD = 256 * MIB;
+
   private static final long LEAST_DATA_BYTES = 32 * MIB;
 
   /** The size that a heap starts with and keeps to, and the size that it never passes. */
@@ -35,7 +38,7 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     public static Heap ofNode(int shards, MemoryPlan asked, long totalBytes) {
       long least = HEAP_BYTES_PER_SHARD * Math.clamp(shards, 2, 8);
       long leftOver =
-          room(totalBytes, 0) - asked.cacheBytes - asked.indexBytes - asked.indexBytes / 4;
+          room(totalBytes, 0) - shards * FLOOD_BYTES_PER_SHARD - asked.cacheBytes - asked.indexBytes - asked.indexBytes / 4;
       long ample = Math.min(3 * least, AMPLE_HEAP_BYTES);
       return within(Math.clamp(Math.min(asked.cacheBytes, leftOver / 2), least, ample), totalBytes);
     }
@@ -58,7 +61,8 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
   /** For this process, with the heap that it was in fact given. */
   public static MemoryPlan of(NodeConfig config) throws IOException {
     long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
-    return askedBy(config).usableBy(Shards.of(config)).fittedTo(totalBytes(), heapBytes);
+    int shards = Shards.of(config);
+    return askedBy(config).usableBy(shards).fittedTo(totalBytes(), heapBytes, shards);
   }
 
   public static MemoryPlan askedBy(NodeConfig config) {
@@ -73,9 +77,9 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
 
   /**
    * A small cache only costs time, and a small index refuses keys. So the cache gives way first,
-   * down to a quarter of the room. An index may go a quarter past its setting.
+   * down to a quarter of the room. It alone makes room for a flood, and for that goes down to an eighth. An index may go a quarter past its setting.
    */
-  MemoryPlan fittedTo(long totalBytes, long heapBytes) throws IOException {
+  MemoryPlan fittedTo(long totalBytes, long heapBytes, int shards) throws IOException {
     long room = room(totalBytes, heapBytes);
     if (room < LEAST_DATA_BYTES) {
       throw new IOException(
@@ -84,7 +88,8 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     }
     long cache = Math.min(cacheBytes, Math.max(room - indexBytes - indexBytes / 4, room / 4));
     long index = indexBytes + indexBytes / 4 <= room - cache ? indexBytes : (room - cache) / 5 * 4;
-    return new MemoryPlan(cache, index);
+    long besideAFlood = room - index - index / 4 - shards * FLOOD_BYTES_PER_SHARD;
+    return new MemoryPlan(Math.min(cache, Math.max(besideAFlood, room / 8)), index);
   }
 
   /** For floods, also of scripts, and for what the kernel holds. */

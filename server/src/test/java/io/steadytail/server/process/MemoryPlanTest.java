@@ -13,21 +13,33 @@ class MemoryPlanTest {
   @Test
   void settingsThatFitAreKept() throws IOException {
     var kubernetes = new MemoryPlan(2 * GIB, GIB);
-    assertThat(kubernetes.fittedTo(6 * GIB, GIB / 2)).isEqualTo(kubernetes);
+    assertThat(kubernetes.fittedTo(6 * GIB, GIB / 2, 1)).isEqualTo(kubernetes);
   }
 
   @Test
   void theCacheGivesWayBeforeTheIndex() throws IOException {
-    MemoryPlan plan = new MemoryPlan(500 * GIB, 2 * GIB).fittedTo(16 * GIB, GIB);
+    MemoryPlan plan = new MemoryPlan(500 * GIB, 2 * GIB).fittedTo(16 * GIB, GIB, 1);
     assertThat(plan.indexBytes()).isEqualTo(2 * GIB);
-    assertThat(plan.cacheBytes()).isBetween(11 * GIB, 12 * GIB);
+    assertThat(plan.cacheBytes()).isBetween(10 * GIB, 11 * GIB);
+  }
+
+  @Test
+  void theCacheLeavesRoomForAFloodOnEveryLoopAndTheIndexKeepsItsSize() throws IOException {
+    for (int shards : new int[] {1, 4, 16}) {
+      MemoryPlan plan = new MemoryPlan(64 * GIB, 2 * GIB).fittedTo(16 * GIB, 2 * GIB, shards);
+      long others = 2 * GIB + (192 << 20) + WorkerMemory.MOST_BYTES + MemoryPlan.slackBytes(16 * GIB);
+      long flood = shards * ((96L + 160) << 20);
+
+      assertThat(plan.indexBytes()).isEqualTo(2 * GIB);
+      assertThat(plan.cacheBytes() + plan.indexBytes() * 5 / 4 + others + flood).isEqualTo(16 * GIB);
+    }
   }
 
   @Test
   void everythingFitsWhateverTheLimit() throws IOException {
     for (long total = GIB / 2; total < 100 * GIB; total += total / 3) {
       MemoryPlan.Heap heap = MemoryPlan.Heap.ofNode(16, new MemoryPlan(64 * GIB, 64 * GIB), total);
-      MemoryPlan plan = new MemoryPlan(64 * GIB, 64 * GIB).fittedTo(total, heap.usualBytes());
+      MemoryPlan plan = new MemoryPlan(64 * GIB, 64 * GIB).fittedTo(total, heap.usualBytes(), 1);
 
       assertThat(heap.mostBytes()).isBetween(heap.usualBytes(), total / 2);
       assertThat(plan.cacheBytes()).isPositive().isLessThan(plan.indexBytes());
@@ -38,7 +50,7 @@ class MemoryPlanTest {
 
   @Test
   void aSmallContainerKeepsRoomForTheJvmAndForLua() throws IOException {
-    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(512 << 20, 160 << 20);
+    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(512 << 20, 160 << 20, 1);
 
     long dataMib = (plan.cacheBytes() + plan.indexBytes() * 5 / 4) >> 20;
     assertThat(dataMib).isLessThanOrEqualTo(512 - 160 - 512 / 16 - 192 - 40);
@@ -46,7 +58,7 @@ class MemoryPlanTest {
 
   @Test
   void aFullNodeOfOneGibHasRoomForARunawayScript() throws IOException {
-    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(GIB, GIB / 3);
+    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(GIB, GIB / 3, 1);
 
     long used = plan.cacheBytes() + plan.indexBytes() * 5 / 4 + GIB / 3 + (192 << 20);
     assertThat(used + WorkerMemory.MOST_BYTES).isLessThanOrEqualTo(GIB);
@@ -75,7 +87,7 @@ class MemoryPlanTest {
 
   @Test
   void tooLittleMemoryIsNamed() {
-    assertThatThrownBy(() -> new MemoryPlan(GIB, GIB).fittedTo(GIB / 4, GIB / 12))
+    assertThatThrownBy(() -> new MemoryPlan(GIB, GIB).fittedTo(GIB / 4, GIB / 12, 1))
         .hasMessageContaining("256 MiB of memory leave no room");
   }
 }
