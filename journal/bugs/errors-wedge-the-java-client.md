@@ -19,6 +19,7 @@ The tester also read that `Peer.send` sends before it uses up the request's id, 
 - The thread that stands in for a blocked loop reports an error too, and always gives the loop back (`StandInTest`). The same tester showed that its death kept an abandoned loop from ending.
 - A call first checks that its caller's stack has room: 2 KiB to be queued, and 16 KiB to run there. An overflow thus fails only its own caller.
 - A loop is lent to callers only once its timer is registered, since Netty only logs an error there (`LoanTest`). Otherwise a borrower's timeout never came, and its call was left to `Keeper`.
+- A blocking call whose outcome is 2 s overdue asks for memory on its own thread (`BlockingWait`). If the heap is still full, the JVM ends it with `OutOfMemoryError`. Its wait now has a timer, whose cost was not measured.
 - The gateway stops with status 70, as a node does, since its connections live on the loops.
 
 ## Cost
@@ -29,11 +30,11 @@ A restart fails every call in progress, and may leak the old connections' direct
 ## What is left
 
 - A program that keeps `lanes()` must fetch them again after a restart, which `onRestart` tells it of. Tasks given to an old loop are dropped, as they are after `close`.
-- No call can end while the heap stays full.
+- A future can't fail while the heap stays full, since even `completeExceptionally` takes memory. It fails once there is some.
 - An error that Netty swallows, and that makes no call late, goes unnoticed.
-- The JVM never retries a class whose initializer an error has interrupted.
+- The JVM never retries a class whose initializer an error has interrupted. Initializing ours early would not cover those of the JDK and of Netty.
 
 ## Tests
 
-In `SteadytailClientTest`: `anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed`, `aCallEndsAlthoughItsLoopIsStuckOrGone`, `anOutcomeThatWaitsBehindOtherCallbacksRestartsNothingAndOutlastsARestart` and `aCallersStackOverflowFailsNobodyElse`.
+In `SteadytailClientTest`: `anErrorOnALoopEndsItsCallsAndTheClientStartsAfreshWithoutItsSeed`, `aCallEndsAlthoughItsLoopIsStuckOrGone`, `aBlockingCallEndsThoughTheHeapStaysFull`, `anOutcomeThatWaitsBehindOtherCallbacksRestartsNothingAndOutlastsARestart` and `aCallersStackOverflowFailsNobodyElse`.
 The tester's two scripts pass on real processes. `FloodTest.aGatewayThatRunsOutOfDirectMemoryStopsWithStatus70` covers the gateway.

@@ -22,6 +22,7 @@ final class BlockingWait {
   private BlockingWait() {}
 
   /** Like {@link CompletableFuture#join}, it waits through an interrupt, and keeps it. */
+  @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the probe from being compiled away.
   static <T extends @Nullable Object> T join(CompletableFuture<T> outcome, long timeoutNanos) {
     boolean interrupted = false;
     try {

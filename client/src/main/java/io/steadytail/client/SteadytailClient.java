@@ -387,7 +387,8 @@ public final class SteadytailClient implements AutoCloseable {
     }
     try {
       var blocking = new HandOff(operations.keeper(), operations.background(), true);
-      return BlockingWait.join(operation.apply(new SteadytailClient(blocking, timeoutNanos)), timeoutNanos);
+      return BlockingWait.join(
+          operation.apply(new SteadytailClient(blocking, timeoutNanos)), timeoutNanos);
     } catch (CompletionException wrapped) {
       if (wrapped.getCause() instanceof SteadytailException failure) {
         throw failure.traceHere();

@@ -587,6 +587,28 @@ class SteadytailClientTest {
   }
 
   @Test
+  void aBlockingCallEndsThoughTheHeapStaysFull() throws Exception {
+    Process application =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx32m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Hoarder.class.getName(),
+                "127.0.0.1:" + listeners.getFirst().port())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(application.onExit()).succeedsWithin(PATIENCE.multipliedBy(2));
+      assertThat(application.exitValue()).isEqualTo(Hoarder.ENDED);
+    } finally {
+      application.destroyForcibly();
+    }
+  }
+
+  @Test
   void anOutcomeThatWaitsBehindOtherCallbacksRestartsNothingAndOutlastsARestart() throws Exception {
     Lanes lanes = Lanes.connect(settings);
     Keeper keeper = Keeper.of(lanes);
