@@ -27,7 +27,7 @@ With huge pages set to `always`, the first 16 MiB no longer get them. That was n
 
 Refusing settings that don't fit would stop nodes that ran well at 0.3.0, since the default `index` is a limit that most never reach. A warning alone leaves the kill. So the cache shrinks first, and the index only after it.
 In a cgroup of 700 MiB with `cache = 1GiB`, 768 MB of writes got a node of 0.3.0 killed. It now peaks at 424 MiB, with a cache of 57 MiB.
-The heap is touched at the start, so 16 shards took 1,920 MiB in any container. It now gets a third of the memory at most. The reserve of 192 MiB and a sixteenth is a judgement, and does not cover the worst flood on every loop.
+The heap is touched at the start, so 16 shards took 1,920 MiB in any container. It now gets a third of the memory at most. The reserve of 192 MiB and a sixteenth is a judgement. [Room for floods](bugs/no-room-for-a-flood.md) comes on top.
 
 ## The log and the exit
 

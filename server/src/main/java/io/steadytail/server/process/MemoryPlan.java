@@ -38,7 +38,11 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
     public static Heap ofNode(int shards, MemoryPlan asked, long totalBytes) {
       long least = HEAP_BYTES_PER_SHARD * Math.clamp(shards, 2, 8);
       long leftOver =
-          room(totalBytes, 0) - shards * FLOOD_BYTES_PER_SHARD - asked.cacheBytes - asked.indexBytes - asked.indexBytes / 4;
+          room(totalBytes, 0)
+              - shards * FLOOD_BYTES_PER_SHARD
+              - asked.cacheBytes
+              - asked.indexBytes
+              - asked.indexBytes / 4;
       long ample = Math.min(3 * least, AMPLE_HEAP_BYTES);
       return within(Math.clamp(Math.min(asked.cacheBytes, leftOver / 2), least, ample), totalBytes);
     }
@@ -77,7 +81,8 @@ public record MemoryPlan(long cacheBytes, long indexBytes) {
 
   /**
    * A small cache only costs time, and a small index refuses keys. So the cache gives way first,
-   * down to a quarter of the room. It alone makes room for a flood, and for that goes down to an eighth. An index may go a quarter past its setting.
+   * down to a quarter of the room. It alone makes room for a flood, and for that goes down to an
+   * eighth. An index may go a quarter past its setting.
    */
   MemoryPlan fittedTo(long totalBytes, long heapBytes, int shards) throws IOException {
     long room = room(totalBytes, heapBytes);

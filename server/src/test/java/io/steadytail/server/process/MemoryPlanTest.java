@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.steadytail.redis.script.WorkerMemory;
+import io.steadytail.testkit.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -27,12 +28,25 @@ class MemoryPlanTest {
   void theCacheLeavesRoomForAFloodOnEveryLoopAndTheIndexKeepsItsSize() throws IOException {
     for (int shards : new int[] {1, 4, 16}) {
       MemoryPlan plan = new MemoryPlan(64 * GIB, 2 * GIB).fittedTo(16 * GIB, 2 * GIB, shards);
-      long others = 2 * GIB + (192 << 20) + WorkerMemory.MOST_BYTES + MemoryPlan.slackBytes(16 * GIB);
+      long others =
+          2 * GIB + (192 << 20) + WorkerMemory.MOST_BYTES + MemoryPlan.slackBytes(16 * GIB);
       long flood = shards * ((96L + 160) << 20);
 
       assertThat(plan.indexBytes()).isEqualTo(2 * GIB);
-      assertThat(plan.cacheBytes() + plan.indexBytes() * 5 / 4 + others + flood).isEqualTo(16 * GIB);
+      assertThat(plan.cacheBytes() + plan.indexBytes() * 5 / 4 + others + flood)
+          .isEqualTo(16 * GIB);
     }
+  }
+
+  /** An open bug. See journal/bugs/no-room-for-a-flood.md. */
+  @Test
+  void aSmallContainerWithAFullIndexHasRoomForAFlood() throws Exception {
+    MemoryPlan plan = new MemoryPlan(GIB, GIB).fittedTo(2 * GIB, GIB / 2, 4);
+    long free = 2 * GIB - GIB / 2 - (192 << 20) - plan.cacheBytes() - plan.indexBytes() * 5 / 4;
+
+    KnownBug.expectFailure(
+        "free for a flood",
+        () -> assertThat(free).as("free for a flood").isGreaterThanOrEqualTo(GIB));
   }
 
   @Test
