@@ -35,3 +35,14 @@ That also showed one `GEOSEARCH` with `COUNT` measuring the same crowd some twen
 
 **Cost.** A transaction that needs more work than emptying and refilling a full collection now gets an error, and so does a command of over 200,000 words.
 The largest legal request still holds its shard for a tenth of a second or more.
+
+## A flood of them
+
+Each request was bounded, but a turn ran as many as were at hand: those of all connections, and the rounds of all keys.
+
+**Fix.** Commands on collections that may take milliseconds go through `Loop.compute`, in the Redis port, the coordinator and the proposer. A turn starts no more of them after 20 ms, and the loop then rests from them for a sixteenth of that time.
+A write whose time has run out meanwhile is dropped without being run. With 60 connections that each searched a polygon seven times a request, a bystander's slowest `PING` on real nodes fell from 729 to 121 ms, and as many searches were served.
+
+**Tests.** `HeavyTransactionTest.aFloodOfTheLargestSearchesIsSpreadOverTheLoopsTurns`, and two of `HeavyRoundScenariosTest` on long requests.
+
+**Cost.** A shard that does nothing else serves up to 6% fewer of them. Commands on collections of over 16 KiB still wait behind such a flood.

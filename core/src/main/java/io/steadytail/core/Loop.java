@@ -38,6 +38,14 @@ public interface Loop {
     execute(task);
   }
 
+  /**
+   * Runs a task that may compute for long: within this call, unless such tasks have had their share
+   * of the turn. They then run later, in order, between other work. Call it on the loop.
+   */
+  default void compute(Runnable task) {
+    task.run();
+  }
+
   Timer schedule(long delayNanos, Runnable task);
 
   /**

@@ -152,7 +152,7 @@ final class Admission {
   }
 
   private boolean readsQueueForDisk() {
-    return disk.foregroundReads() >= READ_QUEUE && !controller.orders().respite()
+    return (disk.foregroundReads() >= READ_QUEUE && !controller.orders().respite())
         ? disk.isStalled(Direction.READ)
         : disk.oldestNanos(Direction.READ) >= HOPELESS_NANOS;
   }

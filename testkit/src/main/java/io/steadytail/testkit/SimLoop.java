@@ -11,6 +11,7 @@ public final class SimLoop implements Loop {
   private double busyShare;
   private final RandomGenerator random;
   private final ArrayDeque<SimWorld.Event> backlog = new ArrayDeque<>();
+  private @Nullable ArrayDeque<Runnable> heldComputations;
   private long clockErrorMillis;
   private long leaptNanos;
   private long suspendedNanos;
@@ -63,6 +64,25 @@ public final class SimLoop implements Loop {
   @Override
   public void execute(Runnable task) {
     world.add(0, this, task);
+  }
+
+  @Override
+  public void compute(Runnable task) {
+    if (heldComputations == null) {
+      task.run();
+    } else {
+      heldComputations.add(task);
+    }
+  }
+
+  /** Long computations wait, as behind a flood of others, until the result is run. */
+  public Runnable holdComputations() {
+    var held = new ArrayDeque<Runnable>();
+    heldComputations = held;
+    return () -> {
+      heldComputations = null;
+      held.forEach(this::execute);
+    };
   }
 
   @Override

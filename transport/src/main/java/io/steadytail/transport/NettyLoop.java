@@ -48,6 +48,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final BufferBudget buffers = new BufferBudget(BUFFER_BUDGET_BYTES);
   private final ValueRoom valueRoom = new ValueRoom(this, buffers);
+  private final Computations computations = new Computations(this);
   private final Consumer<Throwable> onFatal;
   private final @Nullable Loan loan;
   private final Turns turns;
@@ -121,6 +122,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     } else {
       execute(task);
     }
+  }
+
+  @Override
+  public void compute(Runnable task) {
+    computations.add(task);
   }
 
   @Override

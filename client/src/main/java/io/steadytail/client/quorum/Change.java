@@ -132,7 +132,7 @@ public final class Change {
         new Step<@Nullable Found>() {
           @Override
           public void succeeded(@Nullable Found found) {
-            decide(Objects.requireNonNull(read));
+            decideInTurn(Objects.requireNonNull(read));
           }
         });
   }
@@ -144,6 +144,21 @@ public final class Change {
       return Want.VERSION;
     }
     return commands.stream().anyMatch(Command::mayGrow) ? Want.TO_WRITE : Want.TO_DELETE;
+  }
+
+  private void decideInTurn(Held mark) {
+    if (!Commands.mayTakeLong(batch.commands(), mark.valueBytes())) {
+      decide(mark);
+      return;
+    }
+    context.loop.compute(
+        () -> {
+          if (context.loop.nowNanos() - deadlineNanos < 0) {
+            decide(mark);
+          } else {
+            batch.failed(Failure.REFUSED, Entrance.OVERLOADED);
+          }
+        });
   }
 
   private void decide(Held mark) {

@@ -123,6 +123,15 @@ public final class Commands {
     return BUSY_CORE_SLOWDOWN * Math.min(nanos, Work.MAX_NANOS);
   }
 
+  /** Whether they belong in {@code Loop.compute}, on a value of this size. */
+  public static boolean mayTakeLong(List<Command> commands, long valueBytes) {
+    int typed = 0;
+    for (Command command : commands) {
+      typed += command instanceof Command.Typed ? 1 : 0;
+    }
+    return typed > 0 && Work.mayTakeLong(typed, valueBytes + bytes(commands));
+  }
+
   /** Runs commands as a {@link Sequence}. None may be a script. */
   public static Applied apply(
       List<Command> commands, Content base, long nowMillis, Predicate<Watch> unchanged) {

@@ -8,6 +8,8 @@ public final class Work {
   /** Enough for any one command, to refill a full collection, or to search it eight times. */
   public static final long MAX_NANOS = 160_000_000;
 
+  private static final long LONG_BYTES = 16 << 10;
+
   /** A kind of step, and about what it takes. */
   public enum Step {
     /** Reads a command's word, and finds its row. */
@@ -59,6 +61,11 @@ public final class Work {
   /** For a single command, which has limits of its own, or for a script, which is timed. */
   public static Work unlimited() {
     return new Work(Long.MAX_VALUE);
+  }
+
+  /** Whether so many commands could take milliseconds, given their bytes and the collection's. */
+  public static boolean mayTakeLong(long commands, long bytes) {
+    return commands * bytes > LONG_BYTES;
   }
 
   public void add(Step step, long count) {

@@ -79,6 +79,7 @@ public final class ChangeCall extends Call {
             Commands.readValue(commands),
             found -> join.apply(replies(atoms, look(commands, found[0]))));
     read.heldBytes += bytesOf(atoms);
+    read.commands = atoms.size();
     read.showsExpiry = true;
     read.works = read.withValues;
     return read;

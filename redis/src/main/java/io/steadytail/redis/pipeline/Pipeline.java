@@ -68,6 +68,10 @@ public final class Pipeline {
   private boolean inputEnded;
   private boolean unheard;
   private boolean abandoned;
+  private boolean awaitsLoop;
+
+  /** Kept for its connection's turn, where it ends only the connection. */
+  private @Nullable RuntimeException bug;
 
   /** Every command that has yet to be added had arrived by then. */
   private long inputNanos;
@@ -234,6 +238,9 @@ public final class Pipeline {
 
   /** Starts every command that waits for nothing, and works out a turn's share of replies. */
   public void run() {
+    if (bug != null) {
+      throw bug;
+    }
     for (Call call = ready.poll(); call != null; call = ready.poll()) {
       if (holdsWrites && call.changesKeys() && call.foregone == null) {
         heldWrites.add(call);
@@ -241,7 +248,9 @@ public final class Pipeline {
         giveTurn(call);
       }
     }
-    workOutReplies();
+    if (!awaitsLoop) {
+      workOutReplies(false);
+    }
   }
 
   /** The read has its collection. Hundreds can come at once, and each can take milliseconds. */
@@ -251,9 +260,14 @@ public final class Pipeline {
   }
 
   /** Only the work tells a reply's size, so once one finds no room the rest wait to be first. */
-  private void workOutReplies() {
+  private void workOutReplies(boolean hasLoop) {
     long bytes = 0;
     while (bytes < WORKED_BYTES_A_TURN && !unworked.isEmpty()) {
+      if (!hasLoop && unworked.element().mayTakeLong()) {
+        awaitsLoop = true;
+        loop.compute(this::workOutLongReplies);
+        return;
+      }
       ReadCall read = unworked.remove();
       if (unheard) {
         finish(read, Resp.OK);
@@ -266,6 +280,16 @@ public final class Pipeline {
         }
       }
     }
+  }
+
+  private void workOutLongReplies() {
+    awaitsLoop = false;
+    try {
+      workOutReplies(true);
+    } catch (RuntimeException e) {
+      bug = e;
+    }
+    onProgress.run();
   }
 
   private void giveTurn(Call call) {
@@ -334,7 +358,7 @@ public final class Pipeline {
 
   /** Whether {@link #run} has something to do. */
   public boolean canStart() {
-    return !ready.isEmpty() || !unworked.isEmpty();
+    return !ready.isEmpty() || (!unworked.isEmpty() && !awaitsLoop) || bug != null;
   }
 
   /** No more operations start, so every command has its reply within one timeout. */

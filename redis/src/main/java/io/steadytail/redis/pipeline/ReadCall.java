@@ -5,6 +5,7 @@ import io.steadytail.client.Operations.Found;
 import io.steadytail.protocol.change.Answer;
 import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.change.Content;
+import io.steadytail.protocol.collection.Work;
 import io.steadytail.redis.resp.Resp;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -29,6 +30,9 @@ public final class ReadCall extends KeyByKey {
 
   /** Whether the reply is worked out from the only key's value, and so may have any size. */
   boolean works;
+
+  /** How many commands that takes. */
+  int commands = 1;
 
   private int valueBytes;
   private long crowdedOutBytes;
@@ -141,6 +145,10 @@ public final class ReadCall extends KeyByKey {
     } else {
       drop(pipeline);
     }
+  }
+
+  boolean mayTakeLong() {
+    return Work.mayTakeLong(commands, heldBytes);
   }
 
   /**

@@ -196,7 +196,27 @@ final class Proposer {
         ballot,
         own.prepare(key, ballot, !retries.hasFailed(), forUnread),
         promises -> lacksTime(opening, batch, promises),
-        promises -> follow(opening, batch, promises));
+        promises -> followInTurn(opening, batch, promises));
+  }
+
+  /** The rounds of many keys can have their promises at once (C15). */
+  private void followInTurn(Planner.Opening opening, List<Waiting> batch, Poll.Quorum promises) {
+    List<Command> commands = new ArrayList<>();
+    batch.forEach(waiting -> commands.addAll(waiting.request.commands()));
+    if (!Commands.mayTakeLong(commands, bytesOf(shard.store().get(partition.id, key)))) {
+      follow(opening, batch, promises);
+      return;
+    }
+    poll = null;
+    Runnable plan =
+        () -> {
+          if (batch.stream().anyMatch(waiting -> waiting.isAwaited(shard.now()))) {
+            follow(opening, batch, promises);
+          } else {
+            next();
+          }
+        };
+    shard.loop().compute(plan);
   }
 
   /** Only requests from before the prepare are sure to find every write that preceded them (C4). */

@@ -197,6 +197,12 @@ public final class SimNode {
     loops.forEach(SimLoop::pause);
   }
 
+  /** See {@link SimLoop#holdComputations}. */
+  public Runnable holdComputations() {
+    List<Runnable> releases = loops.stream().map(SimLoop::holdComputations).toList();
+    return () -> releases.forEach(Runnable::run);
+  }
+
   /** See {@link SimLoop#suspend}. */
   public void suspend(boolean bootClockCounts) {
     loops.forEach(loop -> loop.suspend(bootClockCounts));

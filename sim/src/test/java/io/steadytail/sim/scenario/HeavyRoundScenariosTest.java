@@ -8,7 +8,9 @@ import io.steadytail.protocol.change.Command;
 import io.steadytail.protocol.collection.Verb;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request;
+import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +59,35 @@ class HeavyRoundScenariosTest extends RoundScene {
     assertThat(asked).hasSizeBetween(8, 10);
     confirmations.deliver();
     calls.forEach(this::saved);
+  }
+
+  @RepeatedTest(2)
+  void aLongRequestWaitsForItsProposersTimeWhileShortOnesPass() {
+    List<Runnable> releases = Stream.of(a, b, c).map(SimNode::holdComputations).toList();
+    Operation heavy = client.change(KEY, manySets(), PATIENT, NOTHING);
+    Command light = typed(Verb.HSET, List.of("field", "1"));
+    saved(newClient().change("{" + KEY + "}1", List.of(light), PATIENT, NOTHING));
+    pass(20); // Within an era.
+    assertThat(heavy.hasEnded()).isFalse();
+
+    releases.forEach(Runnable::run);
+    saved(heavy);
+  }
+
+  @RepeatedTest(2)
+  void aLongRequestWhoseTimeRanOutAtItsCoordinatorIsRefusedUnsent() {
+    Runnable release = client.loop().holdComputations();
+    Operation heavy = client.change(KEY, manySets(), Duration.ofMillis(500), NOTHING);
+    pass(501);
+    release.run();
+
+    assertRefused(finish(heavy));
+    assertThat(entryOn(a, KEY)).isNull();
+  }
+
+  /** Their coordinator reads the key first. */
+  private static List<Command> manySets() {
+    return nCopies(100, typed(Verb.HSETNX, List.of("field", "v".repeat(100))));
   }
 
   /** Each client sets a field of its own, and then looks. */
