@@ -1,10 +1,10 @@
-# A flood takes a node past its stated memory (narrowed)
+# A flood takes a node past its stated memory
 
 **Found by** an independent tester (a model), whose one-shard node with a cache of 64 MiB peaked at 1.1 to 1.3 GiB. The manual allowed it 900 MiB and its index.
 
 | Cause | Fix | Test |
 |---|---|---|
-| The stated heap is only ZGC's *soft* limit, and the hard one is 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall | **Open** | `HeapLimitIT`, expected to fail, checks the JVM's flags, since the growth depends on timing |
+| The stated heap is only ZGC's *soft* limit, and the hard one is 4 GiB. When a flood makes garbage faster than a starved collector frees it, the heap grows rather than stall | It ended with the move to G1: see [below](#the-heap-under-g1) | `HeapLimitIT` |
 | Refusing input turned 95 bytes of a transaction into three calls of 170, which merged only with equal neighbours | Short replies in a row are packed, such a transaction's into 6 bytes (`PackedReplies`). They are unpacked only as the socket takes them | `OverloadTest.clientsWhoseTransactionsAreRefusedStayOpenAndHearEveryReply`, `PackedRepliesTest` |
 | They were charged in the connection's next turn, so one pass over the sockets could do that for every connection | They are charged at once | None of its own |
 | A call was charged 128 bytes, and a conditional one no more, though it takes about 800 | Calls are charged what a heap histogram showed | None of its own |
@@ -28,8 +28,22 @@ These are of one node of three, with one shard and the limit of 836 MiB, on four
 
 **Cost.** Fewer queued commands fit a loop's 24 MiB. A transaction's 2 MiB now count only its commands' bytes, which admits a little more. A walk compiles its pattern once for each page.
 
-**What is left.** Answers that all differ can't be packed away. Once they fill a loop's 96 MiB, clients that have piled them up are closed, though they read promptly, as in the last two rows. `PiledAnswersTest` is expected to fail.
+## The heap under G1
+
+G1 stops the loops to collect, so garbage can't outrun it, and the launcher has it grow the heap only for what is live. The bug stayed listed because its test only compared the JVM's flags.
+Six floods of ten seconds each were run in turn on one node, before the fixes below, on three cores that were also the load's. They included 3,000 and 8,000 connections with 1,000 transactions each.
+The heap went from 480 to 484 MiB, and resident memory peaked at 780. `HeapLimitIT` now floods a node whose heap is free to grow, and reads its sizes. The hard limit stays high, for the reason above.
+
+## Answers that pile up
+
+Answers that all differ can't be packed away. Once they filled a loop's 96 MiB, clients that had piled them up were closed, though they read promptly, as in the last two rows.
 Two cures were dropped on paper. If such answers wait for room, their input piles up instead, and refusing it yields the same answers. And they can't all be refused, since some commands, such as `HELLO`, have taken effect once their answer is known.
+
+**Fix.** The two together work, for the commands that only tell something: `ECHO`, `INFO`, `TIME` and `PING` with a text. Once a loop holds 48 MiB, a connection with 4 KiB of piled answers waits for room for more, and is then refused (`PiledAnswersTest`).
+On real nodes those two floods closed 739 and 685 of 1,000 connections, some for the standstills below, and now close none.
+Refusing such answers whenever 4 KiB had piled up was tried first. It refused short echoes for which there was plenty of room.
+
+**Cost.** Those commands can get `REFUSED`. Thousands of pipelined `HELLO`s or `CLUSTER SLOTS` can still pile up.
 
 ## The input of a crowd that has left
 
@@ -44,5 +58,21 @@ The rest was clients that had only sent a FIN. Their input was parsed until a re
 
 **Cost.** In such a turn, a client that has ended its output, and has not shown in time that it still reads, loses the replies that it is owed. None of its unparsed commands is applied.
 
-**Still open.** A crowd that stays is refused in full in each pass, which can take seconds while its load lasts. `aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn` is expected to fail.
-Putting refusals off to later turns was dropped on paper: the input has been read by then, and has no room. The reading itself must be bounded, which has not been tried: `Presence` dates a command by when it was read, so reading late could let an abandoned write pass for a new one.
+## The input of a crowd that stays
+
+A crowd that stayed was refused in full in each pass, which took seconds. Putting refusals off was not enough, since the input had been read by then, and had no room.
+
+**Fix.** Once a turn has refused 1 MiB, every socket is read 4 KiB at a time (`ReadSizes`). A connection with over 1 KiB to parse then waits in line, and neither reads nor refuses until it is called (`InputPace`).
+Reading late must not let an old write pass for a new one. So a long wait to refuse counts as a standstill for that connection, as the long turn did for all.
+`ResetClientTest.aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn` shows it.
+
+Each of these ran once, for ten seconds, on three real nodes that shared three busy cores with the load. The times are those of a bystander's slowest `PING`.
+
+| Load | Before | After |
+|---|---|---|
+| 1,000 connections with 5,000 pairs of `GET` and `ECHO` | 1.5 s | 0.4 s |
+| 1,000 with 2,000 `INFO`s behind writes | 2.8 s | 0.4 s |
+| 3,000 with 1,000 transactions | 4.7 s, and 2,919 connections ended | 1.5 s, and 523 |
+| 8,000 such | 6.7 s | 2.3 s |
+
+**Cost.** In such a flood, a pipeline of over 1 KiB can wait seconds to hear that it is refused. If it has waited over 2 s with more than 16 KiB, its connection is ended after its replies.

@@ -26,6 +26,9 @@ On a disk that is short of reads, copies and backups can stand still for five se
 **Tests,** in the table's order: `BackgroundFloodTest.noWriteIsRefusedForBackgroundReadsThatWait` and `backgroundReadsThatNobodyAwaitsAnyMoreShedNothing`,
 `CrowdTest.aClientsBackgroundWorkLeavesRoomForItsOtherCalls`, and `RespiteTest`.
 
+**The Redis port** refused commands and closed clients at its own limits without telling the scheduler. It now reports a full queue first, as a replica does (`OverloadTest.theNodeIsToldToShedOtherWorkBeforeACommandIsRefused`).
+The cost is that one client's overlong pipeline stops the node's hedges for a second.
+
 **Not shown.** The tests check counters, so the 370 ms itself was not reproduced. The failed rebuild also had its cores 97% busy, so the disk may not have been its only cause.
 Two more breaches are known from reading, and have no test. A queue that fills without warning stops hedges only as it first refuses (`Ladder.jumpToHedges`). And one client refuses for its own backlog
 while nodes still take hedges, since they go by most clients' reports (`Admission.clientWaited`).

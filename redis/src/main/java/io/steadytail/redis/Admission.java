@@ -43,9 +43,6 @@ final class Admission {
   private static final long HARD_LIMIT_BYTES = 96 << 20;
   private static final long INPUT_BYTES = 64 << 20;
 
-  /** A few tenths of a second of parsing. */
-  private static final long MUCH_REFUSED_BYTES = 4 << 20;
-
   /** Having started this much, a connection goes to the back of the line. */
   private static final long TURN_BYTES = 2 << 20;
 
@@ -61,6 +58,7 @@ final class Admission {
   private static final long QUIET_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Loop loop;
+  private final Runnable onFull;
   private final Line work = new Line(WORK_BYTES);
 
   /** Writes that wait for slow disks leave half of the work to reads. */
@@ -78,7 +76,6 @@ final class Admission {
   private @Nullable Ticket overdrawn;
   private long quietUntilNanos;
   private long patienceNanos = PATIENCE_NANOS;
-  private long refusedThisTurnBytes;
   private long asideServed;
   private long asideFailures;
 
@@ -96,8 +93,9 @@ final class Admission {
     void evict(String why);
   }
 
-  Admission(Loop loop) {
+  Admission(Loop loop, Runnable onFull) {
     this.loop = loop;
+    this.onFull = onFull;
     quietUntilNanos = loop.nowNanos();
   }
 
@@ -118,7 +116,8 @@ final class Admission {
     return work.heldBytes();
   }
 
-  private void warn(String awaited) {
+  private void beforeRefusing(String awaited) {
+    onFull.run();
     if (loop.nowNanos() - quietUntilNanos >= 0) {
       quietUntilNanos = loop.nowNanos() + QUIET_NANOS;
       LOG.warn("Refusing Redis commands that wait too long for {}", awaited);
@@ -151,7 +150,7 @@ final class Admission {
 
     private Ticket(Holder holder) {
       this.holder = holder;
-      buffered = buffers.open(() -> holder.evict("buffers are full, and it has stalled longest"));
+      buffered = buffers.open(this::evict);
     }
 
     /** It is next in its line, where something has changed. */
@@ -337,7 +336,7 @@ final class Admission {
     boolean endTurn() {
       boolean refuse = stoppedThisTurn && overdue;
       if (refuse) {
-        warn(
+        beforeRefusing(
             line == memory
                 ? "memory"
                 : line == work || line == scripts ? "other commands" : "other writes");
@@ -374,6 +373,10 @@ final class Admission {
 
     boolean awaitsMuchMemory() {
       return line == memory && wantedBytes > SMALL_BYTES;
+    }
+
+    boolean nearsTheHardLimit() {
+      return memory.heldBytes() > HARD_LIMIT_BYTES / 2;
     }
 
     boolean othersWaitForMemory() {
@@ -428,22 +431,13 @@ final class Admission {
       queued.hold(counted(bytes), readReplies);
     }
 
-    void refused(long bytes) {
-      if (bytes > 0) {
-        if (refusedThisTurnBytes == 0) {
-          loop.execute(() -> refusedThisTurnBytes = 0);
-        }
-        refusedThisTurnBytes += bytes;
-      }
-    }
-
-    /** Whether refusals, those of all connections together, hold up this turn of the loop. */
-    boolean refusalsHoldUpTheLoop() {
-      return refusedThisTurnBytes >= MUCH_REFUSED_BYTES;
+    private void evict() {
+      onFull.run();
+      holder.evict("buffers are full, and it has stalled longest");
     }
 
     private void shed() {
-      warn("room to queue their input");
+      beforeRefusing("room to queue their input");
       queued = input.open(this::shed);
       holder.shedInput();
     }

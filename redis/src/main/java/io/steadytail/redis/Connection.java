@@ -18,6 +18,7 @@ import io.steadytail.redis.pipeline.Pulse;
 import io.steadytail.redis.pipeline.Window;
 import io.steadytail.redis.pipeline.WriteGuard;
 import io.steadytail.transport.ClientSocket;
+import io.steadytail.transport.ReadSizes;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   private final Loop loop;
   private final Session session;
   private final Admission.Ticket ticket;
+  private final InputPace.Place pace;
   private final StallWatch stalls;
   private final Linger linger;
   private final Pipeline pipeline;
@@ -66,12 +68,14 @@ final class Connection extends ChannelInboundHandlerAdapter
       MapSource maps,
       Session session,
       Admission admission,
+      InputPace inputPace,
       Pulse pulse,
       Runnable beat) {
     this.channel = channel;
     this.loop = loop;
     this.session = session;
     this.ticket = admission.open(this);
+    this.pace = inputPace.open(this::onCalled);
     this.stalls = new StallWatch(loop, this::onStall);
     this.linger = new Linger(channel, loop);
     var socket = new ClientSocket(channel);
@@ -91,13 +95,14 @@ final class Connection extends ChannelInboundHandlerAdapter
     this.window = pipeline.window();
     this.intake = new Intake(session, pipeline, ticket, new OutageWatch(maps, operations));
     this.output = new Output(channel, loop, pipeline, ticket, stalls, this);
-    this.refusals = new Refusals(loop, socket, session, intake, pipeline, output, ticket, this);
+    this.refusals = new Refusals(loop, socket, session, intake, pipeline, output, pace, this);
     this.staleWrites =
         new StaleWrites(channel, loop, guard, pulse, beat, intake, pipeline, this::wake);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    ReadSizes.keepLeastWhile(channel, () -> pace.isCrowded() && intake.grantedBytes() == 0);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) { // Some clients send no FIN until their alert is answered.
       tls.sslCloseFuture().addListener(_ -> loop.execute(this::onInputEnded));
@@ -107,6 +112,15 @@ final class Connection extends ChannelInboundHandlerAdapter
   /** Returns whether its writes are now cancelled. */
   boolean onStandstill(long lengthNanos) {
     return staleWrites.onStandstill(lengthNanos);
+  }
+
+  /** To its client, a long wait to refuse is no different from a standstill. */
+  private void onCalled(long waitedNanos) {
+    if (refusals.areOn() && waitedNanos > Pulse.STANDSTILL_NANOS) {
+      onStandstill(waitedNanos);
+    }
+    refuseBetweenTurns();
+    wake();
   }
 
   /** Call it just before its first input. */
@@ -155,7 +169,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   /** Every other socket may be read before its next turn, so the answers count at once. */
   private void refuseBetweenTurns() {
     try {
-      refusals.refuseInput();
+      refusals.refuseInputAtOnce();
     } catch (RuntimeException bug) {
       closeFor(bug);
     }
@@ -191,6 +205,10 @@ final class Connection extends ChannelInboundHandlerAdapter
       intake.add(bytes);
       pipeline.onInput();
       refusals.onInput();
+      if (pace.isCrowded() && intake.hasMuchToParse()) {
+        pace.waitIfCrowded();
+        channel.config().setAutoRead(false);
+      }
       if (refusals.areOn()) {
         refuseBetweenTurns();
       } else {
@@ -306,7 +324,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private void prepareNextTurn() {
-    if (refusals.awaitPause() && intake.isAtAPause()) {
+    if (refusals.endAtThisPause()) {
       session.end();
     }
     if (session.hasEnded()) {
@@ -318,6 +336,9 @@ final class Connection extends ChannelInboundHandlerAdapter
       return;
     }
     refusals.endIfDone();
+    if (!refusals.areOn() && !intake.hasRequests()) {
+      pace.leave();
+    }
     countMemory();
     if (!refusals.areOn() && !closed) {
       ticket.queue(intake.queuedBytes(), !waitsForReader());
@@ -329,7 +350,7 @@ final class Connection extends ChannelInboundHandlerAdapter
       wake();
     }
     boolean reading = wantsInput();
-    channel.config().setAutoRead(reading);
+    channel.config().setAutoRead(reading && !pace.waits());
     output.watchReader(!reading || ending);
     stalls.watch(awaitsClient());
   }
@@ -339,7 +360,7 @@ final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private boolean canProceed() {
-    if (pipeline.canStart() || (refusals.areOn() && intake.hasRequests())) {
+    if (pipeline.canStart() || (refusals.areOn() && intake.hasRequests() && !pace.waits())) {
       return true;
     }
     boolean canAdmit = intake.hasRequests() && pipeline.hasRoom() && !ticket.mustRepay();
@@ -389,6 +410,7 @@ final class Connection extends ChannelInboundHandlerAdapter
     pipeline.abandon();
     stalls.watch(false);
     output.stop();
+    pace.leave();
     ticket.close();
   }
 }

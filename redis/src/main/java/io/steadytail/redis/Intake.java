@@ -55,6 +55,11 @@ final class Intake {
     return next != null || !backlog.isEmpty();
   }
 
+  /** The bytes of a large value that has its room cost no parsing, and must keep coming. */
+  boolean hasMuchToParse() {
+    return grantedBytes == 0 && backlog.isLong();
+  }
+
   boolean isBetweenRequests() {
     return !hasRequests() && parser.isBetweenRequests();
   }
@@ -146,8 +151,15 @@ final class Intake {
     return true;
   }
 
-  private static boolean needsNoRoom(Call call) {
-    return !call.needsReplicas() && call.heldBytes() <= Admission.UNCOUNTED_BYTES;
+  private boolean needsNoRoom(Call call) {
+    return !call.needsReplicas()
+        && call.heldBytes() <= Admission.UNCOUNTED_BYTES
+        && !wouldPileUp(call);
+  }
+
+  /** Answers that all differ can't be packed away, and at the hard limit would close clients. */
+  private boolean wouldPileUp(Call call) {
+    return call.isMereText() && pipeline.window().hasManyAnswers() && ticket.nearsTheHardLimit();
   }
 
   private boolean findRoom(Call call) {

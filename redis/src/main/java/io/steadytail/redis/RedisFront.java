@@ -41,6 +41,7 @@ public final class RedisFront {
   private final Operations operations;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Admission admission;
+  private final InputPace pace;
   private final Pulse pulse;
   private final Function<Deal, Host> hosts;
   private final Host nodePort;
@@ -51,6 +52,7 @@ public final class RedisFront {
    *
    * @param ownRights those of this process in the cluster, which no client exceeds
    * @param selfId this node's id, or {@code Member.NONE} in a gateway
+   * @param onFull sheds background work and hedges, before a limit refuses or closes a client
    */
   public RedisFront(
       NettyLoop loop,
@@ -59,8 +61,9 @@ public final class RedisFront {
       Authenticator authenticator,
       Supplier<Rights> ownRights,
       IntSupplier selfId,
-      Instance.Part part) {
-    this(loop, operations, maps, authenticator, ownRights, selfId, part, loop);
+      Instance.Part part,
+      Runnable onFull) {
+    this(loop, operations, maps, authenticator, ownRights, selfId, part, onFull, loop);
   }
 
   /** Standstills are measured on the boot clock of {@code clocks}, since a suspension is one. */
@@ -72,10 +75,12 @@ public final class RedisFront {
       Supplier<Rights> ownRights,
       IntSupplier selfId,
       Instance.Part part,
+      Runnable onFull,
       Loop clocks) {
     this.loop = loop;
     this.operations = operations;
-    admission = new Admission(loop);
+    admission = new Admission(loop, onFull);
+    pace = new InputPace(loop);
     pulse = new Pulse(clocks::bootNanos);
     var commands = new CommandTable();
     var health = new Health(loop, operations, maps);
@@ -144,7 +149,7 @@ public final class RedisFront {
             Visitor.of(channel));
     var connection =
         new Connection(
-            channel, loop, operations, host.maps(), session, admission, pulse, this::beat);
+            channel, loop, operations, host.maps(), session, admission, pace, pulse, this::beat);
     connection.onArrival();
     connections.add(connection);
     host.part().add(session, channel, connection);

@@ -26,7 +26,7 @@ final class Refusals {
   private final Intake intake;
   private final Pipeline pipeline;
   private final Output output;
-  private final Admission.Ticket ticket;
+  private final InputPace.Place pace;
   private final Admission.Holder connection;
   private final Departure departure;
   private long reads;
@@ -42,7 +42,7 @@ final class Refusals {
       Intake intake,
       Pipeline pipeline,
       Output output,
-      Admission.Ticket ticket,
+      InputPace.Place pace,
       Admission.Holder connection) {
     this.loop = loop;
     this.socket = socket;
@@ -50,7 +50,7 @@ final class Refusals {
     this.intake = intake;
     this.pipeline = pipeline;
     this.output = output;
-    this.ticket = ticket;
+    this.pace = pace;
     this.connection = connection;
     departure = new Departure(loop, session, pipeline, error -> refusal = error, connection::wake);
   }
@@ -75,17 +75,33 @@ final class Refusals {
     departure.begin(why, sinceNanos);
   }
 
-  /** Whether the connection is to end at its client's next pause. */
-  boolean awaitPause() {
-    return departure.hasBegun() && refusal == null;
+  /** Whether the connection is to end at its client's next pause, and that has come. */
+  boolean endAtThisPause() {
+    return departure.hasBegun()
+        && refusal == null
+        && intake.isAtAPause()
+        && socket.unreadBytes() == 0;
   }
 
   void onInput() {
     reads++;
   }
 
-  /** Refuses some of the input, if refusals are on. */
+  /** Refuses some of the input, if refusals are on and the loop has time. */
   void refuseInput() {
+    if (refusal == null) {
+      return;
+    }
+    if (intake.hasMuchToParse()) {
+      pace.waitIfCrowded();
+    }
+    if (!pace.waits()) {
+      refuseInputAtOnce();
+    }
+  }
+
+  /** The same without a wait, for input that has no room. */
+  void refuseInputAtOnce() {
     if (refusal == null) {
       return;
     }
@@ -97,7 +113,7 @@ final class Refusals {
     } else if (!intake.refuse(error)) {
       connection.evict("buffers are full, and it sends commands while it signs in");
     } else {
-      ticket.refused(queuedBytes - intake.queuedBytes());
+      pace.refused(queuedBytes - intake.queuedBytes());
     }
   }
 
@@ -111,7 +127,7 @@ final class Refusals {
     } else if (departure.hasBegun()) {
       return departure.discardsInput();
     }
-    return ticket.refusalsHoldUpTheLoop() && socket.hasClosed();
+    return pace.isSwamped() && socket.hasClosed();
   }
 
   void endIfDone() {
@@ -119,7 +135,7 @@ final class Refusals {
       if (output.isIdle() && !awaitsBatchEnd) {
         awaitEndOfBatch(BATCH_END_CHECKS);
       }
-    } else if (!intake.hasRequests()) {
+    } else if (!intake.hasRequests() && !pace.waits()) {
       refusal = null;
     }
   }
@@ -140,7 +156,7 @@ final class Refusals {
     long before = reads;
     Runnable check =
         () -> {
-          if (intake.hasRequests() || (reads != before && checksLeft > 0)) {
+          if (intake.hasRequests() || pace.waits() || (reads != before && checksLeft > 0)) {
             awaitEndOfBatch(checksLeft - 1);
           } else {
             awaitsBatchEnd = false;

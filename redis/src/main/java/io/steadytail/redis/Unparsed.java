@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The buffers that a client has sent, and that its parser has yet to finish. */
 final class Unparsed {
+  private static final int SHORT_BYTES = 1 << 10;
+
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
   private long heldBytes;
 
@@ -25,6 +27,18 @@ final class Unparsed {
 
   boolean isEmpty() {
     return buffers.isEmpty();
+  }
+
+  /** Whether it is more than a few commands. */
+  boolean isLong() {
+    int bytes = 0;
+    for (ByteBuf each : buffers) {
+      bytes += each.readableBytes();
+      if (bytes > SHORT_BYTES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long heldBytes() {

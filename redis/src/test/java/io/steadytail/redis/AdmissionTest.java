@@ -14,7 +14,7 @@ class AdmissionTest {
   private static final int MIB = 1 << 20;
 
   private final SimWorld world = new SimWorld(1);
-  private final Admission admission = new Admission(world.newLoop());
+  private final Admission admission = new Admission(world.newLoop(), () -> {});
   private final SequencedSet<Writer> woken = new LinkedHashSet<>();
   private final List<Writer> admitted = new ArrayList<>();
   private final Admission.Ticket others = new Writer(0).ticket;

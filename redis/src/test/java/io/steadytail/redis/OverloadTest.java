@@ -46,6 +46,16 @@ class OverloadTest {
   }
 
   @Test
+  void theNodeIsToldToShedOtherWorkBeforeACommandIsRefused() throws Exception {
+    client.call("GET", "quick");
+    assertThat(server.fullReports).hasValue(0);
+
+    flood(100, "GET slow\r\n".repeat(500));
+    awaitRefusal("GET quick");
+    assertThat(server.fullReports).hasPositiveValue();
+  }
+
+  @Test
   void scansThatWaitedBehindOtherCommandsDoNotAllStartAtOnce() throws Exception {
     server.store.holdsScans = true;
     List<Client> crowd = flood(200, "GET slow\r\nSCAN 0 COUNT 1000\r\n");

@@ -4,49 +4,70 @@ import static io.steadytail.testkit.process.Shell.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.redis.TestServer.Client;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import java.io.IOException;
-import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** See journal/bugs/heap-passes-its-allowance.md. */
 class PiledAnswersTest {
   private static final int CLIENTS = 70;
+  private static final int ECHOES = 450;
+
+  @AutoClose("shutdown")
+  private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
 
   @AutoClose private final TestServer server = new TestServer(Authenticator.OPEN);
 
   PiledAnswersTest() throws IOException {}
 
-  /** An open bug. */
   @Test
   void clientsWhoseEchoesPileUpBehindASlowKeyStayOpen() throws Exception {
     server.onLoop(() -> server.store.hold(true));
-    String echoes = Client.framed("ECHO", "e".repeat(3500)).repeat(450);
+    server.loop.execute(() -> server.front.setPatience(Duration.ofMillis(1)));
+    String text = "e".repeat(3500);
+    String echoes = Client.framed("ECHO", text).repeat(ECHOES);
     List<Client> crowd = new ArrayList<>();
     for (int i = 0; i < CLIENTS; i++) {
       crowd.add(server.connect());
       crowd.getLast().send("GET slow\r\n");
     }
     eventually(() -> assertThat(server.store.started).hasValue(CLIENTS));
-    for (int i = 0; i < CLIENTS; i++) {
-      try {
-        crowd.get(i).send(echoes + "SET last" + i + " v\r\n");
-      } catch (SocketException _) {
-        // It has been closed, and is counted below.
-      }
+    for (Client each : crowd) {
+      var _ =
+          senders.submit(
+              () -> {
+                each.send(echoes + "CLIENT SETNAME last\r\n");
+                return true;
+              });
     }
+    // One may overdraw, and then waits until its replies have left.
+    Client watcher = server.connect();
     eventually(
-        () -> assertThat(open() < CLIENTS || server.store.values.size() == CLIENTS).isTrue());
-    int open = open();
-    assertThat(open).isGreaterThan(CLIENTS / 2);
-    KnownBug.expectFailure("are open", () -> assertThat(open).as("are open").isEqualTo(CLIENTS));
+        () ->
+            assertThat(watcher.call("CLIENT", "LIST").split("name=last", -1))
+                .hasSizeGreaterThanOrEqualTo(CLIENTS));
+
+    server.onLoop(() -> server.store.hold(false));
+    for (Client each : crowd) {
+      each.reply();
+      assertThat(each.replies(ECHOES))
+          .allMatch(echo -> echo.equals(text) || echo.startsWith("-REFUSED"));
+      assertThat(each.reply()).isEqualTo("+OK");
+    }
   }
 
-  private int open() {
-    return server.onLoop(server.front::connections);
+  @Test
+  void echoesThatHaveRoomAreAllServed() throws Exception {
+    Client client = server.connect();
+    client.send("GET k\r\n" + "ECHO hello\r\n".repeat(20_000));
+
+    client.reply();
+    assertThat(client.replies(20_000)).containsOnly("hello");
   }
 }

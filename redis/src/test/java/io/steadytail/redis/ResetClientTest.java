@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.protocol.net.Rights;
 import io.steadytail.redis.TestServer.Client;
-import io.steadytail.testkit.KnownBug;
 import io.steadytail.transport.Authenticator;
 import io.steadytail.transport.Credentials;
 import io.steadytail.transport.Visitor;
@@ -166,7 +165,7 @@ class ResetClientTest {
     }
   }
 
-  /** An open bug. See journal/bugs/heap-passes-its-allowance.md. */
+  /** See journal/bugs/heap-passes-its-allowance.md. */
   @Test
   void aCrowdThatHasNotBeenResetIsRefusedALittleInEachTurn() throws Exception {
     var counter = new Counter();
@@ -184,10 +183,14 @@ class ResetClientTest {
         sent.complete(true);
       }
 
-      int parsed = inOneTurn.get();
-      assertThat(parsed).isLessThan(1_000_000);
-      KnownBug.expectFailure(
-          "in one turn", () -> assertThat(parsed).as("parsed in one turn").isLessThan(100_000));
+      assertThat(inOneTurn.get()).as("parsed in one turn").isLessThan(100_000);
+      server.onLoop(() -> server.store.hold(false));
+      for (Client each : crowd) {
+        for (long left = READS.lines().count(); left > 0; left--) {
+          each.reply();
+        }
+      }
+      assertThat(counter.commands).hasValue(1500 * 600);
     }
   }
 

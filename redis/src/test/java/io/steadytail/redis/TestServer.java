@@ -65,6 +65,8 @@ final class TestServer implements AutoCloseable {
           (node, _) ->
               CompletableFuture.completedFuture(
                   nodesWithTheClient.contains(node.id()) ? List.of(node.id()) : List.of()));
+  final Instance.Part part = instance.join(loop, () -> null);
+  final AtomicLong fullReports = new AtomicLong();
   final RedisFront front;
   private final Listener listener;
   private final List<Channel> channels = new CopyOnWriteArrayList<>();
@@ -80,7 +82,8 @@ final class TestServer implements AutoCloseable {
             authenticator,
             () -> Rights.NODE,
             () -> 1,
-            instance.join(loop, () -> null),
+            part,
+            fullReports::incrementAndGet,
             new Clocks());
     listener =
         Listener.open(

@@ -2,7 +2,6 @@ package io.steadytail.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
@@ -111,11 +110,7 @@ public final class Sockets {
     }
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     Keepalive.OTHER.applyTo(channel);
-    // A few reads a turn, so that one bulk sender can't hold up the others.
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(4096, 4096, 64 << 10).maxMessagesPerRead(4));
+    channel.config().setRecvByteBufAllocator(new ReadSizes());
   }
 
   /**

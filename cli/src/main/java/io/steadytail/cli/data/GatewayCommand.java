@@ -81,7 +81,8 @@ public final class GatewayCommand implements Subcommand {
                 authenticator,
                 client.lanes().getFirst()::rights,
                 () -> Member.NONE,
-                redis.join(lane.loop(), () -> null));
+                redis.join(lane.loop(), () -> null),
+                () -> {}); // A gateway has no background work.
         fronts.add(front);
         doors.add(new Listener.Front(lane.loop(), front::install));
       }

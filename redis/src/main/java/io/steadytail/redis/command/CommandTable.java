@@ -94,8 +94,8 @@ public final class CommandTable {
     add(new Command("auth", -2, Keys.NONE, null, ConnectionCommands::auth));
     anonymous("quit", -1, (session, _) -> session.quit());
     anonymous("reset", 1, (session, _) -> session.reset());
-    local("ping", -1, (_, words) -> ConnectionCommands.ping(words));
-    local("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
+    telling("ping", -1, (_, words) -> ConnectionCommands.ping(words));
+    telling("echo", 2, (_, words) -> Resp.of(words.bytes(1)));
     local("select", 2, (_, words) -> ConnectionCommands.select(words));
     add(new Command("client", -2, Keys.NONE, READ, ClientCommands::plan));
     add(new Command("watch", -2, Keys.ALL, WRITE, Session::watch));
@@ -106,8 +106,14 @@ public final class CommandTable {
     local("readonly", 1, (session, _) -> session.setReadOnly(true));
     local("readwrite", 1, (session, _) -> session.setReadOnly(false));
     local("asking", 1, (_, _) -> Resp.OK);
-    add(new Command("info", -1, Keys.NONE, READ, Info::plan));
-    local("time", 1, (session, _) -> ServerCommands.time(session));
+    add(
+        new Command(
+            "info",
+            -1,
+            Keys.NONE,
+            READ,
+            (session, words) -> Info.plan(session, words).onlyTelling()));
+    telling("time", 1, (session, _) -> ServerCommands.time(session));
     local("slowlog", -2, ServerCommands::slowLog);
     local("config", -2, (_, words) -> ServerCommands.config(words));
     add(new Command("cluster", -2, Keys.NONE, READ, ServerCommands::cluster));
@@ -188,6 +194,12 @@ public final class CommandTable {
 
   private void local(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {
     add(new Command(name, arity, Keys.NONE, READ, answering(answer)));
+  }
+
+  private void telling(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {
+    Handler plain = answering(answer);
+    Handler handler = (session, words) -> plain.plan(session, words).onlyTelling();
+    add(new Command(name, arity, Keys.NONE, READ, handler));
   }
 
   private void anonymous(String name, int arity, BiFunction<Session, Arguments, Resp> answer) {

@@ -71,6 +71,7 @@ public abstract sealed class Call
   boolean failed;
 
   private boolean failsAsOutage;
+  private boolean onlyTells;
 
   /** The command's name, and the moments of its life, for the {@link SlowLog}. */
   String name = "";
@@ -113,6 +114,17 @@ public abstract sealed class Call
   public final Call named(String command) {
     name = command;
     return this;
+  }
+
+  /** Working out its answer has changed nothing, so it may still be refused. */
+  public final Call onlyTelling() {
+    onlyTells = true;
+    return this;
+  }
+
+  /** Whether it is such an answer, and one that a refusal would shorten. */
+  public final boolean isMereText() {
+    return onlyTells && this instanceof Answered it && !(it.answer instanceof Resp.Status);
   }
 
   /** Its failures are worded as in {@link Failures#forDjango}. */

@@ -16,7 +16,7 @@ public final class Pulse {
   public static final long BEAT_NANOS = MILLISECONDS.toNanos(25);
 
   /** A longer gap between two beats is a standstill. */
-  static final long STANDSTILL_NANOS = MILLISECONDS.toNanos(250);
+  public static final long STANDSTILL_NANOS = MILLISECONDS.toNanos(250);
 
   /** Beyond this, the oldest two count as one, which can only cancel more. */
   private static final int MOST_REMEMBERED = 64;

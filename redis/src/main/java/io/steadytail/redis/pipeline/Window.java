@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Window {
   private static final int SLICE_BYTES = 128 << 10;
   private static final int RUN_SLICE_BYTES = 16 << 10;
+  private static final int FEW_ANSWERED_BYTES = 4 << 10;
   private static final int MAX_ANSWERED_BYTES = 128 << 10;
 
   private final Loop loop;
@@ -45,6 +46,11 @@ public final class Window {
   /** Whether answers that need no room, as during a refusal, have piled up. */
   public boolean isOverfull() {
     return answeredBytes > MAX_ANSWERED_BYTES;
+  }
+
+  /** Whether they have begun to. */
+  public boolean hasManyAnswers() {
+    return answeredBytes > FEW_ANSWERED_BYTES;
   }
 
   boolean isEmpty() {

@@ -119,7 +119,8 @@ public final class NodeProcess {
               security.authenticator(),
               () -> Rights.NODE,
               node::id,
-              redis.join(loop, () -> stored(index)));
+              redis.join(loop, () -> stored(index)),
+              node.scheduler().pacer(loop)::reportFull);
       fronts.add(front);
       entrances.add(new Listener.Front(loop, front::install));
     }
