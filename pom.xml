@@ -37,7 +37,8 @@
     <skip.lib>true</skip.lib>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- MicroRaft catches its own assertion errors, so with them a seed would not replay outside a test. -->
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -da:io.microraft... -Xmx3g</argLine>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -da:io.microraft... -Xmx${test.heap}</argLine>
+    <test.heap>3g</test.heap>
     <javac.lint>-Xlint:options</javac.lint>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>

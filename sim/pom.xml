@@ -11,6 +11,8 @@
 
   <properties>
     <skip.lib>false</skip.lib>
+    <!-- The disks of 1,000 simulated nodes are on the heap. -->
+    <test.heap>5g</test.heap>
     <!-- Jazzer prints a line for every class that it instruments. -->
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
