@@ -2,6 +2,7 @@
 
 The documents and journal of 0.4.0 held these, most as "not promised". Each was judged again for 0.5.0.
 "No fix" is shown by two histories that look the same to every node, of which the first must be served.
+A checker (a model) who wrote none of the arguments read them against the code. It found flaws in ten, which are [under their own heading](#a-fix-is-left-to-try).
 
 ## Fixed
 
@@ -31,6 +32,22 @@ Each remainder is a [known issue](../docs/known-issues.md).
 | [A backup written into the existing files](bugs/restores-in-place.md) | One from the last minute before a crash, with new times. A new file in every commit is left to try |
 | [An accepted loss takes the role](bugs/loss-takes-the-role.md) | The seconds after a first change of role. Saving the `control` file before the answer is left to try |
 
+## A fix is left to try
+
+These were first judged incurable, or no bug.
+
+| Caveat | The checker's cure, and its cost |
+|---|---|
+| One snapshot goes unnoticed beside a lost disk | Doubt the restarted members whenever none ran throughout. A power cut that kills a disk then needs an operator |
+| [Former members revive](rival-members.md#no-design-cures-the-rest) | The same |
+| A folder has a ledger but no `origin` | Count it as a copy |
+| A conditional write applies twice across an accepted loss | End it `UNCERTAIN` if a loss came between its attempts |
+| Stale seeds lead a new node into another cluster of its name | Name the cluster's id in the settings, or wait while a seed is silent |
+| Two clocks that are fast in turn expire a value early | Linux reports each setting of the clock. Void a proof that spans one |
+| A rename loses both names | Rewrite control files in place, in two halves |
+| A key whose life was just extended is absent on a standby, which it never was at the source | Refuse a key whose expiry is after the mirror's checkpoint. A promotion already counts the extension as an unmirrored write |
+| `import` misses concurrent writes in silence | The source's counters show them, so it can say so |
+
 ## Not a bug
 
 | Caveat | Why |
@@ -39,7 +56,6 @@ Each remainder is a [known issue](../docs/known-issues.md).
 | The bound of 2 s fails after a reset | It counts from the server's last progress: `writesThatOutliveAResetAreCancelledByALaterStandstill` |
 | Nothing is atomic across keys, and two `DEL`s may both count a key | That is a feature which is not offered. "Not applied" is said only if no key was saved. `GETDEL`, or `DEL` in a transaction, counts exactly |
 | A pipeline orders neither different keys nor two reads | The commands overlap, so either order is linearizable. Ordering them would make each write wait for the last one's sync |
-| A key whose life was just extended is absent on a standby | It is a stale read like any other: the standby can't tell it from one that was not extended, whose value must not be served. A promotion counts the extension as an unmirrored write (`aPromotionCountsAnExtensionThatItLacksAsAnUnmirroredWrite`) |
 | `--once` ends before an expiry's event | It promises the writes from before its start, and each `put` has its expiry |
 | `import` and `restore` keep keys that their input lacks | Such a key can't be told from one that an application wrote |
 
@@ -49,26 +65,23 @@ Each has a line in [the guarantees](../docs/guarantees.md).
 
 | Caveat | What must be served | What looks the same |
 |---|---|---|
-| [Snapshots go unnoticed](old-copies.md#what-no-store-can-cure) | All running replicas lose power at one moment. Or one does, as the second dies and the third loses its disk | Their volumes are snapshotted then, take writes, and are put back |
+| [Snapshots of all running copies go unnoticed](old-copies.md#what-no-store-can-cure) | All running replicas lose power at one moment. | Their volumes are snapshotted then, take writes, and are put back |
 | A purged key returns beside a wiped partner | There was no delete. One node lost power, and its partner was wiped | There was one, and the node was put back to before it |
-| A folder has no `origin`, and all its times are new | 0.2.0 has just left it, or 0.4.0 adopted it | It is a restored copy |
-| [Former members revive](rival-members.md#no-design-cures-the-rest) | No handover took place | It did, and the disks that knew are wiped or put back |
+| A folder has neither `origin` nor a ledger, and all its times are new | 0.2.0 has just left it, or 0.4.0 adopted it | It is a restored copy |
 | A snapshot forgets a removal | Three of five nodes are switched off, and start while the others are down | Two were removed meanwhile, and the third is a snapshot from before that |
-| `accept-loss` loses writes, revives keys, or lets a write apply twice | That write, delete or receipt never was | Only the lost disks held it |
+| `accept-loss` loses writes or revives keys | That write or delete never was | Only the lost disks held it |
 | Given-up nodes still run, and are most of their cluster | The others have died | The others were forced to go on |
 | Copies of every folder make a second cluster | The cluster is stopped, backed up and started | The copies start too, out of reach. They refuse without an operator's word, unless they are snapshots |
 | Clones start while their originals are cut off | For the clones, a power cut. For the originals, the others' death | Both at once |
-| Stale seeds lead a new node into another cluster of its name | They were meant for that one, and its other seeds are silent | They were not |
 | [Given-up machines resume with all clocks where they stopped](lease.md#what-no-store-can-cure) | They were cut off a moment ago | They were frozen for days. Only a majority for every read would tell, which ends the lease's promise |
 | [A Redis write with no reply lands late](closed-connections.md) | A client sends it now | It sent the same bytes before a cut, and gave up |
 | A Redis write that is sent again applies twice, and `EXEC` runs without its lost `WATCH` | The application sends a new one on a new connection | Its library sends the old one. The protocol has no ids |
 | Cluster clients reorder unawaited commands | Two clients send B, and then A | One sends A and then B, on two connections |
 | Frameworks hide errors | Nothing: without a quorum, "OK" is false | Every error, close or timeout is discarded alike |
-| Two wrong clocks expire a value early | Two clocks agree, and the third is wrong | The third is right |
-| A disk ignores syncs, or a rename loses both names | An honest disk | Until the power fails |
+| Two clocks that are wrong at once expire a value early | Two clocks agree, and the third is wrong | The third is right |
+| A disk ignores syncs | An honest disk | Until the power fails |
 | A standby is behind, and a promotion loses that | The standby is lost, and the primary goes on | The link is cut, and the primary is then lost |
 | The old primary takes writes before any message reaches it | The standby is lost | It was promoted |
 | A pipe's reader loses lines that it took | It died just after storing them | Just before |
-| `import` misses concurrent writes | No write came after a key's last read | One did. `SCAN` gives no snapshot |
-| Going back to 0.3.0 loses later writes | That release can't read later formats | The copy from before holds no later write |
+| Going back to 0.3.0 by copied folders loses later writes | That release can't read later formats | The copy from before holds no later write |
 | Unread damage leaves `status` healthy | A sound value | A damaged one, until it is read. Every read checks it |
