@@ -30,5 +30,12 @@ On a disk that is short of reads, copies and backups can stand still for five se
 The cost is that one client's overlong pipeline stops the node's hedges for a second.
 
 **Not shown.** The tests check counters, so the 370 ms itself was not reproduced. The failed rebuild also had its cores 97% busy, so the disk may not have been its only cause.
-Two more breaches are known from reading, and have no test. A queue that fills without warning stops hedges only as it first refuses (`Ladder.jumpToHedges`). And one client refuses for its own backlog
-while nodes still take hedges, since they go by most clients' reports (`Admission.clientWaited`).
+
+## Hedges
+
+Nodes drop hedges on the word of most clients, so one client could refuse for its own backlog and go on hedging. In `CrowdTest.aClientThatRefusesReadsHardlyHedges` it sent 608 hedges after its first refusal.
+A client that holds requests back now hedges only around a replica that is frozen, or whose last reply showed a queue over twice as long as the others'. That leaves 16.
+Without that last exception, 4,507 reads failed late in `OverloadTest.oneSlowReplicaAmongOverloadedOnesTimesNothingOut`, and as many when reads were hedged halfway to their deadline, or replicas were judged by a round's quickest reply.
+The cost is that its late reads stay late. Other clients may still hedge, since one client that is short of CPU must not stop them.
+
+A queue that fills without warning stops hedges only as it first refuses. That keeps the order: `Pacer.reportFull` returns only once every shard drops hedges, and the refusal comes after it (`FullQueueTest`).

@@ -6,6 +6,7 @@ import static io.steadytail.client.Rig.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.steadytail.client.Operations.Failure;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,6 +105,30 @@ class CrowdTest {
     assertThat(atFirst).isLessThan(1_000);
     KnownBug.expectFailure(
         "reads that timed out", () -> assertThat(atFirst).as("reads that timed out").isZero());
+  }
+
+  /** These replicas never ask for hedges to stop, and one request in fifty is late. */
+  @Test
+  void aClientThatRefusesReadsHardlyHedges() {
+    Crowd crowd = new Crowd(1);
+    int[] reads = new int[1];
+    int[] hedges = new int[1];
+    crowd.rig.network.addFilter(
+        (_, _, message, release) -> {
+          if (message instanceof Request.Read read) {
+            hedges[0] += read.hedge() && crowd.refused > 0 ? 1 : 0;
+            if (++reads[0] % 50 == 0) {
+              crowd.rig.world.schedule(400 * MILLI, release);
+              return false;
+            }
+          }
+          return true;
+        });
+    crowd.offer(2 * READS_A_SECOND, 4, crowd::read);
+
+    assertThat(crowd.refused).isPositive();
+    // A replica seems far slower than the rest just after one of its late replies.
+    assertThat(hedges[0]).as("hedges after the first refusal").isLessThan(30);
   }
 
   @Test

@@ -212,7 +212,7 @@ final class Overdue {
 
   private boolean affords(Seats seats, Seat late, boolean frozen, long now) {
     if (!isBudgeted(seats)
-        || ((frozen || (hedges.hasSpare() && !seats.route.disksAreShort(now)))
+        || ((frozen || (hedges.hasSpare() && !isShort(seats, late, now)))
             && hedges.trySpend(now))) {
       return true;
     }
@@ -221,6 +221,17 @@ final class Overdue {
       counters.add(Count.HEDGES_DENIED);
     }
     return false;
+  }
+
+  /**
+   * Nodes drop hedges on the word of most clients, but each client refuses by itself. One that
+   * holds requests back hedges only around a replica far slower than the rest, whose reads would
+   * fill its window.
+   */
+  private static boolean isShort(Seats seats, Seat late, long now) {
+    return seats.route.disksAreShort(now)
+        || ((seats.route.requests.arePressed(now) || seats.route.stores.arePressed(now))
+            && !seats.route.requests.standsOut(late.index, now));
   }
 
   /** Other operations ask only for what is in memory, and have only one more voter to ask. */

@@ -43,6 +43,11 @@ public final class Windows {
     return ofQuorum((window, at) -> window.isLimited(at) ? 1 : 0, now) > 0;
   }
 
+  /** See {@link Window#isPressed}. */
+  public boolean arePressed(long now) {
+    return ofQuorum((window, at) -> window.isPressed(at) ? 1 : 0, now) > 0;
+  }
+
   /** See {@link Window#waitNanos}. */
   public long waitNanos(long now) {
     return ofQuorum(Window::waitNanos, now);
@@ -58,6 +63,11 @@ public final class Windows {
   /** See {@link Window#dueNanos}. */
   public long dueNanos(long now) {
     return ofQuorum(Window::dueNanos, now);
+  }
+
+  /** Whether one voter's last reply showed a queue over twice as long as the others'. */
+  public boolean standsOut(int index, long now) {
+    return windows[index].dueNanos(now) > 2 * dueNanos(now);
   }
 
   /** See {@link Window#nanosFor}. */
