@@ -22,10 +22,18 @@ Only connections that were taking in a value had a stall timer. So twenty Java c
 
 **Cost.** A node doesn't read the pings of a client that it owes over 8 MiB, so such a link can be closed while its client waits for room.
 
-## Still open, for slow clients
+## Slow clients (narrowed)
 
 The memory goes to whoever came first. Thirteen clients that upload 4 MiB slowly but steadily hold it all, and other clients' large writes through that shard then time out. By reading, so do slow readers.
-Room kept for outgoing values would not be enough, since the value then waits in the other replicas' lines, behind the same uploaders. `slowUploadersLeaveRoomForAValueThatGoesOut` is expected to fail.
+Room kept for outgoing values would not be enough, since the value then waits in the other replicas' lines, behind the same uploaders.
 
 Two cures were dropped on paper. Letting one outgoing value always pass would satisfy that test, but only move the limit from ten uploaders to twelve.
 A line of their own for slow senders needs their speed, which is known only once they hold a value's whole memory. Taking memory piece by piece instead could leave every value unfinished.
+
+**Fix.** The first, together with a line by size. A value may go out on an idle link while little but large uploads holds the memory. Values of up to 2 MiB come in through a line of their own, of which one always fits.
+
+**Tests.** `slowUploadersLeaveRoomForAValueThatGoesOut` and `SlowUploadsTest`. It was not tried on real processes.
+
+**Cost.** While larger values wait, those of up to 2 MiB come in one at a time.
+
+**What is left.** A value of over 2 MiB still waits behind twelve slow ones, and a smaller one behind 48 MiB of its own kind. `SlowUploadsTest.soDoesOneOfTheLargest` is expected to fail.

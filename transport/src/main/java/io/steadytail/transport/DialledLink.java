@@ -447,7 +447,8 @@ final class DialledLink implements Link {
     /** Links that are backed up wait first, so that a frozen peer leaves room for the others. */
     @Override
     boolean holdsBackLarge(long unsentBytes) {
-      if (loop.buffers().heldBytes() < (unsentBytes > 0 ? BACKED_UP_ROOM_BYTES : ROOM_BYTES)) {
+      if (loop.buffers().heldBytes() < (unsentBytes > 0 ? BACKED_UP_ROOM_BYTES : ROOM_BYTES)
+          || (unsentBytes == 0 && loop.valueRoom().fitsBesideUploads())) {
         return false;
       }
       loop.valueRoom().onHeldBack();

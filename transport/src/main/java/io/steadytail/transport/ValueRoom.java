@@ -23,6 +23,14 @@ final class ValueRoom {
   /** Large replies may go further, so that slow uploads don't stop reads. */
   private static final long REPLY_ROOM_BYTES = 54 << 20;
 
+  /** Outgoing values may go this far, if little but incoming ones takes the memory. */
+  private static final long BESIDE_UPLOADS_BYTES = 52 << 20;
+
+  private static final long LITTLE_BYTES = 4 << 20;
+
+  /** Up to this size, values have a line of their own, so that slow large ones can't stop them. */
+  private static final int MODEST_BYTES = 2 << 20;
+
   /** Closing a connection that buffers less would free too little. */
   private static final int BUFFERING_BYTES = 128 << 10;
 
@@ -33,6 +41,8 @@ final class ValueRoom {
   private final BufferBudget budget;
   private final Line dialled = new Line();
   private final Line accepted = new Line();
+  private final Line modest = new Line();
+  private final List<Line> lines = List.of(dialled, accepted, modest);
   private final SequencedSet<Place> buffering = new LinkedHashSet<>();
   private boolean tickDue;
   private volatile boolean heldBackSinceTick;
@@ -57,7 +67,12 @@ final class ValueRoom {
     final ByteQueue<Place> waiting = new ByteQueue<>(this::fits);
 
     private boolean fits(long valueBytes) {
-      return taking.isEmpty() || budget.heldBytes() + valueBytes <= ROOM_BYTES;
+      boolean yields = equals(modest) && !accepted.waiting.isEmpty(); // Or those would starve.
+      return taking.isEmpty() || (!yields && budget.heldBytes() + valueBytes <= ROOM_BYTES);
+    }
+
+    long heldBytes() {
+      return taking.stream().mapToLong(place -> place.valueBytes).sum();
     }
   }
 
@@ -67,7 +82,13 @@ final class ValueRoom {
   }
 
   Place open(Taker taker, boolean isDialled) {
-    return new Place(taker, isDialled ? dialled : accepted);
+    return new Place(taker, isDialled);
+  }
+
+  /** Whether a value may go out on an idle link, though slow uploads may hold most memory. */
+  boolean fitsBesideUploads() {
+    long held = budget.heldBytes();
+    return held < BESIDE_UPLOADS_BYTES && held - accepted.heldBytes() < LITTLE_BYTES;
   }
 
   /** An outgoing value found no room. It stands in no line, but waits for the same memory. */
@@ -85,11 +106,11 @@ final class ValueRoom {
   }
 
   private boolean isWanted() {
-    return heldBackSinceTick || !dialled.waiting.isEmpty() || !accepted.waiting.isEmpty();
+    return heldBackSinceTick || lines.stream().anyMatch(line -> !line.waiting.isEmpty());
   }
 
   private void admit() {
-    for (Line line : List.of(dialled, accepted)) {
+    for (Line line : lines) {
       line.waiting.admit(
           next -> {
             next.begin();
@@ -100,7 +121,7 @@ final class ValueRoom {
 
   private void keepTicking() {
     if (!tickDue
-        && !(dialled.taking.isEmpty() && accepted.taking.isEmpty() && buffering.isEmpty())) {
+        && !(lines.stream().allMatch(line -> line.taking.isEmpty()) && buffering.isEmpty())) {
       tickDue = true;
       loop.schedule(DialledLink.TICK_NANOS, this::tick);
     }
@@ -108,7 +129,7 @@ final class ValueRoom {
 
   private void tick() {
     admit();
-    for (Line line : List.of(dialled, accepted)) {
+    for (Line line : lines) {
       for (Place place : List.copyOf(line.taking)) {
         if (++place.idleTicks > STALL_TICKS && isWanted()) {
           place.taker.close();
@@ -129,21 +150,23 @@ final class ValueRoom {
   /** One connection's. */
   final class Place {
     private final Taker taker;
-    private final Line line;
+    private final boolean isDialled;
+    private Line line = dialled;
     private int valueBytes;
     private int movedBytes;
     private int idleTicks;
     private boolean isBuffering;
     private int stillTicks;
 
-    private Place(Taker taker, Line line) {
+    private Place(Taker taker, boolean isDialled) {
       this.taker = taker;
-      this.line = line;
+      this.isDialled = isDialled;
     }
 
     /** Begins a value at once, or else returns false and does so in its turn. */
     boolean enter(int bytes) {
       valueBytes = bytes;
+      line = isDialled ? dialled : bytes <= MODEST_BYTES ? modest : accepted;
       if (line.waiting.admitsAtOnce(bytes)) {
         begin();
         return true;

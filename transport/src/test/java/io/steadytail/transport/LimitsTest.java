@@ -13,7 +13,6 @@ import io.netty.buffer.Unpooled;
 import io.steadytail.protocol.net.Endpoint;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Receiver;
-import io.steadytail.testkit.KnownBug;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -167,38 +166,44 @@ class LimitsTest {
     assertThat(bystander.echo(new Note(-1, new byte[4 << 20])).body()).hasSize(4 << 20);
   }
 
-  /** Ten are enough to hold a value back, and too few for an incoming one to wait. */
+  /** Twenty are enough to hold a value back, and too few for an incoming one to wait. */
   @ParameterizedTest
   @ValueSource(ints = {1, -1})
   void unfinishedValuesGiveWayToOneThatIsHeldBackFromGoingOut(int number) throws Exception {
     try (var replica = new Rig()) {
       Link link = dialFromTheNode(replica);
-      beginTheLargestValueOn(10, 1);
+      beginValueOn(20, new byte[2 << 20], 1);
       var large = new Note(number, new byte[600_000]);
       assertThat(Rig.on(rig.nodeLoop, () -> link.send(large))).isFalse();
       assertThat(succeedsWithin(300, () -> link.send(large))).as("the value is sent").isTrue();
     }
   }
 
-  /** An open bug. See journal/bugs/frozen-uploader-blocks-large-writes.md. */
-  @Test
-  void slowUploadersLeaveRoomForAValueThatGoesOut() throws Exception {
+  /** See journal/bugs/frozen-uploader-blocks-large-writes.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11})
+  void slowUploadersLeaveRoomForAValueThatGoesOut(int uploaders) throws Exception {
     try (var replica = new Rig()) {
       Link link = dialFromTheNode(replica);
-      beginTheLargestValueOn(10, PIECE_BYTES);
+      beginTheLargestValueOn(uploaders, PIECE_BYTES);
       var large = new Note(-1, new byte[600_000]);
-      boolean sent = false;
-      for (int piece = 1; piece <= 15 && !sent; piece++) {
-        ByteBuf next = Unpooled.buffer();
-        Frames.writePiece(next, LARGEST, piece * PIECE_BYTES, PIECE_BYTES);
-        for (Socket socket : sockets) {
-          send(socket, next);
-        }
-        sent = succeedsWithin(1, () -> link.send(large));
-      }
-      boolean inTime = sent;
-      KnownBug.expectFailure("is sent", () -> assertThat(inTime).as("the value is sent").isTrue());
+      assertThat(succeedsDuringSlowUploads(() -> link.send(large)))
+          .as("the value is sent")
+          .isTrue();
     }
+  }
+
+  private boolean succeedsDuringSlowUploads(Supplier<Boolean> attempt) throws Exception {
+    boolean done = false;
+    for (int piece = 1; piece <= 15 && !done; piece++) {
+      ByteBuf next = Unpooled.buffer();
+      Frames.writePiece(next, LARGEST, piece * PIECE_BYTES, PIECE_BYTES);
+      for (Socket socket : sockets) {
+        send(socket, next);
+      }
+      done = succeedsWithin(1, attempt);
+    }
+    return done;
   }
 
   @Test
@@ -386,8 +391,12 @@ class LimitsTest {
 
   /** Returns once the node has seen the first piece of each. */
   private void beginTheLargestValueOn(int links, int pieceBytes) throws IOException {
+    beginValueOn(links, LARGEST, pieceBytes);
+  }
+
+  private void beginValueOn(int links, byte[] value, int pieceBytes) throws IOException {
     ByteBuf first = Unpooled.buffer();
-    Frames.writePiece(first, LARGEST, 0, pieceBytes);
+    Frames.writePiece(first, value, 0, pieceBytes);
     Frames.writeSignal(first, Frames.PING);
     for (int i = 0; i < links; i++) {
       welcomed();
