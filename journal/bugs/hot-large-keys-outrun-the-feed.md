@@ -13,4 +13,4 @@ No page bounds those values, so each goes to the consumer as it is read, and onl
 
 **Test.** The `hotKeys` scenarios of `LargeValueFeedScenariosTest`. They stall the consumer after each step and rewrite every key, so no race decides them.
 
-**Cost.** A quorum read for each key of that pass. If it fails halfway, the keys that it gave come again. A consumer that is slower than the writes to more keys of one partition than a page can list still stays behind.
+**Cost.** A quorum read for each key of that pass. If it fails halfway, the keys that it gave come again. A consumer that is slower than the writes to more keys of one partition than a page can list still stays behind, unless it [is to end](backup-chases-writes.md).

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedReader {
   private static final int ROUNDS_AT_ONCE = 16;
+  private static final int WALKS_PER_ROUND = 16;
   private static final int IDLE_INTERVALS = 4;
   private static final int INTERVALS_PER_CALL = 20;
   private static final int MOST_CALLS_PER_READ = 30;
@@ -51,14 +52,19 @@ public final class FeedReader {
    * values in all its partitions or in none.
    */
   private record Kind(
-      ShardLinks.Shard source, boolean failing, boolean keepingUp, boolean keysFirst) {
+      ShardLinks.Shard source,
+      boolean failing,
+      boolean keepingUp,
+      boolean keysFirst,
+      boolean byKey) {
     static Kind of(Track track, Pass pass) {
       ShardLinks.Shard source = track.shardOf(pass.source);
       return new Kind(
           source,
           track.misses() > 1,
           source.isFar() && track.keepsUp(),
-          pass.manner == Pass.Manner.KEYS_FIRST);
+          pass.manner == Pass.Manner.KEYS_FIRST,
+          pass.manner == Pass.Manner.BY_KEY);
     }
   }
 
@@ -120,7 +126,10 @@ public final class FeedReader {
     largeReads = new LargeReads(loop, reads, links.timeouts, hasRoom);
     largeReadsOfFailing = new LargeReads(loop, reads, links.timeouts, hasRoom);
     holds = new HoldSender(loop, links, maps, options, from);
-    all = from.partitions().stream().map(each -> new Track(each, from.of(each))).toList();
+    all =
+        from.partitions().stream()
+            .map(each -> new Track(each, from.of(each), options.stopsWhenCaughtUp()))
+            .toList();
     stalled.tracks.addAll(all);
     unfinished = all.size();
     maps.subscribe(links::keepOnlyThoseIn);
@@ -218,6 +227,9 @@ public final class FeedReader {
      */
     private int width = Integer.MAX_VALUE;
 
+    /** The same for walks, whose pages no reply's room bounds. */
+    private int mostWalks = WALKS_PER_ROUND;
+
     Group(@Nullable Kind kind) {
       this.kind = kind;
       stride = new Stride(kind != null && (kind.keepingUp || kind.keysFirst));
@@ -241,11 +253,14 @@ public final class FeedReader {
       List<Track> waiting = tracks;
       tracks = new ArrayList<>();
       int listings = (int) waiting.stream().filter(Track::isBeingListed).count();
+      boolean walks = kind != null && kind.byKey;
       for (Track track : waiting) {
         if (sink.holdsUp(track.partition)) {
           stalled.add(track, intervalNanos);
           continue;
-        } else if (track.awaitsListing() && listings >= width) {
+        } else if (walks
+            ? passes.size() >= mostWalks
+            : track.awaitsListing() && listings >= width) {
           tracks.add(track);
           continue;
         }
@@ -309,6 +324,9 @@ public final class FeedReader {
             noteSkip(pass);
             boolean wasBeingListed = track.isBeingListed();
             track.end(pass, step);
+            if (pass.manner == Pass.Manner.BY_KEY && track.awaitsListing()) {
+              mostWalks = Math.ceilDiv(mostWalks, 2);
+            }
             if (wasBeingListed && track.awaitsListing()) {
               width = Math.clamp(track.listedAmong / 4, 1, width);
             }

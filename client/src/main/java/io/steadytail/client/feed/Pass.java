@@ -18,6 +18,7 @@ import io.steadytail.protocol.feed.FeedMessage.Question;
 import io.steadytail.protocol.feed.FeedMessage.Verdict;
 import io.steadytail.protocol.feed.Place;
 import io.steadytail.protocol.quorum.Reply.Listed.State;
+import io.steadytail.protocol.quorum.ScanMark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +48,8 @@ import org.jspecify.annotations.Nullable;
 final class Pass {
   /** What it waits for. */
   enum Stage {
+    /** Both voters' next keys, on a {@link Walk}. */
+    KEYS,
     PARTNERS_LIST,
     SOURCES_PAGE,
     CONFIRMATION,
@@ -60,7 +63,9 @@ final class Pass {
     /** Without the partner's list, which is of no use until the source's head is near. */
     FAR_BEHIND,
     /** The source lists no values, so that its page has room to reach the head. */
-    KEYS_FIRST
+    KEYS_FIRST,
+    /** A step of a {@link Walk}. Of the logs, it asks only where they end. */
+    BY_KEY
   }
 
   final int partition;
@@ -85,6 +90,8 @@ final class Pass {
   private Map<ByteBuffer, Version> owed = Map.of();
   private int mostUnread;
   private Stage stage;
+  private @Nullable Walk walk;
+  private @Nullable KeyPage keys;
   private @Nullable Page ofPartner;
   private @Nullable Answer firstVote;
   private @Nullable Answer sourcesVote;
@@ -118,6 +125,22 @@ final class Pass {
     return unread;
   }
 
+  void goOnWith(Walk begun) {
+    walk = begun;
+    stage = Stage.KEYS;
+  }
+
+  /** The walk that it is on. Once it has finished, what is left of that, if anything. */
+  @Nullable Walk walk() {
+    return walk;
+  }
+
+  /** The votes that follow show whether a purge had taken any of them. */
+  void hearKeys(KeyPage page) {
+    keys = page;
+    stage = Stage.SOURCES_PAGE;
+  }
+
   Stage stage() {
     return stage;
   }
@@ -132,14 +155,22 @@ final class Pass {
     return switch (stage) {
       case PARTNERS_LIST -> new Question(partition, placeIn(partner), Long.MAX_VALUE, List.of());
       case SOURCES_PAGE ->
-          new Question(partition, placeIn(source), upTo, checksOf(partnersEntries()));
+          new Question(
+              partition,
+              placeIn(source),
+              upTo,
+              checksOf(keys == null ? partnersEntries() : keys.entries()));
       case CONFIRMATION -> new Question(partition, null, 0, checksOf(unconfirmed));
-      case READS, FAILED -> throw new IllegalStateException("nothing is left to ask");
+      case KEYS, READS, FAILED -> throw new IllegalStateException("no question is due");
     };
   }
 
   boolean asksForValues() {
-    return stage == Stage.SOURCES_PAGE && manner != Manner.KEYS_FIRST;
+    return stage == Stage.SOURCES_PAGE && !readsEachValue();
+  }
+
+  private boolean readsEachValue() {
+    return manner == Manner.KEYS_FIRST || manner == Manner.BY_KEY;
   }
 
   int whomToAsk() {
@@ -227,6 +258,9 @@ final class Pass {
 
   /** Whether the consumer will have every write that was acknowledged before the pass began. */
   boolean catchesUp() {
+    if (manner == Manner.BY_KEY) {
+      return keys != null && keys.isLast() && usesThePage();
+    }
     return reachesBothHeads() && unread.isEmpty();
   }
 
@@ -248,7 +282,7 @@ final class Pass {
    * even if the pass fails. The cursor stays, and a later pass then gives those keys again.
    */
   void giveEarly(List<FeedEvent> events) {
-    if (manner == Manner.KEYS_FIRST) {
+    if (readsEachValue()) {
       Invariant.check(before.hasBegun(), "a listing is announced before its first key");
       events.addAll(changes);
       changes.clear();
@@ -267,16 +301,31 @@ final class Pass {
       }
     }
     if (setback != null) {
+      walk = null;
       return after;
     }
     events.addAll(changes);
-    if (!reachesBothHeads()) {
-      return after.at(places());
-    }
     if (after.listing() && catchesUp()) {
       events.add(new FeedEvent.Listed(partition));
     }
+    if (manner == Manner.BY_KEY) {
+      return walkOn();
+    } else if (!reachesBothHeads()) {
+      return after.at(places());
+    }
     return new Progress(era, asOfMillis, vote.loss(), after.listing() && !catchesUp(), places());
+  }
+
+  private Progress walkOn() {
+    if (keys == null) {
+      var heads = Map.of(source, page().next(), partner, requireNonNull(ofPartner).next());
+      walk =
+          new Walk(new Progress(era, asOfMillis, before.loss(), false, heads), ScanMark.startOf(0));
+      return before;
+    }
+    Walk moved = requireNonNull(walk).past(keys, source, partner);
+    walk = keys.isLast() ? null : moved;
+    return keys.isLast() ? moved.from(before) : before;
   }
 
   /**
@@ -308,6 +357,15 @@ final class Pass {
   }
 
   private void compare(List<Verdict> ofSource) {
+    for (int i = 0; keys != null && i < keys.entries().size(); i++) {
+      Listed listed = keys.entries().get(i);
+      leftOut.add(ByteBuffer.wrap(listed.item().key()));
+      if (ofSource.get(i) == Verdict.SAME) {
+        unconfirmed.add(listed);
+      } else {
+        take(listed, false);
+      }
+    }
     Map<ByteBuffer, Version> vouched = new HashMap<>();
     for (int i = 0; i < partnersEntries().size(); i++) {
       Listed theirs = partnersEntries().get(i);
@@ -381,7 +439,9 @@ final class Pass {
   }
 
   private Place placeIn(int node) {
-    return skipsExisting ? Place.END : before.places().getOrDefault(node, Place.START);
+    return skipsExisting || manner == Manner.BY_KEY
+        ? Place.END
+        : before.places().getOrDefault(node, Place.START);
   }
 
   private Page page() {

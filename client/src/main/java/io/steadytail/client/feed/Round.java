@@ -9,8 +9,13 @@ import io.steadytail.core.Loop;
 import io.steadytail.protocol.feed.FeedMessage.Answer;
 import io.steadytail.protocol.feed.FeedMessage.Answers;
 import io.steadytail.protocol.feed.FeedMessage.Ask;
+import io.steadytail.protocol.feed.FeedMessage.Page;
 import io.steadytail.protocol.feed.FeedMessage.Question;
+import io.steadytail.protocol.feed.Place;
 import io.steadytail.protocol.map.Member;
+import io.steadytail.protocol.net.Message;
+import io.steadytail.protocol.quorum.Reply.Keys;
+import io.steadytail.protocol.quorum.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,10 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the passes that share a source through their stages, with one message for each shard. */
 final class Round {
   private static final int READS_AT_ONCE = 256;
+  private static final int KEYS_PER_PAGE = 256;
 
   /** A write that one replica has shown is nearly always about to reach a second. */
   private static final long FIRST_REREAD_NANOS = 2_000_000;
@@ -40,6 +48,7 @@ final class Round {
   private final Runnable done;
   private final Queue<KeyRead> unread = new ArrayDeque<>();
   private int awaited;
+  private Runnable onAnswered = () -> {};
 
   Round(
       Loop loop,
@@ -63,6 +72,71 @@ final class Round {
   }
 
   void start() {
+    lookAtHeads();
+    passes.forEach(this::listKeys);
+    whenAnswered(this::askInTurn);
+  }
+
+  /** If no answer comes, the next round asks again. */
+  private void lookAtHeads() {
+    Map<ShardLinks.Shard, Map<Integer, Chase>> byShard = new LinkedHashMap<>();
+    passes.forEach(
+        (track, pass) -> {
+          for (int node : List.of(pass.source, pass.partner)) {
+            Chase chase = track.chaseOf(node);
+            if (chase != null && chase.wantsTheHead()) {
+              byShard
+                  .computeIfAbsent(track.shardOf(node), shard -> new LinkedHashMap<>())
+                  .put(pass.partition, chase);
+            }
+          }
+        });
+    byShard.forEach(
+        (shard, chases) -> {
+          List<Question> questions =
+              chases.keySet().stream()
+                  .map(each -> new Question(each, Place.END, Long.MAX_VALUE, List.of()))
+                  .toList();
+          call(
+              shard,
+              id -> new Ask(id, prefix, false, 0, questions),
+              reply -> {
+                for (Answer answer : answersIn(reply)) {
+                  Chase chase = chases.get(answer.partition());
+                  Page page = answer.page();
+                  if (chase != null && page != null) {
+                    chase.hearHead(page.next().sequence());
+                  }
+                }
+              });
+        });
+  }
+
+  private void listKeys(Track track, Pass pass) {
+    Walk walk = pass.walk();
+    if (walk == null) {
+      return;
+    }
+    List<Keys> votes = new ArrayList<>();
+    for (int node : List.of(pass.source, pass.partner)) {
+      call(
+          track.shardOf(node),
+          id -> new Request.Scan(id, pass.partition, walk.next(), KEYS_PER_PAGE, false),
+          reply -> {
+            if (!(reply instanceof Keys keys)) {
+              pass.fail(node);
+            } else if (votes.isEmpty()) {
+              votes.add(keys);
+            } else if (votes.getFirst().stamp().combinesWith(keys.stamp())) {
+              pass.hearKeys(KeyPage.of(votes.getFirst(), keys, prefix));
+            } else {
+              pass.fail(Member.NONE);
+            }
+          });
+    }
+  }
+
+  private void askInTurn() {
     ask(
         Stage.PARTNERS_LIST,
         () -> ask(Stage.SOURCES_PAGE, () -> ask(Stage.CONFIRMATION, this::readDisputedKeys)));
@@ -78,29 +152,46 @@ final class Round {
                 .add(pass);
           }
         });
-    awaited = byShard.size();
-    if (byShard.isEmpty()) {
-      then.run();
-    }
     byShard.forEach(
         (shard, asking) -> {
           List<Question> questions =
               asking.stream().map(pass -> pass.question(stride.endFor(pass))).toList();
           int bytes = stride.bytes() / byShard.size();
           boolean withValues = asking.getFirst().asksForValues();
-          shard.call(
+          call(
+              shard,
               id -> new Ask(id, prefix, withValues, bytes, questions),
               reply -> {
                 Map<Integer, Answer> answers = new HashMap<>();
-                if (reply instanceof Answers all) {
-                  all.answers().forEach(answer -> answers.put(answer.partition(), answer));
-                }
+                answersIn(reply).forEach(answer -> answers.put(answer.partition(), answer));
                 asking.forEach(pass -> pass.hear(answers.get(pass.partition)));
-                if (--awaited == 0) {
-                  then.run();
-                }
               });
         });
+    whenAnswered(then);
+  }
+
+  private static List<Answer> answersIn(@Nullable Message reply) {
+    return reply instanceof Answers all ? all.answers() : List.of();
+  }
+
+  private void call(
+      ShardLinks.Shard shard, LongFunction<Message> request, Consumer<@Nullable Message> hear) {
+    awaited++;
+    shard.call(
+        request,
+        reply -> {
+          hear.accept(reply);
+          if (--awaited == 0) {
+            onAnswered.run();
+          }
+        });
+  }
+
+  private void whenAnswered(Runnable then) {
+    onAnswered = then;
+    if (awaited == 0) {
+      then.run();
+    }
   }
 
   private void readDisputedKeys() {

@@ -10,6 +10,7 @@ import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.net.Message;
 import io.steadytail.protocol.net.Network;
 import io.steadytail.protocol.net.Receiver;
+import io.steadytail.protocol.quorum.Reply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class ShardLinks {
   /** A round trip that takes longer is taken for distance. */
   private static final long FAR_NANOS = 20_000_000;
 
-  private record Call(long sentNanos, Loop.Timer timer, Consumer<@Nullable FeedMessage> done) {}
+  private record Call(long sentNanos, Loop.Timer timer, Consumer<@Nullable Message> done) {}
 
   final Timeouts timeouts;
 
@@ -90,7 +91,7 @@ final class ShardLinks {
     }
 
     /** {@code done} runs later, once, with null if no answer came. */
-    void call(LongFunction<FeedMessage> request, Consumer<@Nullable FeedMessage> done) {
+    void call(LongFunction<Message> request, Consumer<@Nullable Message> done) {
       long sentNanos = loop.nowNanos();
       call(
           request,
@@ -103,8 +104,7 @@ final class ShardLinks {
           });
     }
 
-    private void call(
-        LongFunction<FeedMessage> request, long nanos, Consumer<@Nullable FeedMessage> done) {
+    private void call(LongFunction<Message> request, long nanos, Consumer<@Nullable Message> done) {
       long id = nextId++;
       if (isUp() && link.send(request.apply(id))) {
         calls.put(id, new Call(loop.nowNanos(), timeouts.start(nanos, () -> end(id, null)), done));
@@ -118,6 +118,8 @@ final class ShardLinks {
       if (message instanceof FeedMessage reply) {
         silent = false;
         end(reply.id(), reply);
+      } else if (message instanceof Reply reply) {
+        end(reply.id(), reply);
       }
     }
 
@@ -130,7 +132,7 @@ final class ShardLinks {
       return link.isUp() && link.versions().newest() >= ClusterVersion.FEED;
     }
 
-    private void end(long id, @Nullable FeedMessage reply) {
+    private void end(long id, @Nullable Message reply) {
       Call call = calls.remove(id);
       if (call == null) {
         return;

@@ -2,6 +2,7 @@ package io.steadytail.client.feed;
 
 import io.steadytail.client.feed.Pass.Manner;
 import io.steadytail.core.Version;
+import io.steadytail.protocol.feed.Place;
 import io.steadytail.protocol.map.ClusterMap;
 import io.steadytail.protocol.map.Member;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's progress, and the choice of two voters for its next pass. */
@@ -31,6 +33,14 @@ final class Track {
 
   private final Laps laps = new Laps();
 
+  /** Whether it is to end, even if that takes a walk through all its keys. */
+  private final boolean mustEnd;
+
+  /** By node, for the logs that it has been behind in. */
+  private final Map<Integer, Chase> chases = new TreeMap<>();
+
+  private @Nullable Walk walk;
+
   /** What the consumer's cursor was last given. */
   private Progress given;
 
@@ -51,7 +61,8 @@ final class Track {
   private int avoided = Member.NONE;
   private int passesToAvoid;
 
-  Track(int partition, Progress progress) {
+  Track(int partition, Progress progress, boolean mustEnd) {
+    this.mustEnd = mustEnd;
     this.partition = partition;
     this.progress = progress;
     given = progress;
@@ -77,6 +88,7 @@ final class Track {
     int first = line.get(0);
     int second = line.get(1);
     boolean swaps = hasPlace(second) && (second == source || !hasPlace(first));
+    boolean walks = unread.isEmpty() && chases.values().stream().anyMatch(Chase::isLost);
     Manner manner = lapped ? Manner.KEYS_FIRST : behind ? Manner.FAR_BEHIND : Manner.USUAL;
     var pass =
         new Pass(
@@ -84,10 +96,18 @@ final class Track {
             swaps ? second : first,
             swaps ? first : second,
             progress,
-            manner,
+            walks ? Manner.BY_KEY : manner,
             skipsExisting);
-    pass.tolerate(misses >= MISSES_BEFORE_GOING_AHEAD ? MOST_UNREAD : 0, unread);
+    if (!walks) {
+      pass.tolerate(misses >= MISSES_BEFORE_GOING_AHEAD ? MOST_UNREAD : 0, unread);
+    } else if (walk != null) {
+      pass.goOnWith(walk);
+    }
     return pass;
+  }
+
+  @Nullable Chase chaseOf(int node) {
+    return chases.get(node);
   }
 
   /** Of a voter of the last pass to begin. */
@@ -140,15 +160,28 @@ final class Track {
       step.caughtUp.add(partition);
     }
     unread = pass.unread();
-    if (unread.isEmpty()) {
+    walk = pass.walk();
+    // To a consumer a walk is one pass, which has only the writes from before it began.
+    if (unread.isEmpty() && walk == null) {
       given = progress;
       step.progress.put(partition, given);
     }
+    noteChase(pass);
     source = pass.catchesUp() ? Member.NONE : pass.source;
     behind = pass.staysBehind();
     keepsUp = pass.catchesUp();
     misses = unread.isEmpty() ? 0 : misses + 1;
     passesToAvoid = Math.max(0, passesToAvoid - 1);
+  }
+
+  private void noteChase(Pass pass) {
+    if (pass.catchesUp() || awaitsListing()) {
+      chases.clear();
+    } else if (mustEnd) {
+      int ahead = pass.staysBehind() ? pass.source : pass.partner;
+      Place reached = progress.places().getOrDefault(ahead, Place.START);
+      chases.computeIfAbsent(ahead, node -> new Chase()).moveTo(reached.sequence());
+    }
   }
 
   private boolean hasPlace(int node) {
