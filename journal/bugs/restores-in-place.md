@@ -32,3 +32,5 @@ On ext4 without times of creation, plain restarts served and `cp -a` was refused
 Every byte and every time is then as if the node had crashed at the backup, or had made its last write late. `aChangeOfOwnerAfterABackupFromSinceTheLastMarkWasWrittenInPlace` is expected to fail.
 Renewing `origin` more often would shorten the minute. Only a new file in every commit would close it, which was not tried.
 A folder without `origin` whose files all have new times passes too, as does a new file with a new time that the ledger lacks.
+
+A tester (a model) of this fix read a false copy in it. If the clock had been set back since the link was last touched, a change of owner after a crash went unrecognised, and looked like a restore. Any other time now counts as a change (`norDoesOneAfterTheClockWasSetBack`).

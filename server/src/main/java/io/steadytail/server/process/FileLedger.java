@@ -130,7 +130,7 @@ final class FileLedger {
   }
 
   private boolean isAnyOverwritten(Map<String, FileTimes> files) throws IOException {
-    return wasTouched(folder.resolve(Origin.FILE))
+    return nanosTouchedLater(folder.resolve(Origin.FILE)) > 0
         || files.entrySet().stream()
             .anyMatch(
                 file ->
@@ -139,16 +139,17 @@ final class FileLedger {
                         .isPresent());
   }
 
-  /** Only its time of creation tells the link from a copy of it. */
+  /** Only its time of creation tells the link from a copy of it. The clock may have gone back. */
   private boolean hasNewOwner() throws IOException {
-    return Origin.hasTimeOfCreation(folder) && wasTouched(folder.resolveSibling(OWNER_LINK));
+    return Origin.hasTimeOfCreation(folder)
+        && nanosTouchedLater(folder.resolveSibling(OWNER_LINK)) != 0;
   }
 
   /** For a file that the node replaces, but never changes. */
-  private boolean wasTouched(Path mark) throws IOException {
+  private long nanosTouchedLater(Path mark) throws IOException {
     return FileTimes.of(mark)
-        .flatMap(times -> noted(lineOf(mark, times)).filter(time -> times.touched() > time))
-        .isPresent();
+        .flatMap(times -> noted(lineOf(mark, times)).map(time -> times.touched() - time))
+        .orElse(0L);
   }
 
   private static String lineOf(Path mark, FileTimes times) {

@@ -266,6 +266,22 @@ class FileLedgerTest {
   }
 
   @Test
+  void norDoesOneAfterTheClockWasSetBack() throws Exception {
+    folder.provenance();
+    run();
+    mark();
+    Path ledger = shard.resolve(FileLedger.FILE);
+    long tomorrowNanos = (System.currentTimeMillis() + 86_400_000) * 1_000_000;
+    Files.writeString(
+        ledger,
+        Files.readString(ledger).replaceAll("(touched owner-\\d+) \\d+", "$1 " + tomorrowNanos));
+
+    changeOwner();
+
+    assertThat(folder.provenance()).isEqualTo(Provenance.OWN);
+  }
+
+  @Test
   void afterAnOrderlyStopFilesMayBeTouchedButNoEarlierBackupPasses() throws Exception {
     run();
     mark();
