@@ -4,12 +4,9 @@
 
 **Cause.** Only the command knew that the closing was meant to be brief.
 
-**Fix.** The closed gate holds the switch's timeout, in the place where a standby's has its source. A mirror that sees it last a quarter longer opens the source as `standby open` does, which is [safe beside a switch that has only stalled](stalled-command-opens-a-second-primary.md).
+**Tried, and taken out.** The closed gate held the switch's timeout, and a mirror that saw it last a quarter longer opened the source. That [made two primaries](mirror-opens-a-source-after-a-promotion.md).
 
 **Dropped,** on paper: nodes that open by themselves. A replica that missed the demotion would open, and spread that.
 
-**Tests.** `theSourceOfASwitchThatWasKilledTakesWritesAgain` and `aMirrorOpensNoSourceThatAnOperatorHadClosed`, in `RoleChangeScenariosTest`.
-
-**Cost.** The mirror needs an admin's rights at the source for it.
-
-**What remains.** A switch that is killed between the demotion and the opening leaves two standbys, until it is run again. `aSwitchThatIsKilledAfterTheDemotionLeavesAPrimary` is expected to fail.
+**Still open.** Run the switch again, or `standby open`. `RoleChangeScenariosTest.theSourceOfASwitchThatWasKilledTakesWritesAgain` is expected to fail.
+A switch that is killed between the demotion and the opening leaves two standbys, until it is run again. `aSwitchThatIsKilledAfterTheDemotionLeavesAPrimary` is expected to fail.

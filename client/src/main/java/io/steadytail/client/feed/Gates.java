@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,15 @@ public final class Gates {
   /** Looks at the first partition only. */
   public CompletableFuture<Survey> glance() {
     return new Canvass(WriteGate.FIRST, 1, 1, Gates::isQuorum).start();
+  }
+
+  /** The gate of the first partition to answer, unless none does in so many intervals. */
+  public CompletableFuture<Optional<WriteGate>> probe(int intervals) {
+    CompletableFuture<Survey> answer = raiseAnywhere(WriteGate.FIRST);
+    loop.schedule(intervals * intervalNanos, () -> answer.cancel(false));
+    return answer
+        .thenApply(found -> Optional.of(found.gate()))
+        .exceptionally(silent -> Optional.empty());
   }
 
   /** Ends once two voters of each partition have saved that gate, or a higher one. */

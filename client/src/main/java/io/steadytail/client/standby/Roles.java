@@ -95,13 +95,9 @@ public final class Roles {
   /**
    * It first closes the cluster anew, which stops a stalled switch or shows that it went through.
    */
-  static CompletableFuture<Survey> reopen(Site site, long generation) {
+  private static CompletableFuture<Survey> reopen(Site site, long generation) {
     return claim(site, onlyIn(site, generation))
-        .thenCompose(
-            claim -> {
-              WriteGate closed = claim.gate.closedFor(claim.gate.limitMillis());
-              return undoClosing(site, claim.gate, closed, true);
-            });
+        .thenCompose(claim -> undoClosing(site, claim.gate, () -> completedFuture(true)));
   }
 
   /** If that has begun, it spreads the same gate. A new one could undo a switch back. */
@@ -117,9 +113,12 @@ public final class Roles {
    *
    * <p>Between the two, another command may have made it a standby, and opened a new primary. That
    * command has then been through every partition, so any one of them can tell.
+   *
+   * @param opens is asked only once the cluster has answered, which may take any time
    */
   static CompletableFuture<Survey> undoClosing(
-      Site site, WriteGate claimed, WriteGate closed, boolean opens) {
+      Site site, WriteGate claimed, Supplier<CompletableFuture<Boolean>> opens) {
+    WriteGate closed = claimed.closed();
     return site.gates
         .raiseAnywhere(closed)
         .thenCompose(
@@ -129,8 +128,9 @@ public final class Roles {
                   "another command came between, and may have opened another primary, so "
                       + describe(site, found.gate())
                       + ": see 'steadytail standby status' on both sides");
-              return set(site, opens ? closed.opened() : closed);
-            });
+              return opens.get();
+            })
+        .thenCompose(open -> set(site, open ? closed.opened() : closed));
   }
 
   /**
@@ -204,6 +204,7 @@ public final class Roles {
         .thenCompose(
             survey ->
                 survey.gate().generation() == gate.generation()
+                        && survey.gate().role() == gate.role()
                     ? completedFuture(survey)
                     // Perhaps only one replica has it. The next command must be sure to find it.
                     : site.gates
@@ -255,7 +256,10 @@ public final class Roles {
                       empty ->
                           empty
                               ? set(standby, marked)
-                              : undoClosing(standby, claim.gate, closed, claim.gate.wantsWrites()));
+                              : undoClosing(
+                                  standby,
+                                  claim.gate,
+                                  () -> completedFuture(claim.gate.role() == Role.PRIMARY)));
             })
         .thenApply(
             survey -> {

@@ -5,15 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.steadytail.client.feed.Survey;
 import io.steadytail.protocol.feed.WriteGate;
 import io.steadytail.protocol.feed.WriteGate.Role;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The changes that a mirror makes to its source's role, since it is the only process that keeps
- * watching both clusters (R16). They need an admin's rights there.
+ * Closes a mirror's source that was lost, since the mirror is the only process that keeps watching
+ * both clusters (R16). That needs an admin's rights there.
+ *
+ * <p>It never opens one. A promotion could come between any look at the standby and the opening.
  */
 final class SourceRole {
   private static final Logger LOG = LoggerFactory.getLogger(SourceRole.class);
@@ -28,12 +29,7 @@ final class SourceRole {
     this.standby = standby;
   }
 
-  /** A switch that has overstayed its own limit is taken for dead. */
   void onGate(WriteGate gate) {
-    if (gate.limitMillis() > 0 && (seen == null || seen.generation() != gate.generation())) {
-      Duration limit = Duration.ofMillis(gate.limitMillis());
-      source.loop.schedule(limit.plus(limit.dividedBy(4)).toNanos(), () -> reopen(gate));
-    }
     seen = gate;
   }
 
@@ -45,41 +41,47 @@ final class SourceRole {
    */
   CompletableFuture<String> closeIfLost(WriteGate promoted) {
     WriteGate last = seen;
-    if (last == null || last.role() != Role.PRIMARY) {
+    if (last == null || last.role() == Role.STANDBY) {
       return completedFuture("");
     }
-    CompletableFuture<Survey> answer = source.gates.raiseAnywhere(WriteGate.FIRST);
-    source.loop.schedule(
-        INTERVALS_UNTIL_LOST * source.interval.toNanos(), () -> answer.cancel(false));
-    return answer
-        .thenApply(alive -> "")
-        .exceptionallyCompose(silent -> closeOnReturn(last, promoted));
+    return source
+        .gates
+        .probe(INTERVALS_UNTIL_LOST)
+        .thenCompose(
+            found -> found.isPresent() ? completedFuture("") : closeOnReturn(last, promoted));
   }
 
-  private void reopen(WriteGate closed) {
-    if (seen != null && seen.generation() == closed.generation()) {
-      var unused =
-          Roles.reopen(source, closed.generation())
-              .whenComplete(
-                  (opened, failure) ->
-                      LOG.warn(
-                          "A switch left the source closed, and the mirror {}",
-                          failure == null
-                              ? "has opened it again"
-                              : "could not open it: " + failure.getMessage()));
-    }
-  }
-
-  /** It makes no claim, so each replica closes at once, and any command outranks it. */
+  /** Its first gate needs no claim, so each replica closes at once, and any command outranks it. */
   private CompletableFuture<String> closeOnReturn(WriteGate last, WriteGate promoted) {
     LOG.warn("The standby was promoted. The mirror stays to close the old primary if it returns");
     CompletableFuture<Survey> closing = source.gates.raise(last.closed());
     cancelOnceDemoted(closing, promoted);
-    return closing.handle(
-        (now, failure) ->
-            failure == null
-                ? ", and " + Roles.describe(source, now.gate())
-                : ", which the mirror has not closed: see 'steadytail standby status' there");
+    return closing
+        .thenCompose(found -> fence(last, found, promoted))
+        .handle(
+            (now, failure) ->
+                failure == null
+                    ? ", and " + Roles.describe(source, now.gate())
+                    : ", which the mirror has not closed: see 'steadytail standby status' there");
+  }
+
+  /** A switch that was under way may have opened the source again, or may yet. */
+  private CompletableFuture<Survey> fence(WriteGate last, Survey found, WriteGate promoted) {
+    if (found.gate().lastStandby() > last.generation()) {
+      return completedFuture(found); // It has followed the new primary, so its role is meant.
+    }
+    return standby
+        .gates
+        .probe(INTERVALS_UNTIL_LOST)
+        .thenCompose(
+            now ->
+                isDemoted(now.orElse(promoted), promoted)
+                    ? completedFuture(found)
+                    : source.gates.raise(found.gate().fenced()));
+  }
+
+  private static boolean isDemoted(WriteGate now, WriteGate promoted) {
+    return now.generation() > promoted.generation() && now.role() != Role.PRIMARY;
   }
 
   private void cancelOnceDemoted(CompletableFuture<Survey> closing, WriteGate promoted) {
@@ -89,8 +91,7 @@ final class SourceRole {
             .thenCompose(over -> standby.gates.glance())
             .thenAccept(
                 now -> {
-                  if (now.gate().generation() > promoted.generation()
-                      && now.gate().role() != Role.PRIMARY) {
+                  if (isDemoted(now.gate(), promoted)) {
                     closing.cancel(false);
                   } else if (!closing.isDone()) {
                     cancelOnceDemoted(closing, promoted);

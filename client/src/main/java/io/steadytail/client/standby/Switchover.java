@@ -19,6 +19,8 @@ import java.util.function.Predicate;
  * keeps its term.
  */
 public final class Switchover {
+  private static final int INTERVALS_FOR_LAST_LOOK = 10;
+
   private final Site old;
   private final Site next;
   private final Duration timeout;
@@ -58,7 +60,7 @@ public final class Switchover {
   }
 
   private CompletableFuture<Survey> closeAndSwap(WriteGate before, Survey ofNext) {
-    WriteGate closed = before.closedFor(before.wantsWrites() ? timeout.toMillis() : 0);
+    WriteGate closed = before.closed();
     closedNanos = old.loop.nowNanos();
     long deadlineNanos = deadline();
     CompletableFuture<Survey> ready =
@@ -76,11 +78,35 @@ public final class Switchover {
                   return now;
                 });
     return within(ready)
-        .exceptionallyCompose(
-            failure ->
-                Roles.undoClosing(old, before, closed, before.wantsWrites())
-                    .thenCompose(undone -> CompletableFuture.failedFuture(failure)))
+        .exceptionallyCompose(failure -> giveUp(before, failure))
         .thenCompose(now -> swap(closed.following(next.id(), now.lastLoss()), now));
+  }
+
+  /** A silent standby is taken for lost, which must not stop the primary. */
+  private CompletableFuture<Survey> giveUp(WriteGate before, Throwable why) {
+    return Roles.undoClosing(
+            old,
+            before,
+            () ->
+                next.gates
+                    .probe(INTERVALS_FOR_LAST_LOOK)
+                    .thenCompose(
+                        found ->
+                            found.filter(gate -> gate.role() == Role.PRIMARY).isPresent()
+                                ? leaveClosed(before.closed())
+                                : completedFuture(before.role() == Role.PRIMARY)))
+        .thenCompose(undone -> CompletableFuture.failedFuture(why));
+  }
+
+  private <T> CompletableFuture<T> leaveClosed(WriteGate closed) {
+    return old.gates
+        .raise(closed)
+        .thenApply(
+            now -> {
+              throw new RefusedException(
+                  "the standby was promoted during the switch, so "
+                      + Roles.describe(old, now.gate()));
+            });
   }
 
   /** Each may now be the other's standby, and only the checkpoint says which way it was going. */

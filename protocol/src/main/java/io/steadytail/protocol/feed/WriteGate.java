@@ -13,8 +13,7 @@ import java.util.random.RandomGenerator;
  * every claim that a mirror may yet make under the old role.
  *
  * @param term its holder's requests are admitted, unless the role is primary
- * @param source the cluster that a standby follows. A closed gate keeps its {@link #limitMillis}
- *     here
+ * @param source the cluster that a standby follows
  * @param sourcesLoss the mark of the last accepted loss there that it may follow
  * @param lastStandby the last generation in which the cluster was a standby, or zero if none is
  *     known
@@ -64,21 +63,16 @@ public record WriteGate(
   }
 
   public WriteGate closed() {
-    return closedFor(0);
+    return closedIn(term + 1);
   }
 
-  public WriteGate closedFor(long limitMillis) {
-    return new WriteGate(term + 1, term + 1, Role.CLOSED, new UUID(0, limitMillis), 0, lastStandby);
+  /** Without a claim, it outranks all that a command begun in this generation or before can do. */
+  public WriteGate fenced() {
+    return closedIn(generation + 2 * GENERATION_SPAN);
   }
 
-  /** For how long a switch meant to close a primary at most. Any other gate has zero. */
-  public long limitMillis() {
-    return role == Role.CLOSED ? source.getLeastSignificantBits() : 0;
-  }
-
-  /** Whether it is a primary's, or was closed only for a switch. */
-  public boolean wantsWrites() {
-    return role == Role.PRIMARY || limitMillis() > 0;
+  private WriteGate closedIn(long next) {
+    return new WriteGate(next, next, Role.CLOSED, NO_SOURCE, 0, lastStandby);
   }
 
   public WriteGate following(UUID cluster, long itsLoss) {

@@ -195,18 +195,90 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void theSourceOfASwitchThatWasKilledTakesWritesAgain() {
-    Job mirror = markAndMirror();
+  void theSourceOfASwitchThatWasKilledTakesWritesAgain() throws Exception {
+    markAndMirror();
     Job swap = swap(east, west);
-    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
-    stop(west, Message.class).from(swap);
-    closing.deliver();
-    pass(100);
+    closeAndLoseTheStandby(swap);
     swap.kill();
     pass(3000);
 
-    assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY);
-    assertThat(mirror.result).isNotDone();
+    KnownBug.expectFailure(
+        "CLOSED", () -> assertThat(survey(east).gate().role()).isEqualTo(Role.PRIMARY));
+  }
+
+  @Scenario
+  void theSourceOfAKilledSwitchStaysClosedThoughTheMirrorMissesAPromotion() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    closeAndLoseTheStandby(swap);
+    swap.kill();
+    stop(west, Message.class).from(mirror);
+
+    promote().await();
+    pass(4000);
+
+    assertRefusesWrites(inEast);
+  }
+
+  @Scenario
+  void aSwitchLeavesItsSourceClosedIfTheStandbyWasPromotedMeanwhile() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    Gate toStandby = closeAndLoseTheStandby(swap);
+    mirror.kill();
+    east.members().forEach(SimNode::cutPower);
+    pass(3000);
+    toStandby.lift();
+    pass(1000);
+    promote().await();
+
+    east.members().forEach(SimNode::start);
+    String refusal = swap.refusal();
+
+    assertRefusesWrites(inEast);
+    assertThat(refusal).contains("promoted");
+  }
+
+  @Scenario
+  void aMirrorClosesASourceThatWasLostDuringASwitch() {
+    Job mirror = markAndMirror();
+    Job swap = swap(east, west);
+    closeAndLoseTheStandby(swap);
+
+    assertOutranks(mirror, swap, stop(east, Message.class).from(mirror));
+  }
+
+  @Scenario
+  void aMirrorClosesALostSourceAboveASwitchThatItNeverSaw() {
+    Job mirror = markAndMirror();
+    Gate toSource = stop(east, FeedMessage.RaiseGates.class).from(mirror);
+    Job swap = swap(east, west);
+    closeAndLoseTheStandby(swap);
+
+    assertOutranks(mirror, swap, toSource);
+  }
+
+  /** The switch gives up, and its opening arrives once the mirror has gone. */
+  private void assertOutranks(Job mirror, Job swap, Gate toSource) {
+    Gate opening = stopOpening(east).from(swap).awaitCatch();
+    promote().await();
+    pass(3000);
+
+    toSource.lift();
+    mirror.refusal();
+    opening.deliver();
+    swap.refusal();
+
+    assertRefusesWrites(inEast);
+    rejoin(new ArrayList<>()).await();
+  }
+
+  private Gate closeAndLoseTheStandby(Job swap) {
+    Gate closing = stopRaising(Role.CLOSED).awaitCatch();
+    Gate toStandby = stop(west, Message.class).from(swap);
+    closing.deliver();
+    pass(100);
+    return toStandby;
   }
 
   @Scenario
@@ -223,15 +295,19 @@ class RoleChangeScenariosTest extends StandbyScene {
   }
 
   @Scenario
-  void aMirrorOpensNoSourceThatAnOperatorHadClosed() {
-    markAndMirror();
-    regions.start(east, Roles::close).await();
+  void aMirrorThatMissedASwitchLeavesTheNewStandbyItsRole() {
+    Job mirror = markAndMirror();
     Job swap = swap(east, west);
-    stopRaising(Role.STANDBY).awaitCatch();
-    swap.kill();
-    pass(4000);
+    Gate demotion = stopRaising(Role.STANDBY).awaitCatch();
+    Gate toSource = stop(east, Message.class).from(mirror);
+    demotion.deliver();
+    swap.await();
+    pass(3000);
 
-    assertRefusesWrites(inEast);
+    toSource.lift();
+    mirror.refusal();
+
+    assertThat(survey(east).gate().role()).isEqualTo(Role.STANDBY);
   }
 
   @Scenario
