@@ -184,6 +184,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [Advice and checks that misled the operator](bugs/advice-that-misled.md)
 - [One wrong clock, or a slow network, changed an answer](bugs/answers-rest-on-one-clock.md)
 - [A catch-up that requests wait for is paced as background work](bugs/awaited-catch-up-is-paced.md)
+- [A backup that was slower than the writes never ended](bugs/backup-chases-writes.md)
 - [A decimal amount out of range hung the client, or failed other callers](bugs/bad-decimal.md)
 - [On a slow link, `getAll` asked for each value about three times](bugs/batch-floods-a-slow-link.md)
 - [With one link between nodes broken, a failed SET stopped its key's conditional writes](bugs/broken-link-holds-conditional-writes.md)
@@ -314,6 +315,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [After all nodes moved by copying, the originals start again as a second cluster](bugs/moved-cluster-originals-serve.md)
 - [Moves put two copies in one zone, and losing it lost writes](bugs/moves-crowd-a-zone.md)
 - [With CPU short, growing the cluster fails conditional writes](bugs/moves-starve-conditional-writes.md)
+- [A full node had no room for a flood on every loop (narrowed)](bugs/no-room-for-a-flood.md)
 - [Nodes disagreed for a minute on the slots of one that had returned](bugs/nodes-disagree-on-slots.md)
 - [With /tmp noexec, read-only or full, closed connections' writes undid later deletes](bugs/noexec-tmp.md)
 - [An old copy of a disk brought back a failed write over a later conditional one](bugs/old-copy-revives-lapsed-write.md)
@@ -431,6 +433,7 @@ Who found each, its cause, its fix, its test and its cost. The manual lists [wha
 - [A reply that could not be sent passed for one that the client took](bugs/unsent-reply-passes-for-taken.md)
 - [With one node left, `up` could not add two](bugs/up-cannot-regrow.md)
 - [After an upgrade with a node away, a failed write undid a conditional one](bugs/upgrade-forgets-failed-writes.md)
+- [During the upgrade from 0.4.0, cluster clients move to and fro (open)](bugs/upgrade-makes-cluster-clients-flap.md)
 - [A waiting `node drain` undid a cancel, and missed a restart](bugs/waiting-drain-undoes-cancel.md)
 - [A partition that `accept-loss` prints as waiting takes the order too](bugs/waiting-partition-takes-the-order.md)
 - [Scripts that waited for Lua got plain commands refused](bugs/waiting-scripts-hold-the-memory.md)
