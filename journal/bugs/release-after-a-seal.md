@@ -28,7 +28,7 @@ No message has changed. A node of 0.4.0 merges the longer lists, and ignores the
 | Have the pair write the key again above the reservation | A large put counts any higher version as its acknowledgement, and could then vanish |
 
 **Tests.** `LateReleaseScenariosTest`, two cases of `LaterWriteScenariosTest`, and six breaks in `sim/teeth/later-writes.txt`.
-The case of a lost release used to keep the coordinator from every node for ever. Nobody can tell that from a write whose value reached the absent node, so the release is now lost with a connection. So is the value in the other case, since a stream loses nothing otherwise.
+The case of a lost release used to keep the coordinator from every node for ever. Nobody can tell that from a write whose value reached the absent node, so the release is now lost with a connection. The other case was changed in the same way, which [hid a bug](lost-datagram-leaves-a-reservation.md).
 
 **Cost.** Up to two more small messages for a refused write, and three for a hedged one that a replica misses. Up to 1.5 MB a shard.
 A saved state falls back on [its filter](stranded-writes-hold-every-key.md) at about 40 stranded writes, where it took 40 keys.

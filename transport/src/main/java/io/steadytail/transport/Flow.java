@@ -112,7 +112,8 @@ final class Flow {
       turn = loop.turn();
       messagesInTurn = 0;
     }
-    return ++messagesInTurn <= MESSAGES_PER_TURN
+    return !message.needsStream()
+        && ++messagesInTurn <= MESSAGES_PER_TURN
         && valueBytes(message) < roomBytes
         && loop.datagrams().add(this, message);
   }

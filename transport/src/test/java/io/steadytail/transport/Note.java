@@ -19,6 +19,12 @@ record Note(int number, byte[] body) implements Bulky {
     return new Note(number, value);
   }
 
+  @Override
+  public boolean needsStream() {
+    return number == UNANSWERED;
+  }
+
+  static final int UNANSWERED = 1 << 30;
   static final Codec CODEC = new Format(ClusterVersion.FIRST);
 
   /** Each later version has a layout of its own, so that a mismatch shows. */

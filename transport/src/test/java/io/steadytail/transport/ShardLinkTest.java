@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.steadytail.core.Limits;
 import io.steadytail.core.VersionRange;
 import io.steadytail.linux.PacketVector;
+import io.steadytail.protocol.quorum.Request;
 import io.steadytail.transport.ShardedNode.Caller;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -105,6 +106,19 @@ class ShardLinkTest {
       assertThat(caller.echo(SMALL).shard()).isEqualTo(2);
     }
     assertThat(caller.events).doesNotContain("down");
+  }
+
+  @Test
+  void aMessageWhoseLossNobodyWouldNoticeGoesInNoDatagram() throws Exception {
+    assertThat(new Request.Release(SMALL, 1).needsStream()).isTrue();
+    Caller caller = node.call(2).await("up");
+    caller.echoByDatagram(SMALL);
+    node.box.passes = _ -> false;
+    var note = new Note(Note.UNANSWERED, SMALL);
+
+    Rig.on(node.client.loop(), () -> caller.link.send(note));
+
+    assertThat(shardsReached(note, 1)).containsExactly(2);
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class Peer {
   private final Counters counters;
   private final OpenCalls calls;
   private final LatencyReport report;
-  private final Releases releases = new Releases();
+  private final Releases releases;
   private final Link link;
 
   private long probedNanos;
@@ -53,6 +53,7 @@ public final class Peer {
     this.patience = patience;
     this.counters = counters;
     long now = loop.nowNanos();
+    releases = new Releases(loop);
     condition = new Condition(patience, now);
     calls = new OpenCalls(loop.random().nextLong());
     report = new LatencyReport(now);
@@ -156,7 +157,7 @@ public final class Peer {
     releases.send(link, nextId());
   }
 
-  /** Runs a release if the call is declined, or lost with the link. */
+  /** Runs a release if the call is declined, stays unanswered, or is lost with the link. */
   public void unlessTaken(Call call, Runnable release) {
     releases.unlessTaken(call.id, release);
   }

@@ -1,11 +1,13 @@
 package io.steadytail.client.tail;
 
+import io.steadytail.core.Loop;
 import io.steadytail.protocol.net.Link;
 import io.steadytail.protocol.quorum.Reply;
 import io.steadytail.protocol.quorum.Request.Release;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Map;
 
 /**
  * Gets releases to one shard, though its link may be down, full or about to break. One that is lost
@@ -17,11 +19,23 @@ final class Releases {
   /** The oldest matter most: no reservation is made on a link that takes nothing. */
   private static final int MOST = 4096;
 
-  private record Watch(long call, boolean mayBeDeclined, Runnable ifLost) {}
+  /** Longer than a queue usually holds a store, since in an overload each message counts. */
+  private static final long STORE_LOST_NANOS = 2_000_000_000L;
 
+  private record Sent(long nextCall, Release release) {}
+
+  private record Watch(Loop.Timer timer, Runnable release) {}
+
+  private final Loop loop;
   private final ArrayDeque<Release> unsent = new ArrayDeque<>(0);
-  private final PriorityQueue<Watch> watches =
-      new PriorityQueue<>(1, (one, other) -> Long.signum(one.call() - other.call()));
+  private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>(0);
+
+  /** By call. A datagram can be lost alone, so only a store's own reply shows that it arrived. */
+  private final Map<Long, Watch> stores = new LinkedHashMap<>();
+
+  Releases(Loop loop) {
+    this.loop = loop;
+  }
 
   void add(Release release) {
     if (unsent.size() < MOST) {
@@ -32,32 +46,40 @@ final class Releases {
   void send(Link link, long nextCall) {
     while (!unsent.isEmpty() && link.send(unsent.getFirst())) {
       Release release = unsent.removeFirst();
-      watch(new Watch(nextCall, false, () -> add(release)));
-    }
-  }
-
-  void unlessTaken(long call, Runnable release) {
-    watch(new Watch(call, true, release));
-  }
-
-  void hear(Reply reply) {
-    while (!watches.isEmpty() && reply.id() - watches.element().call() >= 0) {
-      Watch watch = watches.remove();
-      if (watch.mayBeDeclined() && watch.call() == reply.id() && reply instanceof Reply.Declined) {
-        watch.ifLost().run();
+      if (unconfirmed.size() < MOST) {
+        unconfirmed.addLast(new Sent(nextCall, release));
       }
     }
   }
 
-  void onLinkLost() {
-    List<Watch> lost = List.copyOf(watches);
-    watches.clear();
-    lost.forEach(watch -> watch.ifLost().run());
+  void unlessTaken(long call, Runnable release) {
+    if (stores.size() < MOST) {
+      stores.put(call, new Watch(loop.schedule(STORE_LOST_NANOS, () -> end(call, false)), release));
+    }
   }
 
-  private void watch(Watch watch) {
-    if (watches.size() < MOST) {
-      watches.add(watch);
+  void hear(Reply reply) {
+    while (!unconfirmed.isEmpty() && reply.id() - unconfirmed.getFirst().nextCall() >= 0) {
+      unconfirmed.removeFirst();
+    }
+    if (!stores.isEmpty()) {
+      end(reply.id(), !(reply instanceof Reply.Declined));
+    }
+  }
+
+  void onLinkLost() {
+    unconfirmed.forEach(sent -> add(sent.release()));
+    unconfirmed.clear();
+    List.copyOf(stores.keySet()).forEach(call -> end(call, false));
+  }
+
+  private void end(long call, boolean taken) {
+    Watch watch = stores.remove(call);
+    if (watch != null) {
+      watch.timer().cancel();
+      if (!taken) {
+        watch.release().run();
+      }
     }
   }
 }

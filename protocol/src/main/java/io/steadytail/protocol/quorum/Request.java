@@ -82,7 +82,12 @@ public sealed interface Request extends Message {
   /**
    * "This write's value was never sent and never will be, or two replicas have it." Not answered.
    */
-  record Release(byte[] key, long writer) implements Request {}
+  record Release(byte[] key, long writer) implements Request {
+    @Override
+    public boolean needsStream() {
+      return true;
+    }
+  }
 
   /**
    * Answered by {@link Reply.Stored}.

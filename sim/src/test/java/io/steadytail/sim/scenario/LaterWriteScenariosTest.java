@@ -10,6 +10,7 @@ import io.steadytail.sim.cluster.SimClient;
 import io.steadytail.sim.cluster.SimNode;
 import io.steadytail.sim.history.Operation;
 import io.steadytail.sim.history.Operation.Result;
+import io.steadytail.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -222,6 +223,17 @@ class LaterWriteScenariosTest extends Scene {
   @Scenario
   void norDoesOneWhoseValueIsOverwrittenBeforeItComes() {
     Gate stores = raiseCAndKeepValuesFromIt();
+    putBelowTheProposalOfC();
+    saved(startPut(blindTo(c, Duration.ZERO)));
+    sealOutA();
+    stores.lift();
+
+    assertTakeIsSaved();
+  }
+
+  @Scenario
+  void norOneWhoseValueIsLostWithItsLink() {
+    Gate stores = raiseCAndKeepValuesFromIt();
     SimClient writer = putBelowTheProposalOfC();
     cluster.network().reset(writer.toString(), c.toString());
     saved(startPut(blindTo(c, Duration.ZERO)));
@@ -246,6 +258,21 @@ class LaterWriteScenariosTest extends Scene {
     pass(2000);
 
     assertTakeIsSaved();
+  }
+
+  /** An open bug: C has copied the reservation, and B does not pass the release on. */
+  @Scenario
+  void norOneWhoseReleaseReachesOnlyTheReplicaThatReservedIt() throws Exception {
+    SimClient refused = blindTo(a, Duration.ZERO);
+    stop(Request.class).from(refused).to(c);
+    Gate releases = stop(Request.Release.class).to(b);
+    assertRefused(finish(refused.put(KEY, 20, Expiry.NEVER, A_LITTLE, NOTHING)));
+    sealOutA();
+    releases.awaitCatch().deliver();
+    pass(10_000);
+
+    Operation take = take(blindTo(a, Duration.ZERO));
+    KnownBug.expectFailure("may yet take effect", () -> saved(take));
   }
 
   @Scenario
